@@ -1,0 +1,212 @@
+//! The bytes of a book and of a statement: all that a firm and the circuit must agree on.
+//!
+//! A book is a list of *slots*, payables first and then receivables. Each slot is three
+//! little-endian words: counterparty, reference and amount. A statement has two words for each slot
+//! of the book: the amount that was open, and its setoff. Padding slots are all zero.
+
+use serde::{Deserialize, Serialize};
+
+/// The circuit reads this many bits of an amount and ignores the rest.
+pub const AMOUNT_BITS: usize = 40;
+/// The largest amount of one invoice, a little over 10^12 cents.
+pub const MAX_AMOUNT_CENTS: u64 = (1 << AMOUNT_BITS) - 1;
+/// The most slots on one side of a book.
+pub const MAX_SLOTS_A_SIDE: u32 = 1 << 23;
+/// Words in one slot of a book.
+pub const BOOK_SLOT_WORDS: usize = 3;
+/// Words in one slot of a statement.
+pub const STATEMENT_SLOT_WORDS: usize = 2;
+
+/// Stands for a firm inside the circuit. Anyone can compute it from the firm's id, so that naming a
+/// counterparty needs no look-up for a server to watch. Enrolment refuses a tag that is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FirmTag(pub u64);
+
+impl FirmTag {
+    /// The tag of exactly this text. Normalise the id first.
+    pub fn of(firm_id: &str) -> Self {
+        Self(tag("gridlock v1 firm tag", firm_id))
+    }
+}
+
+/// Stands for an invoice's number. It only has to differ among the invoices of one pair of firms.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReferenceTag(pub u64);
+
+impl ReferenceTag {
+    /// The tag of exactly this text. Normalise the number first.
+    pub fn of(reference: &str) -> Self {
+        Self(tag("gridlock v1 reference tag", reference))
+    }
+}
+
+fn tag(context: &str, text: &str) -> u64 {
+    word(&blake3::derive_key(context, text.as_bytes())[..8])
+}
+
+fn word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// Which way an invoice points, seen from the book's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Side {
+    /// The owner is the debtor.
+    Payable,
+    /// The owner is the creditor.
+    Receivable,
+}
+
+/// One invoice, as one of its two firms sees it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Entry {
+    /// Whether the owner owes or is owed.
+    pub side: Side,
+    /// The other firm.
+    pub counterparty: FirmTag,
+    /// The invoice's number.
+    pub reference: ReferenceTag,
+    /// What is still open.
+    pub amount_cents: u64,
+}
+
+/// All that servers learn about a book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    payables: u32,
+    receivables: u32,
+}
+
+impl Shape {
+    /// The number of slots on one side, padding included.
+    pub fn slots_on(&self, side: Side) -> usize {
+        match side {
+            Side::Payable => self.payables as usize,
+            Side::Receivable => self.receivables as usize,
+        }
+    }
+
+    /// The number of slots, padding included.
+    pub fn slots(&self) -> usize {
+        self.slots_on(Side::Payable) + self.slots_on(Side::Receivable)
+    }
+
+    /// The length of a book of this shape, a multiple of 8.
+    pub fn book_bytes(&self) -> usize {
+        8 * BOOK_SLOT_WORDS * self.slots()
+    }
+
+    /// The length of its statement, a multiple of 8.
+    pub fn statement_bytes(&self) -> usize {
+        8 * STATEMENT_SLOT_WORDS * self.slots()
+    }
+
+    /// Whether the circuit takes this shape. Servers must check every shape that they receive.
+    pub fn is_valid(&self) -> bool {
+        [self.payables, self.receivables].iter().all(|slots| (1..=MAX_SLOTS_A_SIDE).contains(slots))
+    }
+}
+
+/// How much of its size a firm hides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Padding {
+    /// Pad each side to at least this many slots.
+    pub min_slots_a_side: u32,
+    /// Let the shape depend on the number of slots alone, never on the number of trading partners.
+    pub hide_partners: bool,
+}
+
+/// Rounds up to a multiple of 4 with at most four significant bits, which wastes an eighth at most.
+fn padded(count: usize) -> usize {
+    count.max(1).next_multiple_of((count.next_power_of_two() / 16).max(4))
+}
+
+/// A firm's invoices, laid out for the circuit.
+pub struct Book {
+    /// Its public shape.
+    pub shape: Shape,
+    /// Its secret contents, [`Shape::book_bytes`] long.
+    pub bytes: Vec<u8>,
+    /// The slot of each entry, in the order given.
+    pub slot_of: Vec<u32>,
+}
+
+impl Book {
+    /// Groups the entries by side and by counterparty. Within a group it keeps their order, which
+    /// should be oldest first.
+    pub fn lay_out(entries: &[Entry], padding: Padding) -> Result<Self, BookError> {
+        if let Some(entry) = entries.iter().position(|entry| entry.amount_cents > MAX_AMOUNT_CENTS) {
+            return Err(BookError::AmountTooLarge { entry });
+        }
+        let mut order: Vec<usize> = (0..entries.len()).collect();
+        order.sort_by_key(|&i| (entries[i].side, entries[i].counterparty));
+        let (payables, receivables) =
+            order.split_at(order.partition_point(|&i| entries[i].side == Side::Payable));
+        let slots = |side: &[usize]| {
+            u32::try_from(padded(side.len().max(padding.min_slots_a_side as usize))).unwrap_or(u32::MAX)
+        };
+        let shape = Shape { payables: slots(payables), receivables: slots(receivables) };
+        if !shape.is_valid() {
+            return Err(BookError::TooManyInvoices);
+        }
+
+        let mut book = Self { shape, bytes: vec![0; shape.book_bytes()], slot_of: vec![0; entries.len()] };
+        for (slot, &i) in (0..).zip(payables).chain((shape.payables..).zip(receivables)) {
+            let Entry { counterparty, reference, amount_cents, .. } = entries[i];
+            let words = [counterparty.0, reference.0, amount_cents].map(u64::to_le_bytes);
+            let bytes = words.as_flattened();
+            book.bytes[slot as usize * bytes.len()..][..bytes.len()].copy_from_slice(bytes);
+            book.slot_of[i] = slot;
+        }
+        Ok(book)
+    }
+}
+
+/// Reads a book back: one entry for each slot. Padding has amount 0.
+pub fn read_book(shape: Shape, bytes: &[u8]) -> Result<Vec<Entry>, BookError> {
+    if bytes.len() != shape.book_bytes() {
+        return Err(BookError::WrongLength);
+    }
+    let entry = |(slot, bytes): (usize, &[u8])| Entry {
+        side: if slot < shape.slots_on(Side::Payable) { Side::Payable } else { Side::Receivable },
+        counterparty: FirmTag(word(&bytes[..8])),
+        reference: ReferenceTag(word(&bytes[8..16])),
+        amount_cents: word(&bytes[16..]) & MAX_AMOUNT_CENTS,
+    };
+    Ok(bytes.chunks(8 * BOOK_SLOT_WORDS).enumerate().map(entry).collect())
+}
+
+/// What one run did to one slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Line {
+    /// What was open when the run began, after all earlier setoffs.
+    pub open_cents: u64,
+    /// What the run set off.
+    pub setoff_cents: u64,
+}
+
+/// Reads a statement: one line for each slot of the book.
+pub fn read_statement(shape: Shape, bytes: &[u8]) -> Result<Vec<Line>, BookError> {
+    if bytes.len() != shape.statement_bytes() {
+        return Err(BookError::WrongLength);
+    }
+    let line = |bytes: &[u8]| Line { open_cents: word(&bytes[..8]), setoff_cents: word(&bytes[8..]) };
+    Ok(bytes.chunks(8 * STATEMENT_SLOT_WORDS).map(line).collect())
+}
+
+/// Why entries do not make a book, or bytes are not one.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BookError {
+    /// An amount needs more than [`AMOUNT_BITS`] bits.
+    #[error("an amount is over the limit of {MAX_AMOUNT_CENTS} cents")]
+    AmountTooLarge {
+        /// Its place in the list of entries.
+        entry: usize,
+    },
+    /// A side needs more than [`MAX_SLOTS_A_SIDE`] slots.
+    #[error("a book holds at most {MAX_SLOTS_A_SIDE} payables and as many receivables")]
+    TooManyInvoices,
+    /// The bytes are not as long as the shape says.
+    #[error("the length does not fit the book's shape")]
+    WrongLength,
+}

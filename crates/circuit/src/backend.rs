@@ -1,0 +1,76 @@
+//! The few operations that cost communication. Everything linear is done above this trait.
+
+use std::error::Error;
+
+use crate::Column;
+
+/// Runs the non-linear part of a circuit, in the clear or on shares.
+///
+/// Every member of a committee makes the same calls with the same lengths in the same order.
+/// After any error the backend is dead, and every later call fails too.
+pub trait Backend {
+    /// The number of planes in each [`Column`].
+    fn planes(&self) -> usize;
+
+    /// The engines for AND gates. Their number never changes. Each is driven by a thread of its
+    /// own, at its own pace, so that one lane computes while another waits for the network. When
+    /// one lane fails, the others must fail soon rather than wait.
+    fn lanes(&mut self) -> Vec<&mut dyn Lane>;
+
+    /// Reorders the rows of a table by a fresh permutation that is uniform and known to nobody.
+    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort>;
+
+    /// Prepares to move row `i` of any table to row `destination[i]`, a secret number given least
+    /// significant bit first. The destinations must be a permutation *for every input*, because a
+    /// backend may open them in shuffled order.
+    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort>;
+
+    /// Frees a route.
+    fn forget(&mut self, route: RouteId);
+
+    /// Moves each table along its route, all at the same time, and returns them in the same order.
+    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort>;
+
+    /// Verifies everything computed so far, and only then makes the bits public.
+    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort>;
+
+    /// Fresh public randomness that nobody could predict or steer.
+    fn coin(&mut self) -> Result<[u8; 32], Abort>;
+}
+
+/// One stream of AND gates.
+pub trait Lane: Send {
+    /// One layer: the bitwise AND of each pair. The two columns of a pair have the same length,
+    /// which may be zero. Pairs differ in length.
+    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort>;
+}
+
+/// Names a secret permutation inside the backend that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RouteId(pub u32);
+
+/// A table on its way along a route.
+#[derive(Debug)]
+pub struct Parcel {
+    /// Where its rows go.
+    pub route: RouteId,
+    /// Any number of columns, each as long as the route.
+    pub table: Vec<Column>,
+}
+
+/// The backend gave up. What it holds must be thrown away.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Abort(Box<dyn Error + Send + Sync>);
+
+impl Abort {
+    /// Wraps a backend's own account of what went wrong.
+    pub fn new(cause: impl Error + Send + Sync + 'static) -> Self {
+        Self(Box::new(cause))
+    }
+
+    /// That account, if it has type `E`.
+    pub fn cause<E: Error + 'static>(&self) -> Option<&E> {
+        self.0.downcast_ref()
+    }
+}

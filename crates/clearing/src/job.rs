@@ -1,0 +1,92 @@
+//! The public description of a run. The circuit is a function of this and of nothing else.
+
+use gridlock_book::{FirmTag, Shape};
+use serde::{Deserialize, Serialize};
+
+/// One run's public shape.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// The firms with a book in this run, in strictly ascending order of tag. There may be none.
+    pub firms: Vec<Participant>,
+    /// When the solver stops.
+    pub mode: Mode,
+    /// Whether to work out an upper bound on the optimum even on the fixed schedule.
+    pub audited: bool,
+}
+
+/// When the solver stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// After a schedule that depends on the shape alone.
+    Fixed,
+    /// After the fixed schedule, and after each further block, one bit is opened: is the result
+    /// certified optimal?
+    UntilOptimal {
+        /// Stop after this many further blocks, with the best valid result.
+        max_blocks: u32,
+    },
+}
+
+impl Mode {
+    /// [`Mode::UntilOptimal`] with the usual cap.
+    pub const UNTIL_OPTIMAL: Self = Self::UntilOptimal { max_blocks: 200 };
+}
+
+/// A firm in a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participant {
+    /// The book's owner, as the servers authenticated it.
+    pub tag: FirmTag,
+    /// The book's shape.
+    pub shape: Shape,
+    /// What earlier runs did that the book's amounts do not show.
+    pub history: History,
+}
+
+/// The setoffs that must be taken from a book's amounts before it is cleared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum History {
+    /// The book has not been in a run. Its input is the book, and then for each published run that
+    /// it does not account for, the book that the firm had in that run and that run's statement.
+    New {
+        /// The shapes of those earlier books, oldest first. Usually there are none.
+        missed: Vec<Shape>,
+    },
+    /// The book was in the last published run. Its input is the book and then that run's statement.
+    Standing,
+}
+
+impl Participant {
+    /// The length of this firm's part of the run's input. See [`History`] for what it holds.
+    pub fn input_bytes(&self) -> usize {
+        self.shape.book_bytes()
+            + match &self.history {
+                History::New { missed } => {
+                    missed.iter().map(|old| old.book_bytes() + old.statement_bytes()).sum()
+                }
+                History::Standing => self.shape.statement_bytes(),
+            }
+    }
+}
+
+/// What a run tells the auditor, and nobody else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// The sum of all setoffs.
+    pub total_cents: u128,
+    /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
+    pub upper_bound_cents: u128,
+    /// Whether the solver ran out of rounds, so that some flow had to be given up.
+    pub fell_back: bool,
+}
+
+impl Audit {
+    /// The length of an audit as the circuit writes it.
+    pub const BYTES: usize = 40;
+
+    /// Reads what the circuit wrote: two little-endian 128-bit numbers and a flag.
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        let number = |at: usize| u128::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
+        Self { total_cents: number(0), upper_bound_cents: number(16), fell_back: bytes[32] != 0 }
+    }
+}

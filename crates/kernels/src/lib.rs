@@ -1,0 +1,4 @@
+//! The hot loops. This is the only crate that may use `unsafe`.
+//!
+//! Each kernel picks its instructions at run time and is tested against a portable twin.
+#![allow(unsafe_code)]
