@@ -4,6 +4,9 @@
 //! little-endian words: counterparty, reference and amount. A statement has two words for each slot
 //! of the book: the amount that was open, and its setoff. Padding slots are all zero.
 
+mod invoice;
+
+pub use invoice::{Invoice, normalise_firm_id, normalise_number};
 use serde::{Deserialize, Serialize};
 
 /// The circuit reads this many bits of an amount and ignores the rest.
