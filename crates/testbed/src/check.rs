@@ -21,7 +21,9 @@ pub struct Totals {
 pub enum Violation {
     #[error("there are {setoffs} setoffs for {rows} invoices")]
     WrongCount { setoffs: usize, rows: usize },
-    #[error("invoice {invoice} has a setoff of {setoff_cents} cents, but both sides confirmed {capacity_cents}")]
+    #[error(
+        "invoice {invoice} has a setoff of {setoff_cents} cents, but both sides confirmed {capacity_cents}"
+    )]
     OverInvoice { invoice: String, setoff_cents: u64, capacity_cents: u64 },
     #[error("the net position of firm {firm} changes by {change_cents} cents")]
     Unbalanced { firm: String, change_cents: i128 },

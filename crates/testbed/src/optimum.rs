@@ -192,7 +192,8 @@ impl Graph {
 
     /// The fewest arcs with room from each firm to one that is still owed.
     fn heights(&self, pairs: &[Pair], surplus: &[i128]) -> Vec<u32> {
-        let mut heights: Vec<u32> = surplus.iter().map(|&cents| if cents < 0 { 0 } else { STRANDED }).collect();
+        let mut heights: Vec<u32> =
+            surplus.iter().map(|&cents| if cents < 0 { 0 } else { STRANDED }).collect();
         let mut queue: VecDeque<usize> = (0..surplus.len()).filter(|&firm| surplus[firm] < 0).collect();
         while let Some(firm) = queue.pop_front() {
             for arc in self.arcs_from(firm) {

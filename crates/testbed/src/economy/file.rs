@@ -166,7 +166,9 @@ impl Columns {
 
 fn cents(column: &str, cell: &str) -> Result<u64, String> {
     if cell.is_empty() || !cell.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Err(format!("{column} is {cell:?}. Write whole cents without a sign, such as 1250 for 12.50"));
+        return Err(format!(
+            "{column} is {cell:?}. Write whole cents without a sign, such as 1250 for 12.50"
+        ));
     }
     cell.parse().ok().filter(|&cents| cents <= MAX_AMOUNT_CENTS).ok_or_else(|| {
         format!("{column} is {cell}, over the limit of {MAX_AMOUNT_CENTS}. Split the invoice into parts")

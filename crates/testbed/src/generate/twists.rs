@@ -83,7 +83,8 @@ impl Twists {
         };
         for &length in &self.chain {
             // A chain from an invoice's creditor back to its debtor is sure to close a cycle.
-            let closing = if ordinary == 0 { Row::new(0, 1, 0) } else { rows[random.random_range(0..ordinary)] };
+            let closing =
+                if ordinary == 0 { Row::new(0, 1, 0) } else { rows[random.random_range(0..ordinary)] };
             let path = [closing.creditor].into_iter().chain(new_firms(length)).chain([closing.debtor]);
             add_path(rows, path, MEAN_CENTS, random);
         }
@@ -99,7 +100,8 @@ impl Twists {
             row.debtor_confirms = present[row.debtor as usize];
             row.creditor_confirms = present[row.creditor as usize];
             if random.random_bool(self.no_shows) {
-                *(if random.random() { &mut row.debtor_confirms } else { &mut row.creditor_confirms }) = false;
+                *(if random.random() { &mut row.debtor_confirms } else { &mut row.creditor_confirms }) =
+                    false;
             }
             if random.random_bool(self.disagree) {
                 // A slip in one of the low bits, which is the hardest kind to notice.
