@@ -3,4 +3,5 @@
 //! Each kernel picks its instructions at run time and is tested against a portable twin.
 #![allow(unsafe_code)]
 
+pub mod gather;
 pub mod transpose;

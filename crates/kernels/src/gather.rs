@@ -1,0 +1,122 @@
+//! Reordering the bits of one plane, for tables too narrow to be worth transposing.
+
+/// The words of a plane that a 16-bit index can reach.
+pub const WINDOW_WORDS: usize = 1 << 10;
+
+/// Sets bit `i` of `gathered` to bit `indices[i]` of `window`, and clears the rest of the last word.
+pub fn bits(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
+    assert_eq!(gathered.len(), indices.len().div_ceil(64));
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the instructions.
+        return unsafe { x86::bits_avx512(window, indices, gathered) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the instructions.
+        return unsafe { x86::bits_avx2(window, indices, gathered) };
+    }
+    bits_with(window, indices, gathered, |indices| word(window, indices));
+}
+
+#[inline(always)]
+fn bits_with(
+    window: &[u64; WINDOW_WORDS],
+    indices: &[u16],
+    gathered: &mut [u64],
+    whole_word: impl Fn(&[u16; 64]) -> u64,
+) {
+    let (whole, rest) = indices.as_chunks();
+    for (gathered, indices) in gathered.iter_mut().zip(whole) {
+        *gathered = whole_word(indices);
+    }
+    if !rest.is_empty() {
+        gathered[whole.len()] = word(window, rest);
+    }
+}
+
+#[inline(always)]
+fn word(window: &[u64; WINDOW_WORDS], indices: &[u16]) -> u64 {
+    indices.iter().rfold(0, |word, &index| word << 1 | window[usize::from(index / 64)] >> (index % 64) & 1)
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use super::{WINDOW_WORDS, bits_with};
+
+    /// The indices come from main memory, and gathers leave the processor no room to run ahead.
+    #[target_feature(enable = "sse")]
+    fn prefetch(indices: &[u16; 64]) {
+        for line in [1024, 1056] {
+            _mm_prefetch::<_MM_HINT_T0>(indices.as_ptr().wrapping_add(line).cast());
+        }
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn bits_avx512(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
+        bits_with(window, indices, gathered, |indices| {
+            prefetch(indices);
+            let mut word = 0;
+            for (quarter, indices) in indices.as_chunks::<16>().0.iter().enumerate() {
+                // SAFETY: there are 32 bytes to read.
+                let index = _mm512_cvtepu16_epi32(unsafe { _mm256_loadu_si256(indices.as_ptr().cast()) });
+                // SAFETY: a 16-bit index over 32 is below 2,048, the window's length in 32-bit words.
+                let found = unsafe {
+                    _mm512_i32gather_epi32::<4>(_mm512_srli_epi32::<5>(index), window.as_ptr().cast())
+                };
+                let bits = _mm512_test_epi32_mask(_mm512_rorv_epi32(found, index), _mm512_set1_epi32(1));
+                word |= u64::from(bits) << (16 * quarter);
+            }
+            word
+        });
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub fn bits_avx2(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
+        bits_with(window, indices, gathered, |indices| {
+            prefetch(indices);
+            let mut word = 0;
+            for (eighth, indices) in indices.as_chunks::<8>().0.iter().enumerate() {
+                // SAFETY: there are 16 bytes to read.
+                let index = _mm256_cvtepu16_epi32(unsafe { _mm_loadu_si128(indices.as_ptr().cast()) });
+                // SAFETY: a 16-bit index over 32 is below 2,048, the window's length in 32-bit words.
+                let found = unsafe {
+                    _mm256_i32gather_epi32::<4>(window.as_ptr().cast(), _mm256_srli_epi32::<5>(index))
+                };
+                let on_top = _mm256_sllv_epi32(found, _mm256_andnot_si256(index, _mm256_set1_epi32(31)));
+                word |= (_mm256_movemask_ps(_mm256_castsi256_ps(on_top)) as u64) << (8 * eighth);
+            }
+            word
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_implementation_agrees_with_the_definition() {
+        let window =
+            std::array::from_fn(|i| (i as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29));
+        for len in [0_usize, 1, 64, 100, 1 << 16] {
+            let indices: Vec<u16> = (0..len).map(|i| (i * 40_503 + 65_535) as u16).collect();
+            let mut expected = vec![0; len.div_ceil(64)];
+            for (i, &index) in indices.iter().enumerate() {
+                expected[i / 64] |= (window[usize::from(index) / 64] >> (index % 64) & 1) << (i % 64);
+            }
+            let agrees = |kernel: &dyn Fn(&mut [u64])| {
+                let mut gathered = vec![!0; expected.len()];
+                kernel(&mut gathered);
+                assert_eq!(gathered, expected);
+            };
+            agrees(&|gathered| bits(&window, &indices, gathered));
+            agrees(&|gathered| bits_with(&window, &indices, gathered, |indices| word(&window, indices)));
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the processor has the instructions.
+                agrees(&|gathered| unsafe { x86::bits_avx2(&window, &indices, gathered) });
+            }
+        }
+    }
+}
