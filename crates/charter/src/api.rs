@@ -1,0 +1,233 @@
+//! All that a firm, an operator or the auditor can ask of a server, and the answers. Every request may
+//! be sent again without harm.
+
+use gridlock_book::FirmTag;
+use gridlock_sharing::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AuditShare, BookId, CharterId, Deposit, Endorsed, Enrolment, Invalid, PublicKey, Receipt, RunId,
+    ScheduleMode, SecretKey, Signable, Signature, SignedHeader, StatementBundle, Status,
+};
+
+/// A request. Variants are only ever added at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Anyone. Answered by [`Response::Status`], even while the server catches up.
+    Status,
+    /// A firm saves a book. Answered by [`Response::Receipt`] once the log has admitted it.
+    Save(Box<Deposit>),
+    /// A firm or the auditor asks for what is theirs.
+    Ask(SignedQuestion),
+    /// Operators enrol firms. Answered by [`Response::Enrolled`] once the log has the batch.
+    Enrol(Endorsed<Enrolment>),
+    /// Five operators close a run early. Answered by [`Response::Closed`] once it is closed.
+    Close(Endorsed<EarlyClose>),
+}
+
+/// An answer. Variants are only ever added at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// No, and why. Nothing has changed, unless the reason is [`Refusal::NotYet`].
+    Refused(Refusal),
+    /// See [`Request::Status`].
+    Status(Box<Status>),
+    /// See [`Request::Save`].
+    Receipt(Box<Receipt>),
+    /// See [`Request::Enrol`].
+    Enrolled {
+        /// The places in the batch of the records that are not in force, in ascending order.
+        rejected: Vec<u32>,
+    },
+    /// See [`Request::Close`].
+    Closed,
+    /// See [`Question::Account`].
+    Account(Box<Account>),
+    /// See [`Question::Book`].
+    Book(Box<Deposit>),
+    /// See [`Question::Statement`].
+    Statement(Box<StatementBundle>),
+    /// See [`Question::Audit`].
+    Audit(Box<AuditShare>),
+}
+
+/// An operator's wish that a run close now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EarlyClose {
+    /// The open run. Naming it makes a replay harmless.
+    pub run: RunId,
+    /// When its solver stops.
+    pub mode: ScheduleMode,
+}
+
+impl Signable for EarlyClose {
+    const NAMESPACE: &'static str = "gridlock v1 early close";
+}
+
+/// What only one party may ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Where does this firm stand?
+    Account(FirmTag),
+    /// One of the firm's books, as it was deposited with this server, seeds and all.
+    Book(FirmTag, BookId),
+    /// The firm's statement from a published run.
+    Statement(FirmTag, RunId),
+    /// This server's share of a published run's audit.
+    Audit(RunId),
+}
+
+impl Question {
+    /// The firm whose current key must have signed, or `None` where it is the auditor's.
+    pub fn firm(&self) -> Option<FirmTag> {
+        match *self {
+            Self::Account(firm) | Self::Book(firm, _) | Self::Statement(firm, _) => Some(firm),
+            Self::Audit(_) => None,
+        }
+    }
+}
+
+/// Names one TLS connection. Both ends derive it from the handshake (RFC 9266), and nobody else can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Session(pub [u8; 32]);
+
+/// A question, signed for one server on one connection. A server cannot pass it on to collect the
+/// seeds that it lacks, and a copy is worthless later. No clock is involved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedQuestion {
+    /// The question.
+    pub question: Question,
+    /// The asker's signature.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Asking(ServerId, Session, Question);
+
+impl Signable for Asking {
+    const NAMESPACE: &'static str = "gridlock v1 question";
+}
+
+impl SignedQuestion {
+    /// Signs a question to `server` on `session`.
+    pub fn new(
+        charter: CharterId,
+        server: ServerId,
+        session: Session,
+        question: Question,
+        key: &SecretKey,
+    ) -> Self {
+        Self { question, signature: key.sign(charter, &Asking(server, session, question)) }
+    }
+
+    /// Checks that `key` asked this of `server` on `session`.
+    pub fn verify(
+        &self,
+        charter: CharterId,
+        server: ServerId,
+        session: Session,
+        key: &PublicKey,
+    ) -> Result<(), Invalid> {
+        key.verify(charter, &Asking(server, session, self.question), &self.signature)
+    }
+}
+
+/// Where a firm stands, by one server's word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// The generation of its enrolment.
+    pub generation: u32,
+    /// Its quota.
+    pub max_slots: u32,
+    /// The sequence number of its newest admitted book, even if that has expired; 0 before the first.
+    pub sequence: u64,
+    /// Its newest admitted book, while that is kept.
+    pub book: Option<SignedHeader>,
+    /// The run for which books are being taken.
+    pub open_run: RunId,
+    /// The latest published run.
+    pub published: Option<RunId>,
+    /// The published runs for which it has a statement that is still kept, oldest first.
+    pub statements: Vec<RunId>,
+}
+
+/// Why a server said no.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request cannot be decoded.
+    #[error("the request is malformed")]
+    Malformed,
+    /// The request comes from another release.
+    #[error("this server speaks version {supported} of the protocol: use a matching release")]
+    Version {
+        /// What the server speaks.
+        supported: u8,
+    },
+    /// The request is longer than this server reads.
+    #[error("the request is over the limit of {max_bytes} bytes")]
+    TooLarge {
+        /// The limit.
+        max_bytes: u64,
+    },
+    /// The request does not hold together.
+    #[error("the request is invalid: {0}")]
+    Invalid(#[from] Invalid),
+    /// Nobody has this tag.
+    #[error("the firm is not enrolled: ask the operators to enrol it")]
+    UnknownFirm,
+    /// The signature is not the right party's, or was made for another server or connection.
+    #[error("the request is not signed by the enrolled key: if the key was replaced, use the new one")]
+    Unauthorised,
+    /// The book has more slots than the firm may use.
+    #[error("the book is over the firm's quota of {max_slots} slots: ask the operators to raise it")]
+    OverQuota {
+        /// The quota.
+        max_slots: u32,
+    },
+    /// The firm has used up its books for the open run.
+    #[error("the firm has sent too many books for this run: send again after the cutoff")]
+    TooManyBooks,
+    /// A book with this sequence number or a later one was admitted.
+    #[error("the firm has already saved a book with sequence number {newest}: this one is old")]
+    Superseded {
+        /// The sequence number of the newest.
+        newest: u64,
+    },
+    /// The book leaves out more runs than the servers can subtract.
+    #[error("the book must account for run {run} at least: fetch the statements, then send again")]
+    TooFarBehind {
+        /// The earliest run that it may name.
+        run: RunId,
+    },
+    /// The run has not been published, or a request names a run that lies ahead.
+    #[error("that run has not been published")]
+    NotPublished,
+    /// The run is published, and the firm had no book in it.
+    #[error("the firm had no book in that run")]
+    NotInRun,
+    /// What was asked for never existed, or has been erased.
+    #[error("that is not kept, or no longer")]
+    NotKept,
+    /// The log has not decided yet. It may still.
+    #[error("the servers have not agreed yet")]
+    NotYet,
+    /// The server is overloaded.
+    #[error("the server is busy")]
+    Busy,
+    /// The server is catching up, or cannot use its disk.
+    #[error("the server is unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl Refusal {
+    /// Whether the same request may soon succeed.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::NotYet | Self::Busy | Self::Unavailable(_))
+    }
+}
+
+impl From<Refusal> for Response {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}

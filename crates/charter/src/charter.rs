@@ -1,0 +1,218 @@
+//! The charter: the one public file on which operators and firms agree beforehand.
+
+use std::{fs, io, path::Path};
+
+use gridlock_sharing::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, PublicKey, SERVERS, Schedule, VERSION, WITNESSES, encoding::fixed_bytes};
+
+fixed_bytes! {
+    /// Names a cooperative: the hash of its terms, leaving out where the servers are to be found, so
+    /// that an operator can move without a new founding.
+    CharterId
+}
+
+/// What a charter says. This is the TOML file, before it is checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The file's format.
+    pub version: u8,
+    /// The cooperative's name.
+    pub name: String,
+    /// The ISO 4217 code of the one currency that it clears.
+    pub currency: String,
+    /// Who may learn each run's total, its upper bound and whether it fell back.
+    pub auditor: Option<PublicKey>,
+    /// When runs close.
+    pub schedule: Schedule,
+    /// What is kept, and what is allowed.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Servers 1 to 7, in order.
+    #[serde(rename = "operator")]
+    pub operators: Vec<Operator>,
+}
+
+/// One of the seven.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    /// Who runs the server.
+    pub name: String,
+    /// Its identity.
+    pub key: PublicKey,
+    /// Where firms reach it, as `host:port`.
+    pub address: String,
+    /// Where the other servers reach it for the log and for repairs.
+    pub peer_address: String,
+    /// Where the other servers reach it to compute a run.
+    pub run_address: String,
+}
+
+/// The charter's limits. Periods count runs, not days, so that no clock can make a server erase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// A book that is not replaced takes part in this many runs.
+    pub book_expiry_runs: u32,
+    /// Statements of this many latest runs can be fetched.
+    pub statement_retention_runs: u32,
+    /// The most slots in any book. A firm's enrolment may allow it fewer.
+    pub max_book_slots: u32,
+    /// How many books one firm may save between two cutoffs.
+    pub max_books_a_run: u32,
+    /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
+    /// can replace a key can read that firm's book.
+    pub enrolment_signatures: u8,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            book_expiry_runs: 30,
+            statement_retention_runs: 35,
+            max_book_slots: 1 << 23,
+            max_books_a_run: 100,
+            enrolment_signatures: WITNESSES as u8,
+        }
+    }
+}
+
+impl Terms {
+    /// Terms with the usual limits, no auditor and no cutoffs.
+    pub fn new(name: &str, currency: &str, operators: Vec<Operator>) -> Self {
+        Self {
+            version: VERSION,
+            name: name.into(),
+            currency: currency.into(),
+            auditor: None,
+            schedule: Schedule::on_request(),
+            limits: Limits::default(),
+            operators,
+        }
+    }
+
+    fn check(&self) -> Result<(), CharterError> {
+        let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
+        let Self { version, currency, schedule, limits, operators, .. } = self;
+        require(*version == VERSION, CharterError::Version(*version))?;
+        require(operators.len() == SERVERS, CharterError::NotSeven(operators.len()))?;
+        let is_code = currency.len() == 3 && currency.bytes().all(|letter| letter.is_ascii_uppercase());
+        require(is_code, CharterError::Currency(currency.clone()))?;
+        require(schedule.zone().is_some(), CharterError::TimeZone(schedule.time_zone.clone()))?;
+        require(self.auditor.is_none_or(|key| key.is_usable()), CharterError::Key("the auditor".into()))?;
+        for (i, operator) in operators.iter().enumerate() {
+            let is_new = operators[..i].iter().all(|earlier| earlier.key != operator.key);
+            require(is_new && operator.key.is_usable(), CharterError::Key(operator.name.clone()))?;
+            for address in [&operator.address, &operator.peer_address, &operator.run_address] {
+                let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+                require(has_port, CharterError::Address(address.clone()))?;
+            }
+        }
+        let signers = usize::from(limits.enrolment_signatures);
+        require((WITNESSES..=SERVERS).contains(&signers), CharterError::EnrolmentSignatures)?;
+        let counts = [
+            limits.book_expiry_runs,
+            limits.statement_retention_runs,
+            limits.max_book_slots,
+            limits.max_books_a_run,
+        ];
+        require(!counts.contains(&0), CharterError::ZeroLimit)
+    }
+}
+
+/// Terms that have been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charter {
+    id: CharterId,
+    terms: Terms,
+}
+
+impl Charter {
+    /// Checks the terms.
+    pub fn new(terms: Terms) -> Result<Self, CharterError> {
+        terms.check()?;
+        let Terms { version, name, currency, auditor, schedule, limits, operators } = &terms;
+        let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
+        let id =
+            Digest::of("gridlock v1 charter", &(version, name, currency, auditor, schedule, limits, keys));
+        Ok(Self { id: CharterId(id.0), terms })
+    }
+
+    /// Reads a charter's text.
+    pub fn from_toml(text: &str) -> Result<Self, CharterError> {
+        Self::new(toml::from_str(text)?)
+    }
+
+    /// Reads a charter's file.
+    pub fn load(path: &Path) -> Result<Self, CharterError> {
+        Self::from_toml(&fs::read_to_string(path)?)
+    }
+
+    /// The text of its file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(&self.terms).expect("terms are plain tables")
+    }
+
+    /// What every signature in this cooperative is bound to.
+    pub fn id(&self) -> CharterId {
+        self.id
+    }
+
+    /// What it says.
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// Its limits.
+    pub fn limits(&self) -> &Limits {
+        &self.terms.limits
+    }
+
+    /// Who runs a server, and where.
+    pub fn operator(&self, server: ServerId) -> &Operator {
+        &self.terms.operators[server.index()]
+    }
+
+    /// The server that has this identity.
+    pub fn server_with(&self, key: &PublicKey) -> Option<ServerId> {
+        ServerId::ALL.into_iter().find(|&server| self.operator(server).key == *key)
+    }
+}
+
+/// Why a file is not a charter.
+#[derive(Debug, thiserror::Error)]
+pub enum CharterError {
+    /// It cannot be read.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// It is not TOML, or lacks something. The message names the line.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// It comes from another release.
+    #[error("the charter has version {0}, and this program reads version {VERSION}")]
+    Version(u8),
+    /// It lists too many or too few operators.
+    #[error("a charter lists exactly seven operators, not {0}")]
+    NotSeven(usize),
+    /// The currency is not a code.
+    #[error("the currency must be three capital letters such as EUR, not {0:?}")]
+    Currency(String),
+    /// The time zone is unknown.
+    #[error("unknown time zone {0:?}: use an IANA name such as Europe/Ljubljana")]
+    TimeZone(String),
+    /// A key is mistyped, or listed twice.
+    #[error("the key of {0} is not a valid public key, or is listed twice")]
+    Key(String),
+    /// An address lacks its port.
+    #[error("the address {0:?} must be host:port")]
+    Address(String),
+    /// Two operators could enrol on their own.
+    #[error("limits.enrolment_signatures must be from {WITNESSES} to {SERVERS}")]
+    EnrolmentSignatures,
+    /// A limit would forbid everything.
+    #[error("no limit may be zero")]
+    ZeroLimit,
+}

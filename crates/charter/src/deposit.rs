@@ -1,0 +1,175 @@
+//! A sealed book, as its firm hands it to one server.
+
+use std::{fmt, sync::Arc};
+
+use gridlock_book::{FirmTag, Shape};
+use gridlock_sharing::{Commitments, HeldSeeds, Label, Pair, Seed, Seeds, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{CharterId, Digest, Invalid, PublicKey, RunId, Signable, Signature, encoding::fixed_bytes};
+
+fixed_bytes! {
+    /// Names a book: the hash of its header, which fixes everything else.
+    BookId
+}
+
+/// All that is public about a book. It is small, so that it can go in the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookHeader {
+    /// The owner.
+    pub firm: FirmTag,
+    /// Higher than that of the firm's every earlier book, so that none of those can be replayed.
+    pub sequence: u64,
+    /// The amounts show all setoffs up to this published run, and none from later ones.
+    pub accounts_for: Option<RunId>,
+    /// The padded size.
+    pub shape: Shape,
+    /// The length of the annex.
+    pub annex_bytes: u64,
+    /// Unique to this book. With the firm's key it gives the seeds.
+    pub salt: Digest,
+    /// The hash of the seeds' commitments.
+    pub commitments: Digest,
+    /// The hash of the sealed slots.
+    pub blob: Digest,
+    /// The hash of the sealed annex.
+    pub annex: Digest,
+}
+
+impl Signable for BookHeader {
+    const NAMESPACE: &'static str = "gridlock v1 book";
+}
+
+impl BookHeader {
+    /// The longest annex, for each slot.
+    pub const MAX_ANNEX_BYTES_A_SLOT: u64 = 512;
+    /// How far a sequence number may jump, so that a thief of the key cannot use them all up.
+    pub const MAX_SEQUENCE_STEP: u64 = 1 << 20;
+
+    /// The label under which every book's slots are sealed. No two books share seeds.
+    pub fn blob_label() -> Label {
+        Label::new("book", &[])
+    }
+
+    /// The book's name.
+    pub fn id(&self) -> BookId {
+        BookId(Digest::of("gridlock v1 book id", self).0)
+    }
+
+    /// Checks what can be checked without knowing the firm's past.
+    pub fn check(&self) -> Result<(), Invalid> {
+        let fits = self.annex_bytes <= Self::MAX_ANNEX_BYTES_A_SLOT * self.shape.slots() as u64;
+        if self.shape.is_valid() && fits && self.sequence > 0 { Ok(()) } else { Err(Invalid::Shape) }
+    }
+
+    /// Whether this book may follow the firm's newest, whose sequence number is `newest` (0 if none).
+    pub fn follows(&self, newest: u64) -> bool {
+        self.sequence > newest && self.sequence - newest <= Self::MAX_SEQUENCE_STEP
+    }
+
+    /// Whether `seed` is the one that `pair` lacks, by the commitments of this book's body.
+    pub fn admits(&self, body: &BookBody, pair: Pair, seed: &Seed) -> bool {
+        body.commitments.admits(&self.firm.0.to_le_bytes(), &self.salt.0, pair, seed)
+    }
+}
+
+/// A header with its firm's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: BookHeader,
+    /// By the key that the firm had at the time.
+    pub signature: Signature,
+}
+
+impl SignedHeader {
+    /// Checks the signature.
+    pub fn verify(&self, charter: CharterId, key: &PublicKey) -> Result<(), Invalid> {
+        key.verify(charter, &self.header, &self.signature)
+    }
+}
+
+/// The bulk of a book. It is the same at every server, and says nothing without all 21 seeds.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookBody {
+    /// They fix the seeds, so that a firm cannot deal inconsistent shares.
+    pub commitments: Commitments,
+    /// The slots, sealed under [`BookHeader::blob_label`].
+    #[serde(with = "serde_bytes")]
+    pub blob: Vec<u8>,
+    /// Names, numbers and dates, sealed for the firm's own recovery. The circuit never reads it.
+    #[serde(with = "serde_bytes")]
+    pub annex: Vec<u8>,
+}
+
+impl BookBody {
+    /// Seals a book's slots and its annex.
+    pub fn seal(firm: FirmTag, salt: Digest, seeds: &Seeds, mut blob: Vec<u8>, mut annex: Vec<u8>) -> Self {
+        seeds.seal(&BookHeader::blob_label(), &mut blob);
+        mask_annex(seeds, &mut annex);
+        Self { commitments: seeds.commit(&firm.0.to_le_bytes(), &salt.0), blob, annex }
+    }
+
+    /// The slots and the annex, given the right seeds.
+    pub fn unseal(&self, seeds: &Seeds) -> (Vec<u8>, Vec<u8>) {
+        let (mut slots, mut annex) = (self.blob.clone(), self.annex.clone());
+        seeds.unseal(&BookHeader::blob_label(), &mut slots);
+        mask_annex(seeds, &mut annex);
+        (slots, annex)
+    }
+
+    /// The hashes of the commitments, the blob and the annex.
+    pub fn digests(&self) -> [Digest; 3] {
+        let commitments = Digest::of("gridlock v1 commitments", &self.commitments);
+        [commitments, Digest::of_bytes(&self.blob), Digest::of_bytes(&self.annex)]
+    }
+
+    /// Checks that this is the body which `header` names.
+    pub fn check(&self, header: &BookHeader) -> Result<(), Invalid> {
+        let matches = self.blob.len() == header.shape.book_bytes()
+            && self.annex.len() as u64 == header.annex_bytes
+            && self.digests() == [header.commitments, header.blob, header.annex];
+        if matches { Ok(()) } else { Err(Invalid::Contents) }
+    }
+}
+
+/// Nobody computes on an annex, so one keystream does, under a key that takes all 21 seeds to make.
+fn mask_annex(seeds: &Seeds, annex: &mut [u8]) {
+    let mut key = blake3::Hasher::new_derive_key("gridlock v1 annex key");
+    for pair in Pair::all() {
+        key.update(seeds.get(pair).expose());
+    }
+    Seed::from_bytes(key.finalize().into()).prg(&Label::new("annex", &[])).mask_bytes(annex);
+}
+
+/// All that one server keeps of one book.
+///
+/// Only the header is signed, and once for all seven. A server still cannot pass its deposit on to
+/// another, for it lacks five of the other's seeds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The header.
+    pub signed: SignedHeader,
+    /// The body.
+    pub body: Arc<BookBody>,
+    /// This server's 15 seeds.
+    pub seeds: HeldSeeds,
+}
+
+impl Deposit {
+    /// Checks everything but the signature: the header's ranges, the body, and that the seeds are
+    /// those committed to for `server`.
+    pub fn check(&self, server: ServerId) -> Result<(), Invalid> {
+        let header = &self.signed.header;
+        header.check()?;
+        self.body.check(header)?;
+        let admitted = self.seeds.iter().all(|(pair, seed)| header.admits(&self.body, pair, seed));
+        if self.seeds.server() == server && admitted { Ok(()) } else { Err(Invalid::Seed) }
+    }
+}
+
+impl fmt::Debug for Deposit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Deposit").field("header", &self.signed.header).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,131 @@
+//! When runs close, and how long their solver goes on.
+
+use jiff::{Timestamp, civil::Time, tz::TimeZone};
+use serde::{Deserialize, Serialize};
+
+/// Numbers the runs from 1, without gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+impl RunId {
+    /// A cooperative's first run.
+    pub const FIRST: Self = Self(1);
+
+    /// The run after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The run after `last`, where `None` stands before all runs.
+    pub fn after(last: Option<Self>) -> Self {
+        last.map_or(Self::FIRST, Self::next)
+    }
+}
+
+impl std::fmt::Display for RunId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// When a run's solver stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ScheduleMode {
+    /// After a schedule that depends on the public shape alone.
+    Fixed,
+    /// Once the result is proved optimal. Servers learn how long that took.
+    UntilOptimal,
+}
+
+/// The charter's timetable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    /// An IANA name, such as `Europe/Ljubljana`.
+    pub time_zone: String,
+    /// Every day but the last of a month. Without it, those days have no run.
+    pub nightly: Option<CutoffRule>,
+    /// The last day of each month. Without it, that day is like any other.
+    pub month_end: Option<CutoffRule>,
+}
+
+/// One kind of run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CutoffRule {
+    /// The local time at which it closes.
+    pub cutoff: Time,
+    /// When its solver stops.
+    pub mode: ScheduleMode,
+}
+
+/// The moment at which one run closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutoff {
+    /// When.
+    pub at: Timestamp,
+    /// When that run's solver stops.
+    pub mode: ScheduleMode,
+}
+
+impl Schedule {
+    /// No cutoffs: runs close only when five operators ask.
+    pub fn on_request() -> Self {
+        Self { time_zone: "UTC".into(), nightly: None, month_end: None }
+    }
+
+    /// The time zone, from the database built into this program, so that the servers agree whatever
+    /// their systems hold.
+    pub fn zone(&self) -> Option<TimeZone> {
+        TimeZone::get(&self.time_zone).ok()
+    }
+
+    /// The first cutoff strictly after `time`. A cutoff that the change to summer time skips comes an
+    /// hour later; one that the change back repeats counts the first time only.
+    pub fn cutoff_after(&self, time: Timestamp) -> Option<Cutoff> {
+        let zone = self.zone()?;
+        let yesterday = time.to_zoned(zone.clone()).date().yesterday().ok()?;
+        yesterday.series(jiff::Span::new().days(1)).take(34).find_map(|day| {
+            let rule = self.month_end.filter(|_| day == day.last_of_month()).or(self.nightly)?;
+            let at = zone.to_timestamp(day.to_datetime(rule.cutoff)).ok()?;
+            (at > time).then_some(Cutoff { at, mode: rule.mode })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn next(schedule: &Schedule, time: &str) -> Option<(String, ScheduleMode)> {
+        schedule.cutoff_after(time.parse().unwrap()).map(|cutoff| (cutoff.at.to_string(), cutoff.mode))
+    }
+
+    #[test]
+    fn cutoffs_follow_month_ends_and_summer_time() {
+        use ScheduleMode::*;
+        let rule = |hour, minute, mode| Some(CutoffRule { cutoff: Time::constant(hour, minute, 0, 0), mode });
+        let mut schedule = Schedule {
+            time_zone: "Europe/Ljubljana".into(),
+            nightly: rule(2, 30, Fixed),
+            month_end: rule(18, 0, UntilOptimal),
+        };
+        for (now, at, mode) in [
+            ("2027-01-04T01:29:59Z", "2027-01-04T01:30:00Z", Fixed),
+            ("2027-01-04T01:30:00Z", "2027-01-05T01:30:00Z", Fixed),
+            ("2028-02-28T12:00:00Z", "2028-02-29T17:00:00Z", UntilOptimal),
+            ("2027-03-27T12:00:00Z", "2027-03-28T01:30:00Z", Fixed),
+            ("2026-10-24T12:00:00Z", "2026-10-25T00:30:00Z", Fixed),
+            ("2026-10-25T00:30:00Z", "2026-10-26T01:30:00Z", Fixed),
+        ] {
+            assert_eq!(next(&schedule, now), Some((at.into(), mode)), "after {now}");
+        }
+        schedule.nightly = None;
+        assert_eq!(
+            next(&schedule, "2026-12-31T17:00:00Z"),
+            Some(("2027-01-31T17:00:00Z".into(), UntilOptimal))
+        );
+        assert_eq!(next(&Schedule::on_request(), "2027-01-01T00:00:00Z"), None);
+    }
+}

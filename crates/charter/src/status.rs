@@ -1,0 +1,93 @@
+//! What a server says of itself to anyone who asks. It is that server's word alone, and holds nothing
+//! secret.
+
+use gridlock_sharing::ServerId;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cutoff, RunId};
+
+/// One server's view.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether it votes and answers.
+    pub health: Health,
+    /// The other servers that it has heard from lately.
+    pub peers: Vec<ServerId>,
+    /// How much of the log it has applied.
+    pub log_height: u64,
+    /// Firms enrolled.
+    pub firms: u64,
+    /// Books that would be in the open run if it closed now.
+    pub books: u64,
+    /// Books in the log that it has yet to copy from its peers.
+    pub books_missing: u64,
+    /// The run for which books are being taken.
+    pub open_run: Option<RunId>,
+    /// When that run closes, unless operators close it earlier.
+    pub next_cutoff: Option<Cutoff>,
+    /// The latest run whose statements it hands out.
+    pub published: Option<RunId>,
+    /// The run in progress, or else the last one.
+    pub run: Option<RunStatus>,
+    /// The most memory that its process has used.
+    pub peak_rss_bytes: u64,
+}
+
+/// Whether a server takes part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It has just started, and is checking with its peers or catching up.
+    #[default]
+    CatchingUp,
+    /// It votes and answers.
+    Serving,
+    /// It cannot make progress, for this reason.
+    Paused(String),
+}
+
+/// How a run is going.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunStatus {
+    /// Which run.
+    pub run: RunId,
+    /// What it is doing, or why it waits.
+    pub phase: String,
+    /// From 0 to 1.
+    pub progress: f64,
+    /// When this server saw it close.
+    pub closed_at: Option<Timestamp>,
+    /// When this server saw it published.
+    pub published_at: Option<Timestamp>,
+    /// The five that compute.
+    pub committee: Vec<ServerId>,
+    /// Which committees failed, and why.
+    pub strikes: Vec<String>,
+    /// Segments that were dropped and done again.
+    pub segments_redone: u64,
+    /// What this server has sent for the run.
+    pub bytes_sent: u64,
+    /// AND gates so far, an exchanged bit counted as two.
+    pub and_gates: u64,
+    /// Sequential layers so far.
+    pub layers: u64,
+}
+
+impl RunStatus {
+    /// A run of which nothing else is known yet.
+    pub fn new(run: RunId) -> Self {
+        Self {
+            run,
+            phase: String::new(),
+            progress: 0.0,
+            closed_at: None,
+            published_at: None,
+            committee: Vec::new(),
+            strikes: Vec::new(),
+            segments_redone: 0,
+            bytes_sent: 0,
+            and_gates: 0,
+            layers: 0,
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! TLS pinned to the charter's keys, and requests and answers over it.
+//!
+//! There is no certificate authority: see [`tls`]. A [`Link`] carries any number of calls at once to a
+//! server that runs [`serve`], as opaque bytes. [`Link::request`] and [`serve_api`] are the same for
+//! the charter's [`Request`](gridlock_charter::Request) and [`Response`](gridlock_charter::Response).
+
+mod budget;
+mod frame;
+mod link;
+mod listener;
+pub mod tls;
+
+pub use self::{
+    link::{Link, NetError},
+    listener::{Caller, ListenerLimits, serve, serve_api},
+};

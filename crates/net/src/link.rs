@@ -1,0 +1,250 @@
+//! The caller's end: one connection to one server, made when needed and made again when lost.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridlock_charter::{
+    Charter, DecodeError, Refusal, Request, Response, SecretKey, ServerId, Session, decode, encode,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    net::TcpStream,
+    sync::{mpsc, oneshot},
+    task::AbortHandle,
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    frame::{self, Frame, Kind},
+    tls,
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long after a failed connection, calls fail at once and leave the server alone.
+const REDIAL_PAUSE: Duration = Duration::from_millis(200);
+/// A connection is given up when a call times out after this long with nothing heard on it at all.
+const SILENCE: Duration = Duration::from_secs(2);
+/// The longest answer: a book at the listener's usual limit, with room to spare.
+const MAX_ANSWER_BYTES: usize = 512 << 20;
+
+/// Why a call has no answer. The request may or may not have been carried out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// No connection could be made.
+    #[error("cannot be reached: {0}")]
+    Unreachable(String),
+    /// Whoever is at that address does not hold the key in the charter.
+    #[error("does not hold the key that the charter lists for it")]
+    WrongKey,
+    /// The connection broke.
+    #[error("the connection was lost")]
+    Lost,
+    /// The time is up.
+    #[error("did not answer in time")]
+    TimedOut,
+    /// The listener had no room.
+    #[error("is busy")]
+    Busy,
+    /// The request is longer than the listener reads.
+    #[error("takes requests of {max_bytes} bytes at most")]
+    TooLarge {
+        /// The limit.
+        max_bytes: u32,
+    },
+    /// The answer cannot be decoded.
+    #[error("sent an answer that cannot be read: {0}")]
+    Unreadable(#[from] DecodeError),
+}
+
+/// A way to call one server. Any number of tasks can share it, and a call may be dropped at any time.
+pub struct Link {
+    address: String,
+    connector: TlsConnector,
+    state: tokio::sync::Mutex<State>,
+}
+
+enum State {
+    New,
+    Open(Arc<Connection>),
+    Failed(Instant, NetError),
+}
+
+impl Link {
+    /// To a server's public address.
+    pub fn to_api(charter: &Charter, server: ServerId) -> Self {
+        Self::new(&charter.operator(server).address, tls::client_config(charter, server, None))
+    }
+
+    /// To a server's peer address, as another server.
+    pub fn to_peer(charter: &Charter, server: ServerId, identity: &SecretKey) -> Self {
+        Self::new(&charter.operator(server).peer_address, tls::client_config(charter, server, Some(identity)))
+    }
+
+    /// To any `host:port`. Nothing happens until the first call.
+    pub fn new(address: &str, config: Arc<rustls::ClientConfig>) -> Self {
+        Self { address: address.into(), connector: config.into(), state: State::New.into() }
+    }
+
+    /// Makes one request of the public API. It is built late, so that it can be signed for the
+    /// connection that will carry it.
+    pub async fn request(
+        &self,
+        patience: Duration,
+        request: impl FnOnce(Session) -> Request,
+    ) -> Result<Response, NetError> {
+        match self.call_with(patience, |session| encode(&request(session))).await {
+            Ok(answer) => Ok(decode(&answer)?),
+            Err(NetError::Busy) => Ok(Refusal::Busy.into()),
+            Err(NetError::TooLarge { max_bytes }) => {
+                Ok(Refusal::TooLarge { max_bytes: max_bytes.into() }.into())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Sends bytes and waits for the answer, for `patience` in all. It never sends them twice.
+    pub async fn call(&self, patience: Duration, request: Vec<u8>) -> Result<Vec<u8>, NetError> {
+        self.call_with(patience, |_| request).await
+    }
+
+    async fn call_with(
+        &self,
+        patience: Duration,
+        request: impl FnOnce(Session) -> Vec<u8>,
+    ) -> Result<Vec<u8>, NetError> {
+        let deadline = Instant::now() + patience;
+        let connection = timeout_at(deadline, self.connection()).await.map_err(|_| NetError::TimedOut)??;
+        let heard = connection.calls.heard.load(Relaxed);
+        timeout_at(deadline, connection.call(request)).await.unwrap_or_else(|_| {
+            // The other machine may have vanished without a word, and TCP takes minutes to notice.
+            if patience >= SILENCE && connection.calls.heard.load(Relaxed) == heard {
+                connection.task.abort();
+            }
+            Err(NetError::TimedOut)
+        })
+    }
+
+    async fn connection(&self) -> Result<Arc<Connection>, NetError> {
+        let mut state = self.state.lock().await;
+        match &*state {
+            State::Open(connection) if !connection.requests.is_closed() => return Ok(connection.clone()),
+            State::Failed(when, error) if when.elapsed() < REDIAL_PAUSE => return Err(error.clone()),
+            _ => {}
+        }
+        let dialled = match timeout(CONNECT_TIMEOUT, self.dial()).await {
+            Ok(Ok(connection)) => Ok(Arc::new(connection)),
+            Ok(Err(error)) => Err(match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+                Some(rustls::Error::InvalidCertificate(_)) => NetError::WrongKey,
+                _ => NetError::Unreachable(error.to_string()),
+            }),
+            Err(_) => Err(NetError::TimedOut),
+        };
+        *state = dialled.clone().map_or_else(|error| State::Failed(Instant::now(), error), State::Open);
+        dialled
+    }
+
+    async fn dial(&self) -> io::Result<Connection> {
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        let stream = self.connector.connect(tls::server_name(), stream).await?;
+        let session = tls::session(stream.get_ref().1)?;
+        let (from, to) = tokio::io::split(stream);
+        let (requests, queue) = mpsc::channel(16);
+        let calls = Arc::new(Calls::default());
+        let task = tokio::spawn({
+            let calls = calls.clone();
+            async move {
+                tokio::select! {
+                    ended = calls.read_answers(from) => ended,
+                    ended = frame::write_all(to, queue) => ended,
+                }
+            }
+        });
+        Ok(Connection { session, requests, calls, task: task.abort_handle() })
+    }
+}
+
+/// Dropping it closes the queue, and so the socket once all that was queued is written.
+struct Connection {
+    session: Session,
+    requests: mpsc::Sender<Frame<()>>,
+    calls: Arc<Calls>,
+    task: AbortHandle,
+}
+
+impl Connection {
+    async fn call(&self, request: impl FnOnce(Session) -> Vec<u8>) -> Result<Vec<u8>, NetError> {
+        let place = self.requests.reserve().await.map_err(|_| NetError::Lost)?;
+        let (sender, answer) = oneshot::channel();
+        let call = self.calls.next.fetch_add(1, Relaxed);
+        self.calls.waiting().insert(call, sender);
+        let _forget = Forget(&self.calls, call);
+        place.send(Frame { kind: Kind::Payload, call, payload: request(self.session), _held: () });
+        tokio::select! {
+            biased;
+            answer = answer => answer.unwrap_or(Err(NetError::Lost)),
+            () = self.requests.closed() => Err(NetError::Lost),
+        }
+    }
+}
+
+type Waiting = HashMap<u32, oneshot::Sender<Result<Vec<u8>, NetError>>>;
+
+#[derive(Default)]
+struct Calls {
+    next: AtomicU32,
+    /// Changes whenever something arrives.
+    heard: AtomicU32,
+    waiting: Mutex<Waiting>,
+}
+
+impl Calls {
+    fn waiting(&self) -> MutexGuard<'_, Waiting> {
+        self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn read_answers(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
+        loop {
+            let head = frame::read_head(from.read_u8().await?, &mut from).await?;
+            if head.bytes > MAX_ANSWER_BYTES {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            self.heard.fetch_add(1, Relaxed);
+            let is_awaited = |_| {
+                self.heard.fetch_add(1, Relaxed);
+                self.waiting().contains_key(&head.call)
+            };
+            let Some(payload) = frame::read_payload(&mut from, head.bytes, is_awaited).await? else {
+                continue;
+            };
+            let answer = match head.kind {
+                Kind::Payload => Ok(payload),
+                Kind::Busy => Err(NetError::Busy),
+                Kind::TooLarge => {
+                    let limit = payload.try_into().map_err(|_| io::ErrorKind::InvalidData)?;
+                    Err(NetError::TooLarge { max_bytes: u32::from_le_bytes(limit) })
+                }
+            };
+            if let Some(caller) = self.waiting().remove(&head.call) {
+                caller.send(answer).ok();
+            }
+        }
+    }
+}
+
+/// Takes a call off the list when its caller stops waiting.
+struct Forget<'a>(&'a Calls, u32);
+
+impl Drop for Forget<'_> {
+    fn drop(&mut self) {
+        self.0.waiting().remove(&self.1);
+    }
+}
