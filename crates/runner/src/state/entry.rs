@@ -1,0 +1,144 @@
+//! What a server can say about a run in the log.
+
+use std::collections::BTreeMap;
+
+use gridlock_charter::{Digest, Publication, RunId, Signature};
+use gridlock_sharing::{Pair, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::servers::Servers;
+
+/// One server's vote. The log authenticates its author. Saying the same thing twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunEntry {
+    /// The run that it speaks of.
+    pub run: RunId,
+    /// The round that it speaks of. A vote for any other than the current round is void.
+    pub round: u32,
+    /// What it says.
+    pub vote: Vote,
+}
+
+/// What a server says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// I hold my shares of the last checkpoint, or of the input, and could sit in a committee.
+    Ready {
+        /// Fresh, and kept in memory only, so that no attempt outlives a restart.
+        nonce: Nonce,
+    },
+    /// Five are ready and I have waited a moment for the others: seat the best committee on hand.
+    Proceed,
+    /// All committees on hand have failed and I have waited a timeout for others: try them again.
+    Refill,
+    /// My committee failed.
+    Complain(Complaint),
+    /// This checkpoint is verified and on my disk.
+    Checkpoint {
+        /// Counts only if all five name the same.
+        checkpoint: Checkpoint,
+        /// The members that kept me waiting since the last one.
+        stragglers: Servers,
+    },
+    /// This result is verified and on my disk.
+    Finish(Box<Outcome>),
+    /// I have seen the log fix the result.
+    Release {
+        /// Mine, on the outcome's publication.
+        signature: Signature,
+        /// The seeds of the release pad that I hold.
+        seeds: BTreeMap<Pair, RevealedSeed>,
+    },
+}
+
+/// A member's part in an attempt's id.
+pub type Nonce = [u8; 32];
+
+/// A seed of a release pad, which is a secret no longer.
+pub type RevealedSeed = [u8; 32];
+
+/// The state of a run between two segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Counts from 1 within the run.
+    pub number: u32,
+    /// Lists everything that the checkpoint consists of.
+    pub manifest: BlobRef,
+    /// How far the run had come, in millionths.
+    pub progress_ppm: u32,
+}
+
+/// A finished run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// What the servers sign for the firms.
+    pub publication: Publication,
+    /// Lists everything that a server needs to answer them.
+    pub manifest: BlobRef,
+    /// AND gates in the whole circuit, an exchanged bit counted as two.
+    pub and_gates: u64,
+    /// Its sequential layers.
+    pub layers: u64,
+}
+
+/// Names public bytes that are kept outside the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlobRef {
+    /// Their hash.
+    pub digest: Digest,
+    /// Their length, so that a peer cannot send without end.
+    pub bytes: u64,
+}
+
+/// One member's word on why its committee failed. It may be a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Complaint {
+    /// What it saw.
+    pub fault: Fault,
+    /// From whom, if it can tell.
+    pub accused: Option<ServerId>,
+}
+
+/// The ways in which a committee fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    /// A connection could not be made in time.
+    #[error("a member could not be reached")]
+    Unreachable,
+    /// A connection broke.
+    #[error("a connection broke")]
+    Disconnected,
+    /// Not even a heartbeat came for a whole timeout.
+    #[error("a member fell silent")]
+    Silent,
+    /// Messages came, but under the throughput floor.
+    #[error("the committee fell under the throughput floor")]
+    Crawling,
+    /// A message was malformed, or a verification failed. Somebody lied, or has broken hardware.
+    #[error("a check failed")]
+    CheckFailed,
+    /// Members vouched for different checkpoints or results.
+    #[error("members vouched for different things")]
+    Disagreed,
+    /// A member did not vouch for a checkpoint or result that others did.
+    #[error("a member did not vouch in time")]
+    DidNotVouch,
+    /// The complainant was seated under a nonce that it no longer holds.
+    #[error("a member was restarted")]
+    Restarted,
+    /// The complainant cannot go on, for example because its disk is full.
+    #[error("a member had a local error")]
+    Local,
+}
+
+impl Fault {
+    /// A complaint that names a server.
+    pub fn by(self, accused: ServerId) -> Complaint {
+        Complaint { fault: self, accused: Some(accused) }
+    }
+
+    /// A complaint that names nobody.
+    pub fn by_someone(self) -> Complaint {
+        Complaint { fault: self, accused: None }
+    }
+}

@@ -1,0 +1,239 @@
+//! The rules of a run, played by scripted voters.
+
+use gridlock_charter::{Operator, SecretKey, Terms};
+use proptest::prelude::*;
+
+use super::*;
+
+const RUN: RunId = RunId::FIRST;
+
+struct Log {
+    charter: Charter,
+    keys: Vec<SecretKey>,
+    release: Seeds,
+    state: RunState,
+}
+
+fn servers(numbers: &[u8]) -> Servers {
+    numbers.iter().map(|&number| ServerId::new(number).unwrap()).collect()
+}
+
+impl Log {
+    fn new() -> Self {
+        let keys: Vec<_> = (0..7).map(|i| SecretKey::from_bytes(&[i; 32])).collect();
+        let operator = |key: &SecretKey| Operator {
+            name: "operator".into(),
+            key: key.public(),
+            address: "localhost:1".into(),
+            peer_address: "localhost:2".into(),
+            run_address: "localhost:3".into(),
+        };
+        let charter = Charter::new(Terms::new("test", "EUR", keys.iter().map(operator).collect())).unwrap();
+        let mut state = RunState::default();
+        state.begin(RUN);
+        Self { charter, keys, release: Seeds::deal(), state }
+    }
+
+    fn active(&self) -> &ActiveRun {
+        self.state.active().unwrap()
+    }
+
+    /// Each of `voters` casts `vote` for the round that is current when the first does.
+    fn cast(&mut self, voters: Servers, vote: Vote) {
+        let entry = self.active().entry(vote);
+        for voter in voters.iter() {
+            self.state.apply(&self.charter, voter, &entry);
+        }
+    }
+
+    fn committee(&self) -> Option<Servers> {
+        match &self.active().stage {
+            Stage::Computing(attempt) => Some(attempt.members()),
+            _ => None,
+        }
+    }
+
+    fn roll_call(&mut self, alive: Servers) -> Option<Servers> {
+        self.cast(alive, Vote::Ready { nonce: [0; 32] });
+        self.cast(alive, Vote::Proceed);
+        self.committee()
+    }
+
+    fn complain(&mut self, from: ServerId, accused: Option<ServerId>) {
+        self.cast([from].into_iter().collect(), Vote::Complain(Complaint { fault: Fault::Silent, accused }));
+    }
+
+    fn checkpoint(&self, contents: u8, stragglers: Servers) -> Vote {
+        let manifest = BlobRef { digest: Digest([contents; 32]), bytes: 1 };
+        let checkpoint = Checkpoint { number: self.active().next_checkpoint(), manifest, progress_ppm: 0 };
+        Vote::Checkpoint { checkpoint, stragglers }
+    }
+
+    fn outcome(&self) -> Box<Outcome> {
+        let (owner, object) = Publication::release_context(RUN);
+        let publication = Publication {
+            run: RUN,
+            attempt: [1; 32],
+            root: Digest([2; 32]),
+            firms: 0,
+            release: self.release.commit(owner, &object),
+            audit: Digest([3; 32]),
+            blocks: 0,
+            certified: None,
+        };
+        let manifest = BlobRef { digest: Digest([4; 32]), bytes: 1 };
+        Box::new(Outcome { publication, manifest, and_gates: 0, layers: 0 })
+    }
+
+    fn hand_in(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
+        let signature = self.keys[signer.index()].sign(self.charter.id(), &self.outcome().publication);
+        let seeds = seeds.held_by(from).iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
+        let entry = self.active().entry(Vote::Release { signature, seeds });
+        self.state.apply(&self.charter, from, &entry)
+    }
+
+    /// How many committees `liars` can spoil, if they always report first and blame as `frame` says.
+    fn failures_caused_by(&mut self, liars: Servers, mut frame: impl FnMut() -> Option<ServerId>) -> u32 {
+        loop {
+            let round = self.active().round;
+            for vote in [Vote::Ready { nonce: [1; 32] }, Vote::Proceed, Vote::Refill] {
+                self.cast(liars, vote);
+            }
+            self.cast(liars.others(), Vote::Ready { nonce: [0; 32] });
+            match self.committee().unwrap().iter().find(|&member| liars.contains(member)) {
+                Some(liar) => self.complain(liar, frame()),
+                None => return round,
+            }
+        }
+    }
+}
+
+#[test]
+fn servers_that_are_down_are_never_seated() {
+    for alive in Servers::committees() {
+        let mut log = Log::new();
+        assert_eq!(log.roll_call(alive), Some(alive));
+        assert_eq!(log.active().setbacks, Setbacks::default());
+    }
+}
+
+#[test]
+fn with_four_servers_it_pauses_and_a_fifth_resumes_it() {
+    let mut log = Log::new();
+    assert_eq!(log.roll_call(servers(&[1, 3, 5, 7])), None);
+    log.cast(servers(&[1, 3, 5, 7]), Vote::Refill);
+    assert_eq!(log.roll_call(servers(&[6])), Some(servers(&[1, 3, 5, 6, 7])));
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
+}
+
+#[test]
+fn a_struck_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
+    let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    log.roll_call(alive);
+    log.complain(ServerId::ALL[0], None);
+    assert_eq!(log.roll_call(alive), None);
+    log.cast(servers(&[1, 2]), Vote::Refill);
+    assert_eq!(log.committee(), None);
+    log.cast(servers(&[3]), Vote::Refill);
+    assert_eq!((log.committee(), log.active().timeout()), (Some(alive), 2 * FIRST_TIMEOUT));
+}
+
+#[test]
+fn stand_bys_and_old_rounds_count_for_nothing() {
+    let mut log = Log::new();
+    let first = log.roll_call(Servers::ALL).unwrap();
+    let complaint = log.active().entry(Vote::Complain(Fault::Silent.by_someone()));
+    log.cast(first.others(), complaint.vote.clone());
+    log.cast(first.others(), log.checkpoint(9, Servers::ALL));
+    assert_eq!(log.committee(), Some(first));
+
+    log.cast(first, complaint.vote.clone());
+    log.roll_call(Servers::ALL);
+    let before = log.state.clone();
+    for server in ServerId::ALL {
+        log.state.apply(&log.charter, server, &complaint);
+    }
+    assert_eq!((&log.state, before.active().unwrap().setbacks.segments_redone), (&before, 1));
+}
+
+#[test]
+fn a_checkpoint_takes_all_five_and_outlives_its_committee() {
+    let mut log = Log::new();
+    let committee = log.roll_call(Servers::ALL).unwrap();
+    let last = committee.iter().last().unwrap();
+    let vote = log.checkpoint(1, Servers::default());
+    log.cast(committee.without(last), vote.clone());
+    log.cast(committee.without(last), vote.clone());
+    assert_eq!(log.active().checkpoint, None);
+    log.cast(committee, vote);
+    let first = log.active().checkpoint;
+    assert!(first.is_some());
+
+    log.cast(committee.without(last), log.checkpoint(2, Servers::default()));
+    log.cast(committee, log.checkpoint(3, Servers::default()));
+    assert_eq!(log.active().setbacks.strikes[0].complaint.fault, Fault::Disagreed);
+    assert_eq!(log.active().checkpoint, first);
+}
+
+#[test]
+fn three_members_can_swap_a_straggler_out_and_two_cannot() {
+    let mut log = Log::new();
+    let committee = log.roll_call(Servers::ALL).unwrap();
+    let slow = committee.iter().last().unwrap();
+    for accusers in [2, 3] {
+        let named = log.checkpoint(0, [slow].into_iter().collect());
+        let silent = log.checkpoint(0, Servers::default());
+        log.cast(committee.iter().take(accusers).collect(), named);
+        log.cast(committee, silent);
+        assert_eq!(log.committee().is_none(), accusers == 3);
+    }
+    assert!(!log.roll_call(Servers::ALL).unwrap().contains(slow));
+    assert_eq!((log.active().next_checkpoint(), log.active().setbacks.segments_redone), (3, 0));
+}
+
+#[test]
+fn a_fixed_result_cannot_be_struck_and_goes_out_with_five_true_signatures_and_all_seeds() {
+    let mut log = Log::new();
+    let committee = log.roll_call(Servers::ALL).unwrap();
+    let [one, two, three, four, five, six, seven] = ServerId::ALL;
+    let release = log.release.clone();
+    assert_eq!(log.hand_in(one, one, &release), None);
+
+    log.cast(committee, Vote::Finish(log.outcome()));
+    log.cast(committee, Vote::Complain(Fault::CheckFailed.by_someone()));
+    assert!(matches!(&log.active().stage, Stage::Releasing(release) if release.seeds.is_empty()));
+
+    assert_eq!(log.hand_in(one, two, &Seeds::deal()), None);
+    for server in [three, four, five, six] {
+        assert_eq!(log.hand_in(server, server, &release), None);
+    }
+    assert_eq!(log.hand_in(seven, seven, &Seeds::deal()), Some(RUN));
+    let published = &log.state.published()[&RUN];
+    published.certificate.verify(&log.charter, QUORUM).unwrap().check_release(&published.release()).unwrap();
+}
+
+#[test]
+fn each_nonce_changes_the_attempt() {
+    let attempt = |odd_one: Option<ServerId>| {
+        let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+        log.cast(odd_one.into_iter().collect(), Vote::Ready { nonce: [1; 32] });
+        log.roll_call(alive);
+        let Stage::Computing(attempt) = &log.active().stage else { panic!("nobody was seated") };
+        attempt.id
+    };
+    assert!(ServerId::ALL[..5].iter().all(|&member| attempt(Some(member)) != attempt(None)));
+}
+
+proptest! {
+    #[test]
+    fn one_liar_costs_three_failures_at_most_and_two_cost_twenty(
+        liars in [0..7_usize, 0..7],
+        framed in prop::collection::vec(0..8_usize, 21),
+    ) {
+        let liars: Servers = liars.into_iter().map(|i| ServerId::ALL[i]).collect();
+        let (mut log, mut framed) = (Log::new(), framed.into_iter());
+        let failures = log.failures_caused_by(liars, || ServerId::ALL.get(framed.next()?).copied());
+        prop_assert!(failures <= [3, 20][liars.len() - 1]);
+        prop_assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
+    }
+}
