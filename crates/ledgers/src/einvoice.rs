@@ -1,0 +1,172 @@
+//! EN 16931 electronic invoices, in both of the standard's syntaxes.
+//!
+//! The two differ only in where they keep each business term (BT), so each is a table of paths.
+//! This is not a validator. The parser refuses a DTD, and with it entity bombs and outside entities.
+
+use roxmltree::{Document, Node};
+
+use crate::date::parse_date;
+use crate::money::parse_amount;
+use crate::record::{Kind, Parties, Party, Reading, Record};
+use crate::settings::key;
+use crate::{DateOrder, DecimalMark, Problem};
+
+/// The credit notes of code list UNTDID 1001.
+const CREDIT_NOTES: [&str; 11] = ["81", "83", "261", "262", "296", "308", "381", "396", "420", "458", "532"];
+const CORRECTED_INVOICE: &str = "384";
+
+/// Paths of local names. `*` is any element.
+struct Syntax {
+    format: &'static str,
+    /// BT-1
+    number: &'static str,
+    /// BT-2
+    issued: &'static str,
+    /// BT-3
+    type_code: &'static str,
+    /// BT-5
+    currency: &'static str,
+    /// BT-9
+    due: &'static str,
+    /// BT-25
+    preceding: &'static str,
+    /// BT-59
+    payee_name: &'static str,
+    /// BT-115, which is net of what was paid in advance.
+    amount_due: &'static str,
+    seller: &'static str,
+    buyer: &'static str,
+    /// Below a party, best first: BT-27 or BT-44, then the trading name.
+    names: [&'static str; 2],
+    /// Below a party: BT-31 or BT-48, but not the national tax number that may stand beside it.
+    vat_id: for<'a> fn(Node<'a, 'a>) -> Option<Node<'a, 'a>>,
+}
+
+const UBL: Syntax = Syntax {
+    format: "e-invoice (UBL)",
+    number: "ID",
+    issued: "IssueDate",
+    type_code: "InvoiceTypeCode",
+    currency: "DocumentCurrencyCode",
+    due: "DueDate",
+    preceding: "BillingReference/InvoiceDocumentReference/ID",
+    payee_name: "PayeeParty/PartyName/Name",
+    amount_due: "LegalMonetaryTotal/PayableAmount",
+    seller: "AccountingSupplierParty/Party",
+    buyer: "AccountingCustomerParty/Party",
+    names: ["PartyLegalEntity/RegistrationName", "PartyName/Name"],
+    vat_id: |party| {
+        let is_vat = |id: &Node| id.parent().is_some_and(|scheme| text_at(scheme, "TaxScheme/ID") == "VAT");
+        select(party, "PartyTaxScheme/CompanyID").into_iter().find(is_vat)
+    },
+};
+
+const CII: Syntax = Syntax {
+    format: "e-invoice (CII)",
+    number: "ExchangedDocument/ID",
+    issued: "ExchangedDocument/IssueDateTime/DateTimeString",
+    type_code: "ExchangedDocument/TypeCode",
+    currency: "*/ApplicableHeaderTradeSettlement/InvoiceCurrencyCode",
+    due: "*/ApplicableHeaderTradeSettlement/SpecifiedTradePaymentTerms/DueDateDateTime/DateTimeString",
+    preceding: "*/ApplicableHeaderTradeSettlement/InvoiceReferencedDocument/IssuerAssignedID",
+    payee_name: "*/ApplicableHeaderTradeSettlement/PayeeTradeParty/Name",
+    amount_due: "*/*/SpecifiedTradeSettlementHeaderMonetarySummation/DuePayableAmount",
+    seller: "*/ApplicableHeaderTradeAgreement/SellerTradeParty",
+    buyer: "*/ApplicableHeaderTradeAgreement/BuyerTradeParty",
+    names: ["Name", "SpecifiedLegalOrganization/TradingBusinessName"],
+    vat_id: |party| {
+        select(party, "SpecifiedTaxRegistration/ID")
+            .into_iter()
+            .find(|id| id.attribute("schemeID") == Some("VA"))
+    },
+};
+
+pub(crate) fn read(xml: &str) -> Reading {
+    let document = match Document::parse(xml) {
+        Ok(document) => document,
+        Err(error) => return Reading::failed(error.pos().row as usize, Problem::BadXml(error.to_string())),
+    };
+    let root = document.root_element();
+    let syntax = match root.tag_name().name() {
+        "Invoice" | "CreditNote" => &UBL,
+        "CrossIndustryInvoice" => &CII,
+        _ => return Reading::failed(line_of(root), Problem::NotAnEInvoice),
+    };
+    let mut reading = Reading { format: syntax.format, ..Reading::default() };
+    match syntax.record(root) {
+        Ok(record) => reading.records.push(record),
+        Err(problem) => reading.problems.push(problem),
+    }
+    reading
+}
+
+impl Syntax {
+    fn record(&self, root: Node) -> Result<Record, (usize, Problem)> {
+        let required = |path, what| {
+            select(root, path).first().copied().ok_or_else(|| (line_of(root), Problem::Missing(what)))
+        };
+        let number = required(self.number, "invoice number")?;
+        let amount = required(self.amount_due, "amount due")?;
+        let currency = text(required(self.currency, "currency")?);
+        let seller = self.party(required(self.seller, "seller")?);
+        let buyer = self.party(required(self.buyer, "buyer")?);
+        let amount_cents = parse_amount(text(amount), Some(DecimalMark::Point))
+            .map_err(|_| (line_of(amount), Problem::BadAmount(text(amount).to_owned())))?
+            .cents;
+
+        let type_code = text_at(root, self.type_code);
+        let is_credit =
+            root.has_tag_name("CreditNote") || CREDIT_NOTES.contains(&type_code) || amount_cents < 0;
+        let payee = text_at(root, self.payee_name);
+        let kind = if is_credit {
+            Kind::Credit
+        } else if !payee.is_empty() && key(payee) != key(&seller.name) {
+            // The claim may have been sold to a factor, and is then not the seller's to set off.
+            Kind::Excluded(Problem::Assigned { number: text(number).to_owned(), payee: payee.to_owned() })
+        } else {
+            Kind::Invoice
+        };
+        // A final invoice also names earlier ones, its instalments, but leaves them standing.
+        let amends = is_credit || type_code == CORRECTED_INVOICE;
+        let amended = if amends { select(root, self.preceding) } else { Vec::new() };
+
+        Ok(Record {
+            line: line_of(number),
+            kind,
+            parties: Parties::Document { seller, buyer },
+            number: text(number).to_owned(),
+            amount_cents,
+            currency: currency.to_owned(),
+            issued: parse_date(text_at(root, self.issued), DateOrder::DayFirst),
+            due: parse_date(text_at(root, self.due), DateOrder::DayFirst),
+            amends: amended.into_iter().map(|node| text(node).to_owned()).collect(),
+        })
+    }
+
+    fn party(&self, party: Node) -> Party {
+        let name = self.names.iter().map(|path| text_at(party, path)).find(|name| !name.is_empty());
+        Party {
+            name: name.unwrap_or_default().to_owned(),
+            id: (self.vat_id)(party).map(text).unwrap_or_default().to_owned(),
+        }
+    }
+}
+
+fn select<'a>(from: Node<'a, 'a>, path: &str) -> Vec<Node<'a, 'a>> {
+    path.split('/').fold(vec![from], |nodes, step| {
+        let children = nodes.iter().flat_map(Node::children);
+        children.filter(|child| step == "*" || child.tag_name().name() == step).collect()
+    })
+}
+
+fn text<'a>(node: Node<'a, 'a>) -> &'a str {
+    node.text().unwrap_or_default().trim()
+}
+
+fn text_at<'a>(from: Node<'a, 'a>, path: &str) -> &'a str {
+    select(from, path).first().copied().map(text).unwrap_or_default()
+}
+
+fn line_of(node: Node) -> usize {
+    node.document().text_pos_at(node.range().start).row as usize
+}

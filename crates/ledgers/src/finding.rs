@@ -1,0 +1,177 @@
+//! Everything that a file holds and the book will not, in words that say what to do.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::ser::SerializeStruct;
+use serde::{Serialize, Serializer};
+
+use crate::Money;
+
+/// A line of a file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The file's name, as it was given.
+    pub file: Arc<str>,
+    /// Counted from 1, as an editor does.
+    pub line: usize,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.file, self.line)
+    }
+}
+
+/// How much a finding matters. The most pressing comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Something that may belong in the book could not be used. Send only if the user says so.
+    Error,
+    /// Something is open, but is not a debt that the cooperative can clear.
+    LeftOut,
+    /// Nothing is lost.
+    Note,
+}
+
+/// What was found. Each message is written for the bookkeeper.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Problem {
+    #[error("this is a spreadsheet or an archive. Save it as CSV, or unpack it")]
+    Spreadsheet,
+    #[error("this is a PDF. Use the e-invoice's XML, or export a CSV file from your accounts")]
+    Pdf,
+    #[error("the columns are not recognised. Say which hold the contact, the number and the open amount")]
+    UnknownColumns,
+    #[error("the file does not say whether these are payables or receivables. Please choose")]
+    UnknownSide,
+    #[error("the XML cannot be read: {0}")]
+    BadXml(String),
+    #[error("this XML is not an invoice in UBL or CII")]
+    NotAnEInvoice,
+    #[error("a quotation mark is never closed, so the rows after it cannot be read")]
+    OpenQuote,
+    #[error("the row has {found} cells and the header {expected}. Is there a comma outside quotation marks?")]
+    WrongWidth { found: usize, expected: usize },
+    #[error("the {0} is missing")]
+    Missing(&'static str),
+    #[error("\"{0}\" should be \"payable\" or \"receivable\"")]
+    BadSide(String),
+    #[error("\"{0}\" is not an amount in whole cents")]
+    BadAmount(String),
+    #[error("\"{0}\" could be in thousands or have decimals. Write it with two decimals")]
+    AmbiguousAmount(String),
+    #[error("{0} is more than one invoice may be")]
+    TooLarge(Money),
+    #[error("the invoice number \"{0}\" was damaged by a spreadsheet. Export the file again")]
+    DamagedNumber(String),
+    #[error("the file's total is {stated}, but its rows add up to {summed}. Was it cut or edited?")]
+    WrongTotal { stated: Money, summed: Money },
+    #[error("no firm id is known for \"{0}\". Give its id, or say that it is not a member")]
+    UnknownContact(String),
+    #[error(
+        "neither the seller \"{seller}\" nor the buyer \"{buyer}\" has your id. If one is you, give it your id"
+    )]
+    NotOurs { seller: String, buyer: String },
+    #[error("the other firm has your own id")]
+    OwnId,
+    #[error("invoice {number} is also at {other} with another amount, so neither is used")]
+    Conflict { number: String, other: Place },
+
+    #[error(
+        "{number} is a credit of {amount}. Allocate it to an invoice in your accounts, then export again"
+    )]
+    Credit { number: String, amount: Money },
+    #[error(
+        "invoice {number} is changed by {by}, so its amount is in doubt. Take it from your accounts instead"
+    )]
+    Amended { number: String, by: Place },
+    #[error("invoice {number} is in {currency}, which the cooperative does not clear")]
+    OtherCurrency { number: String, currency: String },
+    #[error("invoice {number} is to be paid to {payee}, not to the seller")]
+    Assigned { number: String, payee: String },
+    #[error("this is a \"{0}\", not an invoice")]
+    NotAnInvoice(String),
+    #[error("invoice {number} is \"{status}\"")]
+    NotApproved { number: String, status: String },
+
+    #[error("nothing is open on invoice {0}")]
+    Settled(String),
+    #[error("\"{0}\" is not a member")]
+    NotAMember(String),
+    #[error("invoice {number} is already at {first}, and is counted once")]
+    Repeated { number: String, first: Place },
+    #[error("\"{0}\" is not a date. The invoice is used without it")]
+    BadDate(String),
+    #[error("the id {0} has no country letters, unlike yours. It is used as it is")]
+    NoCountry(String),
+    #[error("an e-invoice does not show later payments. Keep only unpaid ones in the folder")]
+    PaymentsUnknown,
+}
+
+impl Problem {
+    /// A name for programs, which stays the same when the message is reworded.
+    pub fn code(&self) -> &'static str {
+        self.class().0
+    }
+
+    /// How much it matters.
+    pub fn severity(&self) -> Severity {
+        self.class().1
+    }
+
+    fn class(&self) -> (&'static str, Severity) {
+        use Severity::{Error, LeftOut, Note};
+        match self {
+            Self::Spreadsheet | Self::Pdf | Self::NotAnEInvoice => ("unsupported_file", Error),
+            Self::UnknownColumns => ("unknown_columns", Error),
+            Self::UnknownSide => ("unknown_side", Error),
+            Self::BadXml(_) => ("bad_xml", Error),
+            Self::OpenQuote | Self::WrongWidth { .. } | Self::BadSide(_) => ("bad_row", Error),
+            Self::Missing(_) => ("missing_field", Error),
+            Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::TooLarge(_) => ("bad_amount", Error),
+            Self::DamagedNumber(_) => ("damaged_number", Error),
+            Self::WrongTotal { .. } => ("wrong_total", Error),
+            Self::UnknownContact(_) => ("unknown_contact", Error),
+            Self::NotOurs { .. } => ("not_ours", Error),
+            Self::OwnId => ("own_id", Error),
+            Self::Conflict { .. } => ("conflict", Error),
+            Self::Credit { .. } => ("credit_note", LeftOut),
+            Self::Amended { .. } => ("amended", LeftOut),
+            Self::OtherCurrency { .. } => ("other_currency", LeftOut),
+            Self::Assigned { .. } => ("assigned", LeftOut),
+            Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
+            Self::NotApproved { .. } => ("not_approved", LeftOut),
+            Self::Settled(_) => ("settled", Note),
+            Self::NotAMember(_) => ("not_a_member", Note),
+            Self::Repeated { .. } => ("duplicate", Note),
+            Self::BadDate(_) => ("bad_date", Note),
+            Self::NoCountry(_) => ("no_country", Note),
+            Self::PaymentsUnknown => ("payments_unknown", Note),
+        }
+    }
+}
+
+/// A problem and where it is.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{place}: {problem}")]
+pub struct Finding {
+    /// Where.
+    pub place: Place,
+    /// What.
+    pub problem: Problem,
+}
+
+impl Serialize for Finding {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut finding = serializer.serialize_struct("Finding", 5)?;
+        finding.serialize_field("file", &*self.place.file)?;
+        finding.serialize_field("line", &self.place.line)?;
+        finding.serialize_field("severity", &self.problem.severity())?;
+        finding.serialize_field("code", self.problem.code())?;
+        finding.serialize_field("message", &self.problem.to_string())?;
+        finding.end()
+    }
+}

@@ -1,0 +1,227 @@
+//! Amounts, from text to whole cents and back. No float is involved, and nothing is rounded.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Signs that stand for a currency, with the currencies that use each.
+const SYMBOLS: [(&str, &[&str]); 7] = [
+    ("€", &["EUR"]),
+    ("£", &["GBP"]),
+    ("$", &["USD", "CAD", "AUD", "NZD", "SGD", "HKD", "MXN"]),
+    ("¥", &["JPY", "CNY"]),
+    ("₹", &["INR"]),
+    ("KR", &["SEK", "NOK", "DKK", "ISK"]),
+    ("ZŁ", &["PLN"]),
+];
+
+/// What separates the cents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DecimalMark {
+    /// `1,234.50`
+    Point,
+    /// `1.234,50`
+    Comma,
+}
+
+impl DecimalMark {
+    /// The mark that a file's amounts prove, if some prove one and none proves the other.
+    pub(crate) fn infer<'a>(amounts: impl Iterator<Item = &'a str>) -> Option<Self> {
+        let mut proofs = amounts.filter_map(|text| {
+            let digits = Written::split(text)?.digits;
+            match (cents(digits, Self::Point), cents(digits, Self::Comma)) {
+                // `12.345` is not a whole number of cents with a point, but that proves no comma.
+                _ if is_ambiguous(digits) => None,
+                (Some(_), None) => Some(Self::Point),
+                (None, Some(_)) => Some(Self::Comma),
+                _ => None,
+            }
+        });
+        let first = proofs.next()?;
+        proofs.all(|mark| mark == first).then_some(first)
+    }
+}
+
+/// An amount as a file gives it.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Amount {
+    pub cents: i64,
+    /// The currency's sign or code, if one was written beside the digits.
+    pub currency: String,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum AmountError {
+    Unreadable,
+    /// It could be out by a factor of a thousand.
+    Ambiguous,
+}
+
+/// Reads `1,234.50`, `(1.234,50 €)`, `CHF 1'234.50`, `1 234,50-` and their kin.
+pub(crate) fn parse_amount(text: &str, mark: Option<DecimalMark>) -> Result<Amount, AmountError> {
+    let Written { digits, is_negative, currency } = Written::split(text).ok_or(AmountError::Unreadable)?;
+    let cents = match mark {
+        Some(mark) => cents(digits, mark),
+        None if is_ambiguous(digits) => return Err(AmountError::Ambiguous),
+        None => cents(digits, DecimalMark::Point).or_else(|| cents(digits, DecimalMark::Comma)),
+    };
+    let cents = cents.ok_or(AmountError::Unreadable)?;
+    Ok(Amount { cents: if is_negative { -cents } else { cents }, currency })
+}
+
+/// Whether a sign or code, as written in a file, can mean the currency with this ISO 4217 code.
+pub(crate) fn denotes(written: &str, code: &str) -> bool {
+    let (written, code) = (written.to_uppercase(), code.to_uppercase());
+    written == code || SYMBOLS.iter().any(|(sign, codes)| *sign == written && codes.contains(&code.as_str()))
+}
+
+/// An amount taken apart.
+struct Written<'a> {
+    digits: &'a str,
+    is_negative: bool,
+    currency: String,
+}
+
+impl<'a> Written<'a> {
+    fn split(text: &'a str) -> Option<Self> {
+        let is_digit = |c: char| c.is_ascii_digit();
+        let (first, last) = (text.find(is_digit)?, text.rfind(is_digit)?);
+        let first = first - usize::from(text[..first].ends_with(['.', ',']));
+        let around = text[..first].chars().chain(text[last + 1..].chars()).filter(|c| !c.is_whitespace());
+        let (signs, currency): (String, String) = around.partition(|c| "()+-\u{2212}".contains(*c));
+        let is_negative = match signs.as_str() {
+            "" | "+" => false,
+            "-" | "\u{2212}" | "()" => true,
+            _ => return None,
+        };
+        // Anything else, such as the `CR` of `12.00 CR` or the `k` of `5k`, would change the amount.
+        let is_currency = currency.is_empty()
+            || (currency.len() == 3 && currency.bytes().all(|byte| byte.is_ascii_uppercase()))
+            || SYMBOLS.iter().any(|(sign, _)| *sign == currency.to_uppercase());
+        is_currency.then_some(Self { digits: &text[first..=last], is_negative, currency })
+    }
+}
+
+/// `1,234` and `12.500`: one mark, with three digits after it.
+fn is_ambiguous(digits: &str) -> bool {
+    digits.split_once(['.', ',']).is_some_and(|(whole, rest)| {
+        let is_group = rest.len() == 3 && rest.bytes().all(|byte| byte.is_ascii_digit());
+        is_group && (1..=3).contains(&whole.len()) && !whole.starts_with('0')
+    })
+}
+
+fn cents(digits: &str, mark: DecimalMark) -> Option<i64> {
+    let (mark, separator) = match mark {
+        DecimalMark::Point => ('.', ','),
+        DecimalMark::Comma => (',', '.'),
+    };
+    let (whole, fraction) = digits.split_once(mark).unwrap_or((digits, ""));
+    let groups: Vec<&str> = whole.split([separator, '\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}']).collect();
+    if let [first, middle @ .., last] = groups.as_slice() {
+        // Indian amounts have groups of two in the middle.
+        let is_grouped = (1..=3).contains(&first.len())
+            && !first.starts_with('0')
+            && middle.iter().all(|group| (2..=3).contains(&group.len()))
+            && last.len() == 3;
+        if !is_grouped {
+            return None;
+        }
+    }
+    if fraction.bytes().skip(2).any(|byte| byte != b'0') {
+        return None;
+    }
+    let hundredths = fraction.chars().chain(['0'; 2]).take(2);
+    let mut digits = groups.iter().flat_map(|group| group.chars()).chain(hundredths);
+    digits.try_fold(0i64, |cents, digit| cents.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()))
+}
+
+/// Shows cents as `1,234.50`, or with `{:#}` as `1234.50` for programs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Money(i128);
+
+impl Money {
+    /// This many cents.
+    pub fn cents(cents: impl Into<i128>) -> Self {
+        Self(cents.into())
+    }
+}
+
+impl fmt::Display for Money {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cents = self.0.unsigned_abs();
+        let whole = (cents / 100).to_string();
+        let mut text = String::from(if self.0 < 0 { "-" } else { "" });
+        for (i, digit) in whole.chars().enumerate() {
+            if i > 0 && (whole.len() - i).is_multiple_of(3) && !f.alternate() {
+                text.push(',');
+            }
+            text.push(digit);
+        }
+        f.pad(&format!("{text}.{:02}", cents % 100))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::DecimalMark::{Comma, Point};
+    use super::*;
+
+    fn read(text: &str, mark: Option<DecimalMark>) -> Result<i64, AmountError> {
+        parse_amount(text, mark).map(|amount| amount.cents)
+    }
+
+    #[test]
+    fn reads_what_ledgers_write() {
+        for (text, cents) in [
+            ("1234.5", 123_450),
+            ("1,234.50", 123_450),
+            ("1.234,50 €", 123_450),
+            ("CHF 1'234.50", 123_450),
+            ("1\u{202f}234,50", 123_450),
+            ("12,34,567.00", 123_456_700),
+            ("1234.5000", 123_450),
+            ("($1,234.50)", -123_450),
+            ("-€0.07", -7),
+            ("19,99-", -1999),
+            (".5", 50),
+            ("0.290", 29),
+            ("1,234,567", 123_456_700),
+        ] {
+            assert_eq!(read(text, None), Ok(cents), "{text}");
+        }
+    }
+
+    #[test]
+    fn refuses_rather_than_guesses() {
+        for text in
+            ["", "-", "1.2E+5", "12.00 CR", "5k", "1,2,3", "1234.567", "(5", "--5", "1 2", &"9".repeat(30)]
+        {
+            assert_eq!(read(text, None), Err(AmountError::Unreadable), "{text}");
+        }
+        assert_eq!(read("1,250", None), Err(AmountError::Ambiguous));
+        assert_eq!(read("1,250", Some(Point)), Ok(125_000));
+        assert_eq!(read("1,250", Some(Comma)), Ok(125));
+        assert_eq!(read("12,50", Some(Point)), Err(AmountError::Unreadable));
+    }
+
+    #[test]
+    fn a_file_proves_its_mark() {
+        assert_eq!(DecimalMark::infer(["1.250", "7", "19,99"].into_iter()), Some(Comma));
+        assert_eq!(DecimalMark::infer(["1.250", "12.345"].into_iter()), None);
+        assert_eq!(DecimalMark::infer(["1.25", "19,99"].into_iter()), None);
+    }
+
+    proptest! {
+        #[test]
+        fn reads_back_what_it_shows(cents in -(1i64 << 60)..1 << 60, shift in 0..60) {
+            let money = Money::cents(cents >> shift);
+            let german = money.to_string().replace(',', "_").replace('.', ",").replace('_', ".");
+            for text in [format!("{money}"), format!("{money:#}"), german] {
+                prop_assert_eq!(read(&text, None), Ok(cents >> shift));
+            }
+        }
+    }
+}

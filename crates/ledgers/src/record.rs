@@ -1,0 +1,62 @@
+//! What a reader hands to the review: a file's content, understood but not yet judged.
+
+use gridlock_book::Side;
+use jiff::civil::Date;
+
+use crate::{Preview, Problem};
+
+/// One file, read.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// What kind of file it turned out to be.
+    pub format: &'static str,
+    pub records: Vec<Record>,
+    /// Each with its line.
+    pub problems: Vec<(usize, Problem)>,
+    /// Titles, headings, totals and the further items of an invoice.
+    pub other_lines: Vec<usize>,
+    /// The top of a table, for choosing its columns.
+    pub preview: Option<Preview>,
+}
+
+impl Reading {
+    pub fn failed(line: usize, problem: Problem) -> Self {
+        Self { format: "not read", problems: vec![(line, problem)], ..Self::default() }
+    }
+}
+
+/// One document: usually an invoice.
+pub(crate) struct Record {
+    pub line: usize,
+    pub kind: Kind,
+    pub parties: Parties,
+    pub number: String,
+    pub amount_cents: i64,
+    /// A code or a sign. Empty means the cooperative's own.
+    pub currency: String,
+    pub issued: Option<Date>,
+    pub due: Option<Date>,
+    /// The numbers of earlier invoices that this document corrects or credits.
+    pub amends: Vec<String>,
+}
+
+pub(crate) enum Kind {
+    Invoice,
+    Credit,
+    /// Not a debt between the two parties, for this reason.
+    Excluded(Problem),
+}
+
+pub(crate) enum Parties {
+    /// A ledger is kept from its owner's point of view.
+    Ledger { side: Side, other: Party },
+    /// An e-invoice is the same file for both firms.
+    Document { seller: Party, buyer: Party },
+}
+
+#[derive(Default)]
+pub(crate) struct Party {
+    pub name: String,
+    /// A VAT number or the like. It may be empty.
+    pub id: String,
+}

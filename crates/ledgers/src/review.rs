@@ -1,0 +1,305 @@
+//! Decides which records become invoices, by the same rules whatever file they came from.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use gridlock_book::{Invoice, MAX_AMOUNT_CENTS, Side, normalise_firm_id, normalise_number};
+use jiff::civil::Date;
+use serde::Serialize;
+
+use crate::money::denotes;
+use crate::record::{Kind, Parties, Party, Record};
+use crate::settings::key;
+use crate::{Finding, Money, Place, Preview, Problem, Settings, Severity, Source};
+
+/// Whose invoices are being read.
+#[derive(Clone, Copy)]
+pub struct Firm<'a> {
+    /// The id under which the firm is enrolled.
+    pub id: &'a str,
+    /// The cooperative's currency, as an ISO 4217 code.
+    pub currency: &'a str,
+}
+
+/// What a set of files holds.
+pub struct Import {
+    /// The invoices for the book, oldest first. No two have the same side, firm and number.
+    pub invoices: Vec<Invoice>,
+    /// Everything else, the most pressing first, and then by file and line.
+    pub findings: Vec<Finding>,
+    /// One for each source, in order.
+    pub files: Vec<FileSummary>,
+    /// The names that need a firm id, and how many documents wait for each.
+    pub unknown_contacts: BTreeMap<String, usize>,
+}
+
+/// How one file was understood.
+#[derive(Serialize)]
+pub struct FileSummary {
+    /// Its name.
+    pub name: String,
+    /// Its kind, in words.
+    pub format: &'static str,
+    /// How many of the book's invoices came from it.
+    pub invoices: usize,
+    /// The lines taken for titles, headings, totals or the further items of an invoice.
+    pub other_lines: Vec<usize>,
+    /// The top of the table, if it is one.
+    pub preview: Option<Preview>,
+}
+
+/// One side of a book in sum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Total {
+    /// How many invoices.
+    pub count: usize,
+    /// What is open on them.
+    pub amount_cents: u64,
+}
+
+impl Total {
+    /// Sums the invoices on one side.
+    pub fn of(invoices: &[Invoice], side: Side) -> Self {
+        invoices.iter().filter(|invoice| invoice.side == side).fold(Self::default(), |total, invoice| Self {
+            count: total.count + 1,
+            amount_cents: total.amount_cents.saturating_add(invoice.amount_cents),
+        })
+    }
+}
+
+impl Import {
+    /// How many findings have this severity.
+    pub fn count(&self, severity: Severity) -> usize {
+        self.findings.iter().filter(|finding| finding.problem.severity() == severity).count()
+    }
+}
+
+/// Reads files of any known format into one list of invoices. It cannot fail: a file that makes no
+/// sense is a finding like any other.
+pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
+    let mut review = Review {
+        own_id: normalise_firm_id(firm.id),
+        currency: firm.currency,
+        contacts: settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref())).collect(),
+        candidates: Vec::new(),
+        amendments: HashMap::new(),
+        doubted_ids: HashSet::new(),
+        unknown_contacts: HashMap::new(),
+        findings: Vec::new(),
+    };
+    let mut files = Vec::new();
+    let mut first_einvoice = None;
+    for (file, source) in sources.iter().enumerate() {
+        let name: Arc<str> = source.name.as_str().into();
+        let at = |line| Place { file: name.clone(), line };
+        let reading = source.read(settings);
+        for (line, problem) in reading.problems {
+            review.report(at(line), problem);
+        }
+        for record in reading.records {
+            let place = at(record.line);
+            if matches!(record.parties, Parties::Document { .. }) {
+                first_einvoice.get_or_insert_with(|| place.clone());
+            }
+            if let Err(problem) = review.consider(record, file, &place) {
+                review.report(place, problem);
+            }
+        }
+        files.push(FileSummary {
+            name: source.name.clone(),
+            format: reading.format,
+            invoices: 0,
+            other_lines: reading.other_lines,
+            preview: reading.preview,
+        });
+    }
+    if let Some(place) = first_einvoice {
+        review.report(place, Problem::PaymentsUnknown);
+    }
+
+    let mut accepted = review.without_duplicates();
+    // Undated invoices go last.
+    accepted.sort_by(|a, b| a.age().cmp(&b.age()));
+    for candidate in &accepted {
+        files[candidate.file].invoices += 1;
+    }
+    review.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
+    Import {
+        invoices: accepted.into_iter().map(|candidate| candidate.invoice).collect(),
+        findings: review.findings,
+        files,
+        unknown_contacts: review.unknown_contacts.into_values().collect(),
+    }
+}
+
+/// What makes two records the same invoice: side, counterparty and number, all normalised.
+type Identity = (Side, String, String);
+
+/// An invoice that is sound on its own.
+struct Candidate {
+    identity: Identity,
+    invoice: Invoice,
+    file: usize,
+    place: Place,
+}
+
+impl Candidate {
+    fn age(&self) -> (bool, &str) {
+        (self.invoice.issued.is_empty(), &self.invoice.issued)
+    }
+}
+
+struct Review<'a> {
+    own_id: String,
+    currency: &'a str,
+    contacts: HashMap<String, Option<&'a str>>,
+    candidates: Vec<Candidate>,
+    /// The invoices that a credit note or a correction names, and where it is.
+    amendments: HashMap<Identity, Place>,
+    doubted_ids: HashSet<String>,
+    /// By key: the first spelling, and a count.
+    unknown_contacts: HashMap<String, (String, usize)>,
+    findings: Vec<Finding>,
+}
+
+impl Review<'_> {
+    fn report(&mut self, place: Place, problem: Problem) {
+        self.findings.push(Finding { place, problem });
+    }
+
+    /// Reasons that need nothing from the user come first, so that nobody is asked for the id of a
+    /// contact whose invoices would be left out anyway.
+    fn consider(&mut self, record: Record, file: usize, place: &Place) -> Result<(), Problem> {
+        let Record { number, amount_cents, currency, .. } = record;
+        let resolved = self.resolve(&record.parties);
+        if let Ok((side, _, id)) = &resolved {
+            for amended in &record.amends {
+                self.amendments.insert((*side, id.clone(), normalise_number(amended)), place.clone());
+            }
+        }
+        match record.kind {
+            Kind::Excluded(problem) => return Err(problem),
+            _ if amount_cents == 0 => return Err(Problem::Settled(number)),
+            Kind::Invoice if amount_cents > 0 => {}
+            Kind::Invoice | Kind::Credit => {
+                return Err(Problem::Credit { number, amount: Money::cents(amount_cents.abs()) });
+            }
+        }
+        if !currency.is_empty() && !denotes(&currency, self.currency) {
+            return Err(Problem::OtherCurrency { number, currency });
+        }
+        let (side, other, counterparty) =
+            resolved.inspect_err(|problem| self.ask_about(problem, &record.parties))?;
+        let identity = (side, counterparty.clone(), normalise_number(&number));
+        if identity.2.is_empty() {
+            return Err(Problem::Missing("invoice number"));
+        }
+        let amount_cents = amount_cents.unsigned_abs();
+        if amount_cents > MAX_AMOUNT_CENTS {
+            return Err(Problem::TooLarge(Money::cents(amount_cents)));
+        }
+        // A wrong id causes no error anywhere: the invoice is just never matched. So say what we can.
+        let has_country = |id: &str| id.starts_with(char::is_alphabetic);
+        if has_country(&self.own_id)
+            && !has_country(&counterparty)
+            && self.doubted_ids.insert(counterparty.clone())
+        {
+            self.report(place.clone(), Problem::NoCountry(counterparty.clone()));
+        }
+
+        let iso = |date: Option<Date>| date.map(|date| date.to_string()).unwrap_or_default();
+        let (name, issued, due) = (other.name.clone(), iso(record.issued), iso(record.due));
+        let invoice = Invoice { side, counterparty, number, amount_cents, name, issued, due };
+        self.candidates.push(Candidate { identity, invoice, file, place: place.clone() });
+        Ok(())
+    }
+
+    /// The firm's side, the other party, and its id.
+    fn resolve<'p>(&self, parties: &'p Parties) -> Result<(Side, &'p Party, String), Problem> {
+        let is_own = |party| self.id_of(party).is_ok_and(|id| id == self.own_id);
+        let (side, other) = match parties {
+            Parties::Ledger { side, other } => (*side, other),
+            Parties::Document { seller, buyer } if is_own(seller) => (Side::Receivable, buyer),
+            Parties::Document { seller, buyer } if is_own(buyer) => (Side::Payable, seller),
+            Parties::Document { seller, buyer } => {
+                return Err(Problem::NotOurs { seller: seller.name.clone(), buyer: buyer.name.clone() });
+            }
+        };
+        match self.id_of(other)? {
+            id if id == self.own_id => Err(Problem::OwnId),
+            id => Ok((side, other, id)),
+        }
+    }
+
+    /// An id in the file beats a name, since two firms may share a name. But the contacts can
+    /// redirect an id too, for a firm that is enrolled under another.
+    fn id_of(&self, party: &Party) -> Result<String, Problem> {
+        let (id, name) = (normalise_firm_id(&party.id), key(&party.name));
+        match self.contacts.get(if id.is_empty() { &name } else { &id }) {
+            Some(Some(known)) => Ok(normalise_firm_id(known)),
+            Some(None) => Err(Problem::NotAMember(if name.is_empty() { id } else { party.name.clone() })),
+            None if !id.is_empty() => Ok(id),
+            None if name.is_empty() => Err(Problem::Missing("other firm")),
+            None => Err(Problem::UnknownContact(party.name.clone())),
+        }
+    }
+
+    /// Notes the names whose id would solve this problem.
+    fn ask_about(&mut self, problem: &Problem, parties: &Parties) {
+        let names = match (problem, parties) {
+            (Problem::UnknownContact(name), _) => vec![name],
+            (Problem::NotOurs { .. }, Parties::Document { seller, buyer }) => {
+                let is_unknown =
+                    |party: &&Party| matches!(self.id_of(party), Err(Problem::UnknownContact(_)));
+                [seller, buyer].into_iter().filter(is_unknown).map(|party| &party.name).collect()
+            }
+            _ => Vec::new(),
+        };
+        for name in names {
+            self.unknown_contacts.entry(key(name)).or_insert_with(|| (name.clone(), 0)).1 += 1;
+        }
+    }
+
+    /// Keeps one of several records that agree, and none of several that do not.
+    fn without_duplicates(&mut self) -> Vec<Candidate> {
+        let mut candidates = Vec::new();
+        for candidate in std::mem::take(&mut self.candidates) {
+            match self.amendments.get(&candidate.identity) {
+                // A correction may keep the number of the invoice that it replaces.
+                Some(by) if *by != candidate.place => {
+                    let problem = Problem::Amended { number: candidate.invoice.number, by: by.clone() };
+                    self.report(candidate.place, problem);
+                }
+                _ => candidates.push(candidate),
+            }
+        }
+
+        candidates.sort_by(|a, b| a.identity.cmp(&b.identity));
+        let mut is_kept = Vec::with_capacity(candidates.len());
+        for group in candidates.chunk_by(|a, b| a.identity == b.identity) {
+            let differs = |a: &Candidate, b: &Candidate| a.invoice.amount_cents != b.invoice.amount_cents;
+            let first = &group[0];
+            let rival = group.iter().find(|candidate| differs(candidate, first));
+            for (i, candidate) in group.iter().enumerate() {
+                let number = || candidate.invoice.number.clone();
+                let problem = match rival {
+                    Some(rival) => {
+                        let other = if differs(candidate, first) { first } else { rival };
+                        Some(Problem::Conflict { number: number(), other: other.place.clone() })
+                    }
+                    None => {
+                        (i > 0).then(|| Problem::Repeated { number: number(), first: first.place.clone() })
+                    }
+                };
+                is_kept.push(problem.is_none());
+                self.findings
+                    .extend(problem.map(|problem| Finding { place: candidate.place.clone(), problem }));
+            }
+        }
+        candidates
+            .into_iter()
+            .zip(is_kept)
+            .filter_map(|(candidate, is_kept)| is_kept.then_some(candidate))
+            .collect()
+    }
+}

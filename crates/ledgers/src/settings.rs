@@ -1,0 +1,105 @@
+//! What a firm has told us once and should not be asked again.
+
+use std::collections::BTreeMap;
+
+use gridlock_book::normalise_firm_id;
+use serde::{Deserialize, Serialize};
+
+use crate::{DateOrder, DecimalMark};
+
+/// A firm's contacts and column mappings. They never leave its machine.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The firm id of each contact, by its name in the firm's accounts. `None` is a contact that is
+    /// not a member. Case, accents and punctuation in names are ignored.
+    pub contacts: BTreeMap<String, Option<String>>,
+    /// Tried in order, before the layouts that are built in.
+    pub mappings: Vec<Mapping>,
+}
+
+/// What a column holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Field {
+    /// `payable` or `receivable`.
+    Side,
+    /// The other firm's id.
+    Counterparty,
+    /// The other firm's name.
+    Name,
+    /// The invoice's number.
+    Number,
+    /// What is still open.
+    Amount,
+    /// An ISO 4217 code.
+    Currency,
+    /// The date of issue.
+    Issued,
+    /// The due date.
+    Due,
+    /// Invoice, bill, credit note and so on.
+    Type,
+    /// Draft, voided and so on.
+    Status,
+}
+
+/// A user's own layout. It applies to every file that has all its columns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mapping {
+    /// The header of each column.
+    pub columns: BTreeMap<Field, String>,
+    /// Needed only if the amounts do not prove it.
+    pub decimal_mark: Option<DecimalMark>,
+    /// Needed only if the dates do not prove it.
+    pub date_order: Option<DateOrder>,
+}
+
+/// Why a setting was refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettingsError {
+    /// It could never yield an invoice.
+    #[error("choose the columns for the number, the amount, and the other firm's name or id")]
+    IncompleteMapping,
+    /// It would be the same as every other such text.
+    #[error("\"{0}\" has no letter or digit")]
+    Blank(String),
+}
+
+impl Settings {
+    /// Remembers a contact's id, or with `None` that it is not a member.
+    pub fn set_contact(&mut self, name: &str, firm_id: Option<&str>) -> Result<(), SettingsError> {
+        if let Some(blank) = [Some(name), firm_id].into_iter().flatten().find(|text| key(text).is_empty()) {
+            return Err(SettingsError::Blank(blank.to_owned()));
+        }
+        self.forget_contact(name);
+        self.contacts.insert(name.trim().to_owned(), firm_id.map(normalise_firm_id));
+        Ok(())
+    }
+
+    /// Forgets a contact, however its name was spelt.
+    pub fn forget_contact(&mut self, name: &str) {
+        let name = key(name);
+        self.contacts.retain(|known, _| key(known) != name);
+    }
+
+    /// Remembers a mapping, ahead of all earlier ones.
+    pub fn add_mapping(&mut self, mapping: Mapping) -> Result<(), SettingsError> {
+        let has = |field| mapping.columns.contains_key(&field);
+        if !(has(Field::Number) && has(Field::Amount) && (has(Field::Name) || has(Field::Counterparty))) {
+            return Err(SettingsError::IncompleteMapping);
+        }
+        if let Some(blank) = mapping.columns.values().find(|header| key(header).is_empty()) {
+            return Err(SettingsError::Blank(blank.clone()));
+        }
+        self.mappings.retain(|old| old.columns != mapping.columns);
+        self.mappings.insert(0, mapping);
+        Ok(())
+    }
+}
+
+/// The form in which names, headers and keywords are compared: upper case letters and digits.
+pub(crate) fn key(text: &str) -> String {
+    normalise_firm_id(text)
+}

@@ -1,0 +1,134 @@
+//! What one run did to a firm's invoices: as a page to print, as CSV to book, and as JSON.
+
+mod page;
+mod payments;
+
+use gridlock_book::{Invoice, Line, Side};
+use serde::Serialize;
+
+/// Whose statement it is, and of which run.
+#[derive(Clone, Serialize)]
+pub struct Heading {
+    /// The cooperative's name.
+    pub cooperative: String,
+    /// The firm's id.
+    pub firm: String,
+    /// An ISO 4217 code.
+    pub currency: String,
+    /// The run's number.
+    pub run: u64,
+    /// The day on which the run closed, as `YYYY-MM-DD`: the date to book the setoffs on.
+    pub date: String,
+}
+
+/// A statement whose sums have been checked. It serialises as the documented JSON.
+#[derive(Serialize)]
+pub struct Statement {
+    version: u32,
+    #[serde(flatten)]
+    heading: Heading,
+    payables: Sums,
+    receivables: Sums,
+    invoices: Vec<Row>,
+}
+
+/// The three amounts of an invoice, or of a side.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Sums {
+    /// What was open when the run began.
+    pub open_cents: u64,
+    /// What the run set off.
+    pub setoff_cents: u64,
+    /// What is still to be paid.
+    pub remainder_cents: u64,
+}
+
+/// One invoice in a statement.
+#[derive(Serialize)]
+#[allow(missing_docs, reason = "as in `Invoice`")]
+pub struct Row {
+    #[serde(serialize_with = "serialize_side")]
+    pub side: Side,
+    pub counterparty: String,
+    pub name: String,
+    pub number: String,
+    pub issued: String,
+    pub due: String,
+    #[serde(flatten)]
+    pub sums: Sums,
+}
+
+/// The figures break a promise, so nothing is shown that could be booked.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StatementError {
+    /// A setoff exceeds its invoice.
+    #[error("the setoff of invoice {0} is more than was open. Do not book it, and tell the cooperative")]
+    TooMuch(String),
+    /// The firm's net position would change.
+    #[error("the setoffs of payables and receivables differ. Do not book them, and tell the cooperative")]
+    Unbalanced,
+}
+
+impl Statement {
+    /// Puts payables first, and each firm's invoices together in the order given.
+    pub fn new(
+        heading: Heading,
+        lines: impl IntoIterator<Item = (Invoice, Line)>,
+    ) -> Result<Self, StatementError> {
+        let (mut payables, mut receivables) = (Sums::default(), Sums::default());
+        let mut invoices = Vec::new();
+        for (invoice, Line { open_cents, setoff_cents }) in lines {
+            let Invoice { side, counterparty, name, number, issued, due, amount_cents } = invoice;
+            if setoff_cents > open_cents || open_cents > amount_cents {
+                return Err(StatementError::TooMuch(number));
+            }
+            let sums = Sums { open_cents, setoff_cents, remainder_cents: open_cents - setoff_cents };
+            let total = if side == Side::Payable { &mut payables } else { &mut receivables };
+            total.open_cents += sums.open_cents;
+            total.setoff_cents += sums.setoff_cents;
+            total.remainder_cents += sums.remainder_cents;
+            invoices.push(Row { side, counterparty, name, number, issued, due, sums });
+        }
+        if payables.setoff_cents != receivables.setoff_cents {
+            return Err(StatementError::Unbalanced);
+        }
+        invoices.sort_by_cached_key(|row| (row.side, row.firm().to_lowercase()));
+        Ok(Self { version: 1, heading, payables, receivables, invoices })
+    }
+
+    /// Whose it is, and of which run.
+    pub fn heading(&self) -> &Heading {
+        &self.heading
+    }
+
+    /// The totals of one side. Both sides have the same setoff.
+    pub fn total(&self, side: Side) -> Sums {
+        match side {
+            Side::Payable => self.payables,
+            Side::Receivable => self.receivables,
+        }
+    }
+
+    /// The invoices of one side.
+    pub fn rows(&self, side: Side) -> impl Iterator<Item = &Row> {
+        self.invoices.iter().filter(move |row| row.side == side)
+    }
+}
+
+impl Row {
+    /// The other firm's name, or else its id.
+    pub fn firm(&self) -> &str {
+        if self.name.is_empty() { &self.counterparty } else { &self.name }
+    }
+}
+
+fn side_name(side: Side) -> &'static str {
+    match side {
+        Side::Payable => "payable",
+        Side::Receivable => "receivable",
+    }
+}
+
+fn serialize_side<S: serde::Serializer>(side: &Side, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(side_name(*side))
+}

@@ -1,0 +1,186 @@
+//! Which column holds what: the layouts that are built in, and the user's own.
+
+use std::collections::BTreeMap;
+
+use gridlock_book::Side;
+
+use super::rows::Row;
+use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
+use crate::settings::key;
+use crate::{DateOrder, DecimalMark, Mapping};
+
+/// How a file is built around its invoices.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Style {
+    /// Every row is an invoice.
+    List,
+    /// Every row is an item, and repeats its invoice's figures.
+    Items,
+    /// Made for the eye, with headings and totals. A heading may be the only mention of a contact.
+    Report,
+}
+
+struct Preset {
+    format: &'static str,
+    style: Style,
+    /// How one of the rows above the header must start, if that matters.
+    title: Option<&'static str>,
+    /// For files whose dates prove nothing.
+    usual_date_order: DateOrder,
+    /// Each field with its possible headers, best first.
+    required: &'static [(Field, &'static [&'static str])],
+    optional: &'static [(Field, &'static [&'static str])],
+}
+
+const PRESETS: [Preset; 4] = [
+    Preset {
+        format: "Gridlock CSV",
+        style: Style::List,
+        title: None,
+        usual_date_order: DateOrder::DayFirst,
+        required: &[(Counterparty, &["counterparty"]), (Number, &["number"]), (Amount, &["amount"])],
+        optional: &[
+            (Field::Side, &["side"]),
+            (Name, &["name"]),
+            (Currency, &["currency"]),
+            (Issued, &["issued"]),
+            (Due, &["due"]),
+        ],
+    },
+    Preset {
+        format: "Xero export",
+        style: Style::Items,
+        title: None,
+        usual_date_order: DateOrder::DayFirst,
+        required: &[(Name, &["ContactName"]), (Number, &["InvoiceNumber"]), (Amount, &["InvoiceAmountDue"])],
+        optional: &[
+            (Currency, &["Currency"]),
+            (Issued, &["InvoiceDate"]),
+            (Due, &["DueDate"]),
+            (Type, &["Type"]),
+            (Status, &["Status"]),
+        ],
+    },
+    Preset {
+        format: "QuickBooks report",
+        style: Style::Report,
+        title: None,
+        usual_date_order: DateOrder::MonthFirst,
+        required: &[(Number, &["Num", "No."]), (Amount, &["Open Balance"])],
+        optional: &[
+            (
+                Name,
+                &[
+                    "Vendor",
+                    "Supplier",
+                    "Customer",
+                    "Vendor display name",
+                    "Supplier display name",
+                    "Customer full name",
+                    "Name",
+                ],
+            ),
+            (Currency, &["Currency"]),
+            (Issued, &["Date"]),
+            (Due, &["Due Date"]),
+            (Type, &["Transaction Type", "Type"]),
+        ],
+    },
+    Preset {
+        format: "Xero aged report",
+        style: Style::Report,
+        // `Total` is what is open only in this report. Elsewhere it is the original amount.
+        title: Some("AGED"),
+        usual_date_order: DateOrder::DayFirst,
+        required: &[(Number, &["Invoice Number", "Invoice Reference"]), (Amount, &["Total"])],
+        optional: &[
+            (Name, &["Contact", "Contact Name"]),
+            (Currency, &["Currency", "Original Currency"]),
+            (Issued, &["Invoice Date"]),
+            (Due, &["Due Date"]),
+        ],
+    },
+];
+
+/// A layout, fitted to one file.
+pub(super) struct Layout {
+    pub format: &'static str,
+    pub style: Style,
+    /// How many rows come before the header.
+    pub title_rows: usize,
+    pub columns: BTreeMap<Field, usize>,
+    pub decimal_mark: Option<DecimalMark>,
+    pub usual_date_order: DateOrder,
+    /// What the title or the header says that the file holds.
+    pub side: Option<Side>,
+}
+
+impl Layout {
+    /// Looks for a header among the first rows of a file.
+    pub fn find(top: &[Row], mappings: &[Mapping]) -> Option<Self> {
+        let top: Vec<Vec<String>> = top.iter().map(|row| row.cells.iter().map(key).collect()).collect();
+        (0..top.len()).find_map(|at| {
+            let (titles, header) = (top[..at].concat(), &top[at]);
+            let has_title = |start| titles.iter().any(|title| title.starts_with(start));
+            let mut presets = PRESETS.iter().filter(|preset| preset.title.is_none_or(has_title));
+            let mut layout = (mappings.iter().find_map(|mapping| Self::of_mapping(mapping, header)))
+                .or_else(|| presets.find_map(|preset| Self::of_preset(preset, header)))?;
+            layout.title_rows = at;
+            let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
+            layout.side = side_named_in(name_header.into_iter()).or_else(|| side_named_in(titles.iter()));
+            Some(layout)
+        })
+    }
+
+    fn of_mapping(mapping: &Mapping, header: &[String]) -> Option<Self> {
+        let locate = |(&field, name): (&Field, &String)| Some((field, column(header, name)?));
+        Some(Self {
+            format: "your own columns",
+            style: Style::Report,
+            title_rows: 0,
+            columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
+            decimal_mark: mapping.decimal_mark,
+            usual_date_order: mapping.date_order.unwrap_or(DateOrder::DayFirst),
+            side: None,
+        })
+    }
+
+    fn of_preset(preset: &Preset, header: &[String]) -> Option<Self> {
+        let locate = |&(field, names): &(Field, &[&str])| {
+            Some((field, names.iter().find_map(|name| column(header, name))?))
+        };
+        let mut columns: BTreeMap<_, _> = preset.required.iter().map(locate).collect::<Option<_>>()?;
+        columns.extend(preset.optional.iter().filter_map(locate));
+        Some(Self {
+            format: preset.format,
+            style: preset.style,
+            title_rows: 0,
+            columns,
+            decimal_mark: None,
+            usual_date_order: preset.usual_date_order,
+            side: None,
+        })
+    }
+
+    /// A row's cell for a field, or nothing if there is no such column.
+    pub fn cell<'a>(&self, row: &'a Row, field: Field) -> &'a str {
+        self.columns.get(&field).and_then(|&column| row.cells.get(column)).unwrap_or_default()
+    }
+}
+
+fn column(header: &[String], name: &str) -> Option<usize> {
+    let name = key(name);
+    header.iter().position(|cell| *cell == name)
+}
+
+/// Looks only at how a text starts, since a title also holds the firm's name, which may be anything.
+fn side_named_in<'a>(keys: impl Iterator<Item = &'a String> + Clone) -> Option<Side> {
+    let names = |starts: &[&str]| keys.clone().any(|key| starts.iter().any(|start| key.starts_with(start)));
+    let payables = ["AGEDPAYABLES", "APAGING", "APAGEING", "UNPAIDBILLS", "VENDOR", "SUPPLIER"];
+    let receivables = ["AGEDRECEIVABLES", "ARAGING", "ARAGEING", "OPENINVOICES", "CUSTOMER"];
+    match (names(&payables), names(&receivables)) {
+        (true, false) => Some(Side::Payable),
+        (false, true) => Some(Side::Receivable),
+        _ => None,
+    }
+}

@@ -1,0 +1,287 @@
+//! CSV files, from plain lists to reports that were laid out for the eye.
+
+mod layout;
+mod rows;
+
+use std::collections::BTreeMap;
+
+use gridlock_book::Side;
+use serde::Serialize;
+
+use self::layout::{Layout, Style};
+use self::rows::{DELIMITERS, Row, rows};
+use crate::date::parse_date;
+use crate::money::{AmountError, parse_amount};
+use crate::record::{Kind, Parties, Party, Reading, Record};
+use crate::settings::key;
+use crate::{DateOrder, DecimalMark, Field, Mapping, Money, Problem, Source};
+
+/// The header must be among this many rows at the top.
+const TOP_ROWS: usize = 30;
+const PREVIEW_ROWS: usize = 4;
+
+/// Words in the first cell of a row of sums.
+const SUM_LABELS: [&str; 6] = ["TOTAL", "SUBTOTAL", "GRANDTOTAL", "PERCENTAGEOFTOTAL", "SUMME", "GESAMT"];
+const GRAND_TOTAL_LABELS: [&str; 2] = ["TOTAL", "GRANDTOTAL"];
+/// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
+const OTHER_TYPES: [&str; 7] = ["PAYMENT", "PMT", "JOURNAL", "DEPOSIT", "CHECK", "CHEQUE", "EXPENSE"];
+const UNAPPROVED: [&str; 6] = ["DRAFT", "SUBMITTED", "AWAITINGAPPROVAL", "VOID", "VOIDED", "DELETED"];
+
+/// The top of a table, from which a user can choose its columns.
+#[derive(Serialize)]
+pub struct Preview {
+    /// The header, or the row most like one.
+    pub header: Vec<String>,
+    /// A few of the rows below it.
+    pub rows: Vec<Vec<String>>,
+    /// The columns in use now.
+    pub columns: BTreeMap<Field, String>,
+}
+
+impl Preview {
+    fn of(from_header: &[Row], layout: Option<&Layout>) -> Option<Self> {
+        let (header, below) = from_header.split_first()?;
+        let cells = |row: &Row| row.cells.iter().map(str::to_owned).collect();
+        let rows =
+            below.iter().filter(|row| row.filled().count() > 2).take(PREVIEW_ROWS).map(cells).collect();
+        let named = |layout: &Layout| {
+            layout.columns.keys().map(|&field| (field, layout.cell(header, field).to_owned())).collect()
+        };
+        Some(Self { header: cells(header), rows, columns: layout.map(named).unwrap_or_default() })
+    }
+}
+
+pub(crate) fn read(text: &str, side: Option<Side>, mappings: &[Mapping]) -> Reading {
+    let tops = DELIMITERS.map(|delimiter| rows(text, delimiter).take(TOP_ROWS).collect::<Vec<_>>());
+    let fitted = tops.iter().zip(DELIMITERS).find_map(|(top, by)| Some((Layout::find(top, mappings)?, by)));
+    let Some((layout, delimiter)) = fitted else {
+        // The likeliest header is the first of the fullest rows.
+        let tails = tops.iter().flat_map(|top| (0..top.len()).map(|at| &top[at..]));
+        let likeliest = tails.rev().max_by_key(|tail| tail[0].filled().count()).unwrap_or_default();
+        let line = likeliest.first().map_or(1, |header| header.line);
+        return Reading {
+            preview: Preview::of(likeliest, None),
+            ..Reading::failed(line, Problem::UnknownColumns)
+        };
+    };
+
+    let rows: Vec<Row> = rows(text, delimiter).collect();
+    let (above, body) = rows.split_at(layout.title_rows + 1);
+    let layout = &layout;
+    let column = |field| body.iter().map(move |row| layout.cell(row, field));
+    let table = Table {
+        layout,
+        header: &rows[layout.title_rows],
+        side: side.or(layout.side),
+        decimal_mark: layout.decimal_mark.or_else(|| DecimalMark::infer(column(Field::Amount))),
+        date_order: DateOrder::infer(column(Field::Issued).chain(column(Field::Due)))
+            .unwrap_or(layout.usual_date_order),
+        is_side_chosen: side.is_some(),
+    };
+    let mut reading = Reading {
+        format: layout.format,
+        other_lines: above.iter().map(|row| row.line).collect(),
+        preview: Preview::of(&rows[layout.title_rows..], Some(layout)),
+        ..Reading::default()
+    };
+    table.read_body(body, &mut reading);
+    reading
+}
+
+/// A file, and what can be learnt only from the whole of it.
+struct Table<'a> {
+    layout: &'a Layout,
+    header: &'a Row,
+    side: Option<Side>,
+    is_side_chosen: bool,
+    decimal_mark: Option<DecimalMark>,
+    date_order: DateOrder,
+}
+
+/// What a row is for.
+enum Role<'a> {
+    Entry,
+    FurtherItem,
+    Heading(&'a str),
+    Sum { label: String },
+}
+
+impl Table<'_> {
+    fn read_body(&self, body: &[Row], reading: &mut Reading) {
+        // Headings nest: a customer, then its projects.
+        let mut headings = Vec::new();
+        let mut summed_cents = Some(0i128);
+        let mut is_side_reported = false;
+        for (at, row) in body.iter().enumerate() {
+            let amount_cents = || {
+                let amount = parse_amount(self.layout.cell(row, Field::Amount), self.decimal_mark);
+                amount.ok().map(|amount| i128::from(amount.cents))
+            };
+            match self.role(row, body[..at].last()) {
+                Role::Entry => {
+                    summed_cents = summed_cents.zip(amount_cents()).map(|(sum, cents)| sum + cents);
+                    match self.record(row, headings.last().copied(), &mut reading.problems) {
+                        Ok(record) => reading.records.push(record),
+                        Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
+                        Err(problem) => reading.problems.push((row.line, problem)),
+                    }
+                    continue;
+                }
+                Role::FurtherItem => {}
+                Role::Heading(heading) => headings.push(heading),
+                Role::Sum { label } if GRAND_TOTAL_LABELS.contains(&label.as_str()) => {
+                    if let Some((stated, summed)) = amount_cents().zip(summed_cents.replace(0))
+                        && stated != summed
+                    {
+                        let (stated, summed) = (Money::cents(stated), Money::cents(summed));
+                        reading.problems.push((row.line, Problem::WrongTotal { stated, summed }));
+                    }
+                }
+                Role::Sum { .. } => drop(headings.pop()),
+            }
+            reading.other_lines.push(row.line);
+        }
+    }
+
+    fn role<'r>(&self, row: &'r Row, previous: Option<&Row>) -> Role<'r> {
+        let cell = |field| self.layout.cell(row, field);
+        let repeats =
+            |other| self.layout.columns.keys().all(|&field| cell(field) == self.layout.cell(other, field));
+        match self.layout.style {
+            _ if row.has_open_quote => Role::Entry,
+            Style::Items if previous.is_some_and(repeats) => Role::FurtherItem,
+            Style::List | Style::Items => Role::Entry,
+            Style::Report => {
+                let first = row.filled().next().unwrap_or_default();
+                if row.filled().count() == 1 && cell(Field::Amount).is_empty() {
+                    return Role::Heading(first);
+                }
+                // A supplier may be called Total, but its row then has a number or a date as well.
+                let is_bare = [Field::Number, Field::Issued, Field::Due]
+                    .into_iter()
+                    .all(|field| cell(field).is_empty() || std::ptr::eq(cell(field), first));
+                let label = key(first);
+                let is_sum = is_bare && SUM_LABELS.iter().any(|start| label.starts_with(start));
+                if is_sum { Role::Sum { label } } else { Role::Entry }
+            }
+        }
+    }
+
+    fn record(
+        &self,
+        row: &Row,
+        heading: Option<&str>,
+        notes: &mut Vec<(usize, Problem)>,
+    ) -> Result<Record, Problem> {
+        let cell = |field| self.layout.cell(row, field);
+        let (found, expected) = (row.cells.len(), self.header.cells.len());
+        if row.has_open_quote {
+            return Err(Problem::OpenQuote);
+        } else if found < expected || row.cells.iter().skip(expected).any(|cell| !cell.is_empty()) {
+            return Err(Problem::WrongWidth { found, expected });
+        }
+
+        let amount = match cell(Field::Amount) {
+            "" => return Err(Problem::Missing("amount")),
+            text => parse_amount(text, self.decimal_mark).map_err(|error| match error {
+                AmountError::Unreadable => Problem::BadAmount(text.to_owned()),
+                AmountError::Ambiguous => Problem::AmbiguousAmount(text.to_owned()),
+            })?,
+        };
+        let number = cell(Field::Number).to_owned();
+        if number.contains("E+") && number.starts_with(|c: char| c.is_ascii_digit()) {
+            return Err(Problem::DamagedNumber(number));
+        }
+        let names_contacts =
+            [Field::Name, Field::Counterparty].iter().any(|field| self.layout.columns.contains_key(field));
+        let name = if names_contacts { cell(Field::Name) } else { heading.unwrap_or_default() };
+        let other = Party { name: name.to_owned(), id: cell(Field::Counterparty).to_owned() };
+        let side = self.side_of(row)?;
+
+        let mut date = |field| {
+            let date = parse_date(cell(field), self.date_order);
+            if date.is_none() && !cell(field).is_empty() {
+                notes.push((row.line, Problem::BadDate(cell(field).to_owned())));
+            }
+            date
+        };
+        Ok(Record {
+            line: row.line,
+            kind: self.kind_of(row),
+            parties: Parties::Ledger { side, other },
+            number,
+            amount_cents: amount.cents,
+            currency: match cell(Field::Currency) {
+                "" => amount.currency,
+                code => code.to_owned(),
+            },
+            issued: date(Field::Issued),
+            due: date(Field::Due),
+            amends: Vec::new(),
+        })
+    }
+
+    fn side_of(&self, row: &Row) -> Result<Side, Problem> {
+        if !self.layout.columns.contains_key(&Field::Side) {
+            let of_type = side_of_type(self.layout.cell(row, Field::Type)).filter(|_| !self.is_side_chosen);
+            return of_type.or(self.side).ok_or(Problem::UnknownSide);
+        }
+        let text = self.layout.cell(row, Field::Side);
+        match key(text).as_str() {
+            "PAYABLE" | "PAYABLES" | "AP" => Ok(Side::Payable),
+            "RECEIVABLE" | "RECEIVABLES" | "AR" => Ok(Side::Receivable),
+            _ => Err(Problem::BadSide(text.to_owned())),
+        }
+    }
+
+    fn kind_of(&self, row: &Row) -> Kind {
+        let cell = |field| self.layout.cell(row, field).to_owned();
+        let kind = key(&cell(Field::Type));
+        if kind.contains("CREDIT") {
+            Kind::Credit
+        } else if OTHER_TYPES.iter().any(|word| kind.contains(word)) {
+            Kind::Excluded(Problem::NotAnInvoice(cell(Field::Type)))
+        } else if UNAPPROVED.contains(&key(&cell(Field::Status)).as_str()) {
+            Kind::Excluded(Problem::NotApproved { number: cell(Field::Number), status: cell(Field::Status) })
+        } else {
+            Kind::Invoice
+        }
+    }
+}
+
+/// A plain "Invoice" is missing on purpose: some packages use the word for both sides.
+fn side_of_type(text: &str) -> Option<Side> {
+    let kind = key(text);
+    let starts = |words: &[&str]| words.iter().any(|word| kind.starts_with(word));
+    if starts(&["BILL", "ACCPAY", "PURCHASE", "VENDOR", "SUPPLIER"]) {
+        Some(Side::Payable)
+    } else if starts(&["SALES", "ACCREC", "CUSTOMER"]) {
+        Some(Side::Receivable)
+    } else {
+        None
+    }
+}
+
+/// The names and tax ids in an accounting package's list of contacts, or `None` if it is not one.
+/// A contact without an id comes with an empty one.
+pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
+    const NAMES: [&str; 6] = ["CONTACTNAME", "NAME", "VENDOR", "SUPPLIER", "CUSTOMER", "COMPANYNAME"];
+    const IDS: [&str; 7] =
+        ["FIRMID", "TAXNUMBER", "VATNUMBER", "VATID", "VATREGISTRATIONNO", "TAXID", "TAXREGISTRATIONNUMBER"];
+    let text = source.text();
+    DELIMITERS.into_iter().find_map(|delimiter| {
+        let mut rows = rows(&text, delimiter);
+        let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(|header| {
+            let column = |names: &[&str]| {
+                names.iter().find_map(|name| header.cells.iter().position(|cell| key(cell) == *name))
+            };
+            column(&NAMES).zip(column(&IDS))
+        })?;
+        let cell = |row: &Row, column| row.cells.get(column).unwrap_or_default().to_owned();
+        Some(
+            rows.map(|row| (cell(&row, name), cell(&row, id)))
+                .filter(|(name, _)| !key(name).is_empty())
+                .collect(),
+        )
+    })
+}
