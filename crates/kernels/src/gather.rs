@@ -1,4 +1,4 @@
-//! Reordering the bits of one plane, for tables too narrow to be worth transposing.
+//! Reordering bits or bytes within a window that fits in cache.
 
 /// The words of a plane that a 16-bit index can reach.
 pub const WINDOW_WORDS: usize = 1 << 10;
@@ -15,6 +15,24 @@ pub fn bits(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64])
         return unsafe { x86::bits_avx2(window, indices, gathered) };
     }
     bits_with(window, indices, gathered, |indices| word(window, indices));
+}
+
+/// The bytes that a 16-bit index can reach, and three more so that they can be read four at a time.
+pub const WINDOW_BYTES: usize = (1 << 16) + 3;
+
+/// Sets `gathered[i]` to `window[indices[i]]`.
+pub fn bytes(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
+    assert_eq!(gathered.len(), indices.len());
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the instructions.
+        return unsafe { x86::bytes_avx512(window, indices, gathered) };
+    }
+    bytes_one_by_one(window, indices, gathered);
+}
+
+fn bytes_one_by_one(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
+    gathered.iter_mut().zip(indices).for_each(|(byte, &index)| *byte = window[usize::from(index)]);
 }
 
 #[inline(always)]
@@ -42,7 +60,7 @@ fn word(window: &[u64; WINDOW_WORDS], indices: &[u16]) -> u64 {
 mod x86 {
     use std::arch::x86_64::*;
 
-    use super::{WINDOW_WORDS, bits_with};
+    use super::{WINDOW_BYTES, WINDOW_WORDS, bits_with, bytes_one_by_one};
 
     /// The indices come from main memory, and gathers leave the processor no room to run ahead.
     #[target_feature(enable = "sse")]
@@ -69,6 +87,24 @@ mod x86 {
             }
             word
         });
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn bytes_avx512(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
+        let ((whole, rest), (lines, tail)) = (indices.as_chunks::<64>(), gathered.as_chunks_mut::<64>());
+        for (indices, line) in whole.iter().zip(lines) {
+            prefetch(indices);
+            for (indices, bytes) in indices.as_chunks::<16>().0.iter().zip(line.as_chunks_mut::<16>().0) {
+                // SAFETY: there are 32 bytes to read and 16 to write, and the window has four bytes
+                // at every 16-bit index.
+                unsafe {
+                    let index = _mm512_cvtepu16_epi32(_mm256_loadu_si256(indices.as_ptr().cast()));
+                    let found = _mm512_i32gather_epi32::<1>(index, window.as_ptr().cast());
+                    _mm_storeu_si128(bytes.as_mut_ptr().cast(), _mm512_cvtepi32_epi8(found));
+                }
+            }
+        }
+        bytes_one_by_one(window, rest, tail);
     }
 
     #[target_feature(enable = "avx2")]
@@ -117,6 +153,18 @@ mod tests {
                 // SAFETY: the processor has the instructions.
                 agrees(&|gathered| unsafe { x86::bits_avx2(&window, &indices, gathered) });
             }
+        }
+    }
+
+    #[test]
+    fn gathered_bytes_agree_with_the_portable_twin() {
+        let window = std::array::from_fn(|i| (i % 251) as u8);
+        for len in [0, 1, 64, 100, 1 << 16] {
+            let indices: Vec<u16> = (0..len).map(|i| (i * 40_503 + 65_535) as u16).collect();
+            let (mut gathered, mut expected) = (vec![1; len], vec![2; len]);
+            bytes(&window, &indices, &mut gathered);
+            bytes_one_by_one(&window, &indices, &mut expected);
+            assert_eq!(gathered, expected);
         }
     }
 }
