@@ -1,0 +1,94 @@
+//! What operators, the auditor and onlookers ask.
+
+use std::time::Duration;
+
+use gridlock_charter::{
+    AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, QUORUM, Question, Request, Response, RunId,
+    SecretKey, ServerId, Status,
+};
+use tokio::task::JoinSet;
+
+use super::{
+    Client,
+    poll::{Poll, Reach},
+};
+use crate::{Error, Trouble};
+
+impl Client {
+    /// Submits an enrolment, and returns the places of the records that are not in force: their tag is
+    /// another firm's, or their generation is too low. Five servers know the rest on return.
+    pub async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Vec<u32>, Error> {
+        batch.check(self.charter())?;
+        let batch = batch.clone();
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Enrol(batch.clone()));
+        let mut heard = Vec::new();
+        loop {
+            match poll.next().await? {
+                (_, Response::Enrolled { rejected }) => {
+                    heard.push(rejected.clone());
+                    if heard.iter().filter(|&other| *other == rejected).count() == QUORUM {
+                        return Ok(rejected);
+                    }
+                }
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+    }
+
+    /// Closes a run early, and returns once five servers say that it is closed.
+    pub async fn close(&self, wish: &Endorsed<EarlyClose>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        let wish = wish.clone();
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Close(wish.clone()));
+        let mut closed = 0;
+        while closed < QUORUM {
+            match poll.next().await? {
+                (_, Response::Closed) => closed += 1,
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches, verifies and opens a run's audit, from three honest servers.
+    pub async fn audit(&self, auditor: &SecretKey, run: RunId) -> Result<Vec<u8>, Error> {
+        let mut poll = self.ask(Reach::All, auditor, Question::Audit(run));
+        let mut shares = Vec::new();
+        loop {
+            let (server, response) = poll.next().await?;
+            let checked = match response {
+                Response::Audit(share) if share.certificate.message.run == run => {
+                    share.verify(self.charter()).map(|()| *share)
+                }
+                _ => Err(Invalid::Mismatch),
+            };
+            match checked {
+                Ok(share) => shares.push(share),
+                Err(invalid) => poll.reject(server, invalid.into()),
+            }
+            if let Some(audit) = AuditShare::combine(&shares) {
+                return Ok(audit);
+            }
+        }
+    }
+
+    /// Asks one server how it is, once.
+    pub async fn status(&self, server: ServerId, patience: Duration) -> Result<Status, Trouble> {
+        match self.link(server).request(patience, |_| Request::Status).await? {
+            Response::Status(status) => Ok(*status),
+            Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
+            _ => Err(Invalid::Mismatch.into()),
+        }
+    }
+
+    /// Asks all seven at once. The answers are in the servers' order.
+    pub async fn statuses(&self, patience: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
+        let ask = |server| {
+            let client = self.clone();
+            async move { (server, client.status(server, patience).await) }
+        };
+        let mut answers = ServerId::ALL.map(ask).into_iter().collect::<JoinSet<_>>().join_all().await;
+        answers.sort_by_key(|&(server, _)| server);
+        answers
+    }
+}

@@ -1,0 +1,45 @@
+//! A firm's client. Books are split here, on the firm's machine, and nothing that a server says is
+//! believed unless it checks itself or enough servers say it.
+//!
+//! # The nightly round
+//!
+//! [`Firm`] keeps a firm's key, invoices, receipts and statements in a directory, and does the
+//! accounting that keeps a cent from being set off twice.
+//!
+//! ```no_run
+//! # async fn round(open_items: Vec<gridlock_book::Invoice>) -> Result<(), gridlock_firm::Error> {
+//! use gridlock_firm::{Basis, Firm};
+//!
+//! let firm = Firm::open("our-firm".as_ref())?;
+//! for run in firm.fetch_statements().await?.new {
+//!     for (invoice, line) in firm.statement(run)?.lines {
+//!         println!("book a payment of {} cents on {}", line.setoff_cents, invoice.number);
+//!     }
+//! }
+//! firm.replace_invoices(open_items, Basis::AsIssued)?;
+//! let saved = firm.send(|_receipt| {}).await?;
+//! println!("saved for run {}", saved.admission.run);
+//! # Ok(()) }
+//! ```
+//!
+//! # Without a disk
+//!
+//! [`Client`] is the protocol alone. One client can act for any number of [`Owner`]s over a few
+//! connections: seal with [`SealedBook::seal`], then [`Client::save`], [`Client::statement`] and
+//! [`SealedBook::read`]. The caller then answers for [`Draft::accounts_for`].
+
+mod annex;
+mod client;
+mod directory;
+mod error;
+mod firm;
+mod history;
+mod sealed;
+
+pub use self::{
+    client::{Client, Options, Survey},
+    error::{Error, Trouble, Troubles},
+    firm::{Fetched, Firm, Statement, Verified},
+    history::{Basis, Listed},
+    sealed::{Draft, Owner, SealedBook},
+};

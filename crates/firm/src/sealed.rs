@@ -1,0 +1,121 @@
+//! Splitting a book, and reading its statements.
+
+use std::sync::Arc;
+
+use gridlock_book::{FirmTag, Line, Shape, Side, read_statement};
+use gridlock_charter::{
+    BookBody, BookHeader, BookId, CharterId, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
+    SignedHeader, StatementBundle,
+};
+use gridlock_sharing::{Label, Pair, Seed, Seeds};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// A firm and its current key.
+#[derive(Clone, Debug)]
+pub struct Owner {
+    /// The tag of its enrolled id.
+    pub tag: FirmTag,
+    /// Its key.
+    pub key: SecretKey,
+}
+
+impl Owner {
+    /// The seeds of the book with this salt, if it was sealed under this key.
+    pub fn seeds(&self, salt: Digest) -> Seeds {
+        let master = Seed::from_bytes(*self.key.derive("gridlock v1 book seeds", &salt.0));
+        Seeds::derive(&master, &Label::new("book", &[]))
+    }
+}
+
+/// A book in the clear.
+#[derive(Clone)]
+pub struct Draft {
+    /// 1 for a firm's first book, and higher for each later one.
+    pub sequence: u64,
+    /// The last published run whose setoffs have been taken from the amounts.
+    pub accounts_for: Option<RunId>,
+    /// From [`gridlock_book::Book`].
+    pub shape: Shape,
+    /// Likewise.
+    pub slots: Vec<u8>,
+    /// Whatever else the firm wants kept. Servers see its length. It may be empty.
+    pub annex: Vec<u8>,
+}
+
+/// A book that is ready for the servers, with all its seeds. As secret as the book itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedBook {
+    pub(crate) signed: SignedHeader,
+    pub(crate) body: Arc<BookBody>,
+    pub(crate) seeds: Seeds,
+}
+
+impl SealedBook {
+    /// Seals and signs a book.
+    ///
+    /// The seeds come from a keyed hash of the whole draft. So the same draft always gives the same
+    /// book, which makes a retry harmless, and two different drafts never share a mask, whatever the
+    /// caller does with sequence numbers.
+    pub fn seal(charter: CharterId, owner: &Owner, draft: Draft) -> Self {
+        let Draft { sequence, accounts_for, shape, slots, annex } = draft;
+        let (firm, annex_bytes) = (owner.tag, annex.len() as u64);
+        let contents = (Digest::of_bytes(&slots), Digest::of_bytes(&annex));
+        let draft =
+            Digest::of("gridlock v1 draft", &(charter, firm, sequence, accounts_for, shape, contents));
+        let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
+
+        let seeds = owner.seeds(salt);
+        let body = BookBody::seal(firm, salt, &seeds, slots, annex);
+        let [commitments, blob, annex] = body.digests();
+        let header =
+            BookHeader { firm, sequence, accounts_for, shape, annex_bytes, salt, commitments, blob, annex };
+        let signature = owner.key.sign(charter, &header);
+        Self { signed: SignedHeader { header, signature }, body: Arc::new(body), seeds }
+    }
+
+    /// What is public about it.
+    pub fn header(&self) -> &BookHeader {
+        &self.signed.header
+    }
+
+    /// Its name.
+    pub fn id(&self) -> BookId {
+        self.header().id()
+    }
+
+    /// What one server is given.
+    pub fn deposit(&self, server: ServerId) -> Deposit {
+        Deposit { signed: self.signed.clone(), body: self.body.clone(), seeds: self.seeds.held_by(server) }
+    }
+
+    /// The book in the clear again.
+    pub fn unseal(&self) -> Draft {
+        let BookHeader { sequence, accounts_for, shape, .. } = *self.header();
+        let (slots, annex) = self.body.unseal(&self.seeds);
+        Draft { sequence, accounts_for, shape, slots, annex }
+    }
+
+    /// Checks that body and seeds are those that the header names.
+    pub fn check(&self) -> Result<(), Invalid> {
+        self.body.check(self.header())?;
+        let admitted = Pair::all().all(|pair| self.header().admits(&self.body, pair, self.seeds.get(pair)));
+        if admitted { Ok(()) } else { Err(Invalid::Seed) }
+    }
+
+    /// Reads a verified statement of this book: one line for each slot. It checks once more what the
+    /// circuit checked, that each setoff is within its invoice and that the firm's position is unchanged.
+    pub fn read(&self, bundle: &StatementBundle) -> Result<Vec<Line>, Error> {
+        if bundle.slice.book != self.id() {
+            return Err(Invalid::Mismatch.into());
+        }
+        let shape = self.header().shape;
+        let lines = read_statement(shape, &bundle.unseal(&self.seeds))?;
+        let total = |lines: &[Line]| lines.iter().map(|line| u128::from(line.setoff_cents)).sum::<u128>();
+        let (payables, receivables) = lines.split_at(shape.slots_on(Side::Payable));
+        let adds_up = total(payables) == total(receivables)
+            && lines.iter().all(|line| line.setoff_cents <= line.open_cents);
+        if adds_up { Ok(lines) } else { Err(Error::Unbalanced(bundle.run())) }
+    }
+}
