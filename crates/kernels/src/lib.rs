@@ -4,4 +4,8 @@
 #![allow(unsafe_code)]
 
 pub mod gather;
+pub mod gf64;
+pub mod gram;
+pub mod planes;
+pub mod simd;
 pub mod transpose;

@@ -1,0 +1,89 @@
+//! The thread that checks one lane's gates while the lane goes on.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+
+use super::batch::Batch;
+use super::claim::{BlindClaim, Claim};
+use crate::party::{Party, Transcripts};
+use crate::{Fault, Step};
+
+enum Request {
+    Check(Box<Batch>, Transcripts),
+    Conclude,
+}
+
+/// The lane's end. There are two batches: one fills while the other is checked.
+///
+/// The thread ends when this is dropped, or at its first fault, which it leaves in both queues.
+pub(super) struct Checker {
+    requests: Sender<Request>,
+    spare: Receiver<Result<Batch, Fault>>,
+    claims: Receiver<Result<Option<BlindClaim>, Fault>>,
+}
+
+impl Checker {
+    pub fn spawn(mut party: Party, spare_batch: Batch) -> Self {
+        let (requests, work) = channel();
+        let (return_batch, spare) = channel();
+        let (return_claim, claims) = channel();
+        // Sending fails only when the lane is gone, and then nobody needs the answer.
+        let _ = return_batch.send(Ok(spare_batch));
+        let body = move || {
+            let give_back = |batch| drop(return_batch.send(Ok(batch)));
+            if let Err(fault) = serve(&mut party, work, give_back, |claim| drop(return_claim.send(Ok(claim))))
+            {
+                let _ = return_batch.send(Err(fault.clone()));
+                let _ = return_claim.send(Err(fault));
+            }
+        };
+        thread::Builder::new().name("and-checker".into()).spawn(body).expect("a thread can be started");
+        Self { requests, spare, claims }
+    }
+
+    /// Hands in a batch for an empty one. Waits if the one before is still being read.
+    pub fn swap(&mut self, batch: &mut Batch, transcripts: Transcripts) -> Result<(), Fault> {
+        let full = std::mem::replace(batch, self.spare.recv().expect("the checker reports its end")?);
+        // If the thread has ended, the next answer says why.
+        let _ = self.requests.send(Request::Check(Box::new(full), transcripts));
+        Ok(())
+    }
+
+    /// Starts on the answer to [`Checker::claim`], so that all lanes can work on theirs at once.
+    pub fn ask_for_claim(&mut self) {
+        let _ = self.requests.send(Request::Conclude);
+    }
+
+    /// What the batches since the last call come down to, if there were any.
+    pub fn claim(&mut self) -> Result<Option<BlindClaim>, Fault> {
+        self.claims.recv().expect("the checker reports its end")
+    }
+}
+
+fn serve(
+    party: &mut Party,
+    requests: Receiver<Request>,
+    give_back: impl Fn(Batch),
+    answer: impl Fn(Option<BlindClaim>),
+) -> Result<(), Fault> {
+    let (mut so_far, mut latest) = (Claim::default(), Claim::default());
+    for request in requests {
+        match request {
+            Request::Check(mut batch, transcripts) => {
+                party.adopt_transcripts(&transcripts);
+                party.compare_transcripts(Step::BatchTranscript)?;
+                batch.reduce(party, &mut latest)?;
+                batch.clear();
+                give_back(*batch);
+                if so_far.is_empty() {
+                    std::mem::swap(&mut so_far, &mut latest);
+                } else {
+                    so_far.merge(&latest, party)?;
+                }
+            }
+            Request::Conclude if so_far.is_empty() => answer(None),
+            Request::Conclude => answer(Some(so_far.conclude(party)?)),
+        }
+    }
+    Ok(())
+}

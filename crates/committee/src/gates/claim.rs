@@ -1,0 +1,162 @@
+//! Claims that two shared vectors over GF(2⁶⁴) have a shared inner product.
+//!
+//! Every operation here first has the members commit to some products by resharing them, then
+//! tosses a coin. A false claim turns into a true one only if the coin hits a root of a nonzero
+//! polynomial of degree 2, whatever errors liars add: with probability 2 / 2⁶⁴.
+
+use gridlock_circuit::Column;
+use gridlock_kernels::gf64::{add_scaled, dot, mul};
+use gridlock_kernels::planes::{self, Matrix};
+
+use crate::party::Party;
+use crate::seating::{planes, planes_mut};
+use crate::{Fault, PLANES, Step};
+
+/// A share of a vector. Each element is 64 shared bits, so a word in each plane.
+pub(super) type Planes = [Vec<u64>; PLANES];
+/// A share of one element.
+type Element = [u64; PLANES];
+
+/// Says that `⟨u, v⟩ = product`.
+#[derive(Default)]
+pub(super) struct Claim {
+    pub u: Planes,
+    /// Multiplied by this member's [product form](crate::seating::Seating::product_form), which
+    /// makes its XOR share of an inner product a plain sum over the planes.
+    pub v: Planes,
+    pub product: Element,
+}
+
+impl Claim {
+    fn len(&self) -> usize {
+        self.u[0].len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Becomes a claim that stands for both: `⟨u + r·u′, v + r·v′⟩ = c + r·cross + r²·c′`.
+    /// This is the folding step of Bulletproofs, used to accumulate as in Nova.
+    pub fn merge(&mut self, other: &Self, party: &mut Party) -> Result<(), Fault> {
+        let cross = inner(slices(&self.u), slices(&other.v)) ^ inner(slices(&other.u), slices(&self.v));
+        let cross = party.reshare(Step::MergeCrossTerm, vec![cross])?;
+        let r = party.toss(Step::MergeCoin, 1)?[0];
+        for (ours, theirs) in self.u.iter_mut().zip(&other.u).chain(self.v.iter_mut().zip(&other.v)) {
+            ours.resize(ours.len().max(theirs.len()), 0);
+            add_scaled(ours, r, theirs);
+        }
+        for plane in 0..PLANES {
+            self.product[plane] ^= mul(r, cross.plane(plane)[0] ^ mul(r, other.product[plane]));
+        }
+        Ok(())
+    }
+
+    /// Shrinks to one element and hides it, which leaves this claim empty.
+    pub fn conclude(&mut self, party: &mut Party) -> Result<BlindClaim, Fault> {
+        while self.len() > 1 {
+            self.shrink(party)?;
+        }
+        // The random pair is the claim that is merged *into*, so that no coin can scale it away.
+        let form = party.seating().product_form();
+        let [u, v] = [(); 2].map(|()| planes(&party.random(1)).map(<[u64]>::to_vec));
+        let mut blind = Self { u, v: mapped(form, &v), product: Element::default() };
+        let product = party.reshare(Step::BlindProduct, vec![inner(slices(&blind.u), slices(&blind.v))])?;
+        blind.product = first(planes(&product));
+        blind.merge(self, party)?;
+        party.compare_transcripts(Step::ClaimTranscript)?;
+
+        self.u.iter_mut().chain(&mut self.v).for_each(Vec::clear);
+        let v = mapped(inverse(form), &blind.v);
+        Ok(BlindClaim([first(slices(&blind.u)), first(slices(&v)), blind.product]))
+    }
+
+    /// Cuts both vectors into parts, and blends the parts as a batch blends its rows.
+    fn shrink(&mut self, party: &mut Party) -> Result<(), Fault> {
+        // More parts save round trips, but the work grows with their number.
+        let part_len = self.len().div_ceil(if self.len() > 1 << 16 { 4 } else { 16 });
+        let (u, v) = (parts(&self.u, part_len), parts(&self.v, part_len));
+        let count = u.len();
+
+        let products = u.iter().flat_map(|&u| v.iter().map(move |&v| inner(u, v))).collect();
+        let mut matrix = party.reshare(Step::ShrinkGram, products)?;
+        // The diagonal must add up to what is claimed, so its first entry follows from the others.
+        for (matrix, claimed) in planes_mut(&mut matrix).into_iter().zip(self.product) {
+            matrix[0] = (1..count).fold(claimed, |rest, part| rest ^ matrix[part * count + part]);
+        }
+
+        let mut factors = party.toss(Step::ShrinkCoin, 2 * count)?;
+        let (s, t) = factors.split_at_mut(count);
+        // With a factor of one for the first part, the others can be added to it in place.
+        (s[0], t[0]) = (1, 1);
+        for (vector, factors) in [(&mut self.u, &*s), (&mut self.v, &*t)] {
+            for plane in vector {
+                let (head, rest) = plane.split_at_mut(part_len);
+                rest.chunks(part_len)
+                    .zip(&factors[1..])
+                    .for_each(|(part, &factor)| add_scaled(head, factor, part));
+                plane.truncate(part_len);
+            }
+        }
+        self.product = bilinear_form(s, &matrix, t);
+        Ok(())
+    }
+}
+
+/// Shares of `u`, `v` and what `u·v` should be, where `u` and `v` are uniform. Opening them shows
+/// only the error, which is a function of what the liars did and of the coins.
+pub(super) struct BlindClaim([Element; 3]);
+
+impl BlindClaim {
+    pub fn test_all(claims: &[Self], party: &mut Party) -> Result<(), Fault> {
+        if claims.is_empty() {
+            return Ok(());
+        }
+        let elements = || claims.iter().flat_map(|claim| claim.0);
+        let words = (0..PLANES).flat_map(|plane| elements().map(move |element| element[plane])).collect();
+        let opened = party
+            .open_checked(Step::ClaimOpening, &Column::from_words(PLANES, 64 * 3 * claims.len(), words))?;
+        if opened.as_chunks().0.iter().any(|&[u, v, product]| mul(u, v) != product) {
+            return Err(party.wire.fail(Fault::WrongProduct));
+        }
+        Ok(())
+    }
+}
+
+/// A share of `sᵀ·matrix·t`, for a shared matrix given row by row.
+pub(super) fn bilinear_form(s: &[u64], matrix: &Column, t: &[u64]) -> Element {
+    planes(matrix).map(|plane| dot(s, &plane.chunks(t.len()).map(|row| dot(row, t)).collect::<Vec<_>>()))
+}
+
+/// My XOR share of an inner product.
+fn inner(u: [&[u64]; PLANES], v: [&[u64]; PLANES]) -> u64 {
+    u.into_iter().zip(v).fold(0, |sum, (u, v)| sum ^ dot(u, v))
+}
+
+fn slices(vector: &Planes) -> [&[u64]; PLANES] {
+    vector.each_ref().map(Vec::as_slice)
+}
+
+fn first(vector: [&[u64]; PLANES]) -> Element {
+    vector.map(|plane| plane[0])
+}
+
+fn parts(vector: &Planes, part_len: usize) -> Vec<[&[u64]; PLANES]> {
+    let len = vector[0].len();
+    (0..len)
+        .step_by(part_len)
+        .map(|start| slices(vector).map(|plane| &plane[start..len.min(start + part_len)]))
+        .collect()
+}
+
+fn mapped(matrix: Matrix, vector: &Planes) -> Planes {
+    let mut result = vector.clone();
+    planes::map(result.each_mut().map(Vec::as_mut_slice), matrix, slices(vector));
+    result
+}
+
+/// Row `m` of the inverse names the rows of `matrix` that add up to plane `m` alone.
+fn inverse(matrix: Matrix) -> Matrix {
+    let sum = |rows: u8| (0..PLANES).filter(|row| rows >> row & 1 == 1).fold(0, |sum, row| sum ^ matrix[row]);
+    [1, 2, 4].map(|plane| (1..8).find(|&rows| sum(rows) == plane).expect("a product form is invertible"))
+}

@@ -1,0 +1,115 @@
+//! One server's part in one attempt.
+
+use std::sync::Arc;
+
+use gridlock_circuit::{Abort, Backend, Column, Parcel, RouteId};
+use gridlock_kernels::planes::xor;
+use gridlock_sharing::ServerId;
+
+use crate::exchange::Exchanges;
+use crate::fault::Alarm;
+use crate::gates::Lane;
+use crate::keys::Keys;
+use crate::party::{Party, Wire};
+use crate::seating::Seating;
+use crate::verified::Verified;
+use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
+
+/// The [`Backend`] of one member of a committee. Its columns are degree-2 Shamir shares.
+///
+/// Every [`Abort`] that it returns holds a [`Fault`]. It closes its transport at the first one,
+/// and when it is dropped.
+pub struct Member {
+    party: Party,
+    lanes: Vec<Lane>,
+    exchanges: Exchanges,
+    tuning: Tuning,
+    alarm: Alarm,
+}
+
+impl Member {
+    /// Agrees on fresh keys with the other four, who must pass the same committee, attempt and tuning.
+    pub fn new(
+        me: ServerId,
+        committee: Committee,
+        attempt: &[u8; 32],
+        tuning: Tuning,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, Fault> {
+        let (seating, alarm) = (Seating::new(committee, me)?, Alarm::new(transport.clone()));
+        let wire = |index| Wire::new(transport.channel(index), seating, alarm.clone());
+        let mut own_wire = wire(0);
+        let keys = Keys::agree(&mut own_wire, attempt, tuning)?;
+
+        let party = |index| Party::new(index, wire(index), &keys, tuning);
+        let lanes = (0..tuning.lanes)
+            .map(|lane| Lane::new(party(1 + 2 * lane), party(2 + 2 * lane), tuning))
+            .collect();
+        let workers = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let party = Party::new(0, own_wire, &keys, tuning);
+        Ok(Self { party, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
+    }
+
+    /// Verifies everything computed so far, and only then makes `secret ⊕ mask` public, as
+    /// `secret.len().div_ceil(8)` bytes.
+    ///
+    /// `mask` is this server's share of a pad as long as the secret, which must never be used
+    /// again, not even if this fails. [`HeldSeeds::add_mask`](gridlock_sharing::HeldSeeds::add_mask)
+    /// makes one, and [`HeldSeeds::add_share`](gridlock_sharing::HeldSeeds::add_share) then turns
+    /// the blob back into a share on any server. Its bits past the length are cleared here, and
+    /// must be cleared again there.
+    pub fn seal(&mut self, secret: &Column, mut mask: Column) -> Result<Vec<u8>, Fault> {
+        assert_eq!((secret.len(), secret.planes()), (mask.len(), mask.planes()));
+        mask.clear_tail();
+        xor(mask.words_mut(), secret.words());
+        let words = self.verify()?.open(&mask)?;
+        drop(mask);
+        Ok(bytemuck::cast_slice(&words)[..secret.len().div_ceil(8)].to_vec())
+    }
+
+    /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
+    pub(crate) fn verify(&mut self) -> Result<Verified<'_>, Fault> {
+        Verified::establish(&mut self.party, &mut self.lanes, &mut self.exchanges, self.tuning)
+    }
+}
+
+impl Backend for Member {
+    fn planes(&self) -> usize {
+        PLANES
+    }
+
+    fn lanes(&mut self) -> Vec<&mut dyn gridlock_circuit::Lane> {
+        self.lanes.iter_mut().map(|lane| lane as _).collect()
+    }
+
+    fn shuffle(&mut self, _table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        todo!()
+    }
+
+    fn route(&mut self, _destination: Vec<Column>) -> Result<RouteId, Abort> {
+        todo!()
+    }
+
+    fn forget(&mut self, _route: RouteId) {
+        todo!()
+    }
+
+    fn exchange(&mut self, _parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+        todo!()
+    }
+
+    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
+        Ok(self.verify()?.open(column)?)
+    }
+
+    fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        Ok(self.party.coin(Step::Coin)?)
+    }
+}
+
+impl Drop for Member {
+    /// Wakes any checker that is still waiting for a peer.
+    fn drop(&mut self) {
+        self.alarm.hang_up();
+    }
+}

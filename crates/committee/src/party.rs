@@ -1,0 +1,399 @@
+//! The moves that every protocol here is made of: sharing at random, resharing, opening, tossing.
+//!
+//! A [`Party`] is one thread's view of the committee. Its four counterparts make the same calls
+//! with the same lengths. It has a channel, keystreams and a transcript of its own, so parties
+//! never wait for each other and never use the same mask.
+
+use std::ops::Range;
+
+use gridlock_circuit::Column;
+use gridlock_kernels::planes::xor;
+use gridlock_sharing::{Gf8, Label, Prg};
+
+use crate::fault::Alarm;
+use crate::keys::Keys;
+use crate::seating::{Seat, Seating, Trio, add_plane, add_weighted, planes, planes_mut};
+use crate::{Channel, Committee, Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, PLANES, Step, Tag, Tuning};
+
+const MESSAGE_WORDS: usize = MAX_MESSAGE_BYTES / 8;
+/// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
+/// next window may follow before it has read them.
+const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
+/// Keystreams are applied this much at a time, which stays in the L1 cache.
+const STRIDE_WORDS: usize = 512;
+
+/// A channel that speaks in seats and words, and raises the alarm when it fails.
+pub(crate) struct Wire {
+    channel: Box<dyn Channel>,
+    seating: Seating,
+    alarm: Alarm,
+}
+
+impl Wire {
+    pub fn new(channel: Box<dyn Channel>, seating: Seating, alarm: Alarm) -> Self {
+        Self { channel, seating, alarm }
+    }
+
+    pub fn seating(&self) -> &Seating {
+        &self.seating
+    }
+
+    /// Sends `words`, in as many messages as it takes.
+    pub fn send(&mut self, to: Seat, tag: impl Into<Tag>, words: &[u64]) -> Result<(), Fault> {
+        let (peer, tag) = (self.seating.server(to), tag.into());
+        for message in words.chunks(MESSAGE_WORDS) {
+            self.alarm.check()?;
+            let sent = self.channel.send(peer, tag, bytemuck::cast_slice(message));
+            sent.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;
+        }
+        Ok(())
+    }
+
+    /// Receives what one call of [`Wire::send`] sent.
+    pub fn recv(&mut self, from: Seat, tag: impl Into<Tag>, words: &mut [u64]) -> Result<(), Fault> {
+        let (peer, tag) = (self.seating.server(from), tag.into());
+        for message in words.chunks_mut(MESSAGE_WORDS) {
+            let received = self.channel.recv(peer, tag, bytemuck::cast_slice_mut(message));
+            received.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;
+        }
+        Ok(())
+    }
+
+    /// Fails if any thread of this member has.
+    pub fn check(&self) -> Result<(), Fault> {
+        self.alarm.check()
+    }
+
+    /// Ends the attempt on every thread of this member. Every fault must pass through here.
+    pub fn fail(&self, fault: Fault) -> Fault {
+        self.alarm.raise(fault)
+    }
+}
+
+/// Who is told the sum of an XOR sharing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// The king and the next two members. That is enough to correct a sharing, but the other two
+    /// cannot tell when it has happened, so transcripts must be compared before any coin tests it.
+    Trio,
+    /// All five.
+    Everyone,
+}
+
+/// Part of a sum, and the member who adds it up.
+struct Chunk {
+    words: Range<usize>,
+    king: Seat,
+}
+
+impl Chunk {
+    fn trio(&self) -> Trio {
+        Trio::new([self.king, self.king.after(1), self.king.after(2)])
+    }
+
+    fn reaches(&self, audience: Audience, seat: Seat) -> bool {
+        audience == Audience::Everyone || self.trio().contains(seat)
+    }
+}
+
+pub(crate) struct Party {
+    pub wire: Wire,
+    tuning: Tuning,
+    trio_pads: [Option<Prg>; Trio::COUNT],
+    pair_pads: [Option<Prg>; Committee::SIZE],
+    /// What all five should have been told, and what each trio should have.
+    transcript: blake3::Hasher,
+    trio_transcripts: Vec<blake3::Hasher>,
+    next_king: Seat,
+    inbox: Vec<u64>,
+}
+
+impl Party {
+    /// `index` is that of the wire's channel, which no other party has.
+    pub fn new(index: usize, wire: Wire, keys: &Keys, tuning: Tuning) -> Self {
+        let label = Label::new("pads of a channel", &[&(index as u64).to_le_bytes()]);
+        let mut trios = Trio::all();
+        Self {
+            wire,
+            tuning,
+            trio_pads: std::array::from_fn(|_| Some(keys.trio(trios.next()?)?.prg(&label))),
+            pair_pads: Seat::ALL.map(|peer| Some(keys.pair(peer)?.prg(&label))),
+            transcript: blake3::Hasher::new(),
+            trio_transcripts: vec![blake3::Hasher::new(); Trio::COUNT],
+            next_king: Seat::ALL[index % Committee::SIZE],
+            inbox: Vec::new(),
+        }
+    }
+
+    pub fn seating(&self) -> &Seating {
+        self.wire.seating()
+    }
+
+    pub fn me(&self) -> Seat {
+        self.seating().me()
+    }
+
+    /// This party's keystream under the key of `trio`, which I must be in. All three must draw alike.
+    pub fn trio_pad(&mut self, trio: Trio) -> &mut Prg {
+        self.trio_pads[trio.index()].as_mut().expect("a member of the trio")
+    }
+
+    /// This party's keystream under the key that I share with `peer`. Both must draw alike.
+    pub fn pair_pad(&mut self, peer: Seat) -> &mut Prg {
+        self.pair_pads[peer.index()].as_mut().expect("another member")
+    }
+
+    /// A sharing of `words` words that no two members know. It needs no messages.
+    pub fn random(&mut self, words: usize) -> Column {
+        let mut shares = Column::zeros(PLANES, 64 * words);
+        self.fill_random(planes_mut(&mut shares));
+        shares
+    }
+
+    /// Turns an XOR sharing among all five into a Shamir sharing. A liar can add an error of its
+    /// choice, but must have chosen it by the time this returns, so a coin may follow at once.
+    pub fn reshare(&mut self, step: Step, mut xor_share: Vec<u64>) -> Result<Column, Fault> {
+        let mut shares = Column::zeros(PLANES, 64 * xor_share.len());
+        self.reshare_into(step, Audience::Everyone, &mut xor_share, planes_mut(&mut shares))?;
+        Ok(shares)
+    }
+
+    /// The same, for either audience and into planes as long as `xor_share`, which is used up.
+    ///
+    /// The members announce `e = v + r` for a random sharing `r`, and then add `e` to `r`. A trio
+    /// adds it to the one part of `r` that it alone holds, so the other two need not hear it.
+    pub fn reshare_into(
+        &mut self,
+        step: Step,
+        audience: Audience,
+        xor_share: &mut [u64],
+        mut shares: [&mut [u64]; PLANES],
+    ) -> Result<(), Fault> {
+        let seating = *self.seating();
+        for (stride, part) in xor_share.chunks_mut(STRIDE_WORDS).enumerate() {
+            let range = stride * STRIDE_WORDS..stride * STRIDE_WORDS + part.len();
+            self.fill_random(shares.each_mut().map(|plane| &mut plane[range.clone()]));
+            seating.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
+        }
+        for chunk in self.sum(step, audience, xor_share)? {
+            let weight = if audience == Audience::Trio { seating.weight(chunk.trio()) } else { Gf8::ONE };
+            add_weighted(&mut shares, chunk.words.start, weight, &xor_share[chunk.words]);
+        }
+        Ok(())
+    }
+
+    /// Replaces an XOR share with the sum of all five. The last to speak can make that sum
+    /// whatever it likes, so it proves nothing until it has been checked.
+    pub fn announce(&mut self, step: Step, xor_share: &mut [u64]) -> Result<(), Fault> {
+        self.sum(step, Audience::Everyone, xor_share).map(drop)
+    }
+
+    /// Opens a short sharing. Three honest shares fix the polynomial, so the result is right or
+    /// this fails. It verifies nothing else: a value that depends on secrets needs
+    /// [`Verified`](crate::verified::Verified).
+    pub fn open_checked(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
+        let (seating, me) = (*self.seating(), self.me());
+        let mut all = Seat::ALL.map(|_| mine.clone());
+        for peer in me.others() {
+            self.wire.send(peer, step, mine.words())?;
+        }
+        for peer in me.others() {
+            self.wire.recv(peer, step, all[peer.index()].words_mut())?;
+        }
+        let [first, second, third, fourth, fifth] = Seat::ALL;
+        let basis = Trio::new([first, second, third]);
+        let value_at = |point: Gf8| {
+            let mut value = Column::zeros(PLANES, mine.len());
+            for (seat, plane) in basis.seats().flat_map(|seat| (0..PLANES).map(move |plane| (seat, plane))) {
+                let factor = seating.lagrange(basis, seat, point);
+                add_plane(value.plane_mut(plane), plane, factor, planes(&all[seat.index()]));
+            }
+            value
+        };
+        let fits = |seat: Seat| value_at(seating.server(seat).point()) == all[seat.index()];
+        let secret = value_at(Gf8::ZERO);
+        let (bits, beyond_bits) = secret.words().split_at(secret.plane_words());
+        if !fits(fourth) || !fits(fifth) || beyond_bits.iter().any(|&word| word != 0) {
+            return Err(self.wire.fail(Fault::InconsistentShares(step)));
+        }
+        Ok(bits.to_vec())
+    }
+
+    /// Public randomness that no two members can know until an honest one has called this.
+    pub fn coin(&mut self, step: Step) -> Result<[u8; 32], Fault> {
+        let shares = self.random(4);
+        let words = self.open_checked(step, &shares)?;
+        Ok(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&words)))
+    }
+
+    /// `count` elements of GF(2⁶⁴) from one coin.
+    pub fn toss(&mut self, step: Step, count: usize) -> Result<Vec<u64>, Fault> {
+        Ok(Prg::new(&self.coin(step)?).words(count))
+    }
+
+    /// Checks with each other member that we were told the same, wherever we were both told.
+    /// It is also a barrier: when it returns, every honest member has reached it.
+    ///
+    /// A difference within a trio shows only to two of its members. The third honest member learns
+    /// of it in the next step that needs them, so a coin must come between this and any opening.
+    pub fn compare_transcripts(&mut self, step: Step) -> Result<(), Fault> {
+        let me = self.me();
+        let digests: Vec<_> = me.others().map(|peer| (peer, self.digest_shared_with(peer))).collect();
+        for (peer, digest) in &digests {
+            self.wire.send(*peer, step, digest)?;
+        }
+        for (peer, ours) in digests {
+            let mut theirs = [0; 4];
+            self.wire.recv(peer, step, &mut theirs)?;
+            if theirs != ours {
+                let peer = self.seating().server(peer);
+                return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, step }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands over what the trios have been told so far, for another party to compare.
+    pub fn pass_transcripts(&self) -> Transcripts {
+        Transcripts(self.trio_transcripts.iter().map(blake3::Hasher::finalize).collect())
+    }
+
+    /// Takes on the duty to compare another party's transcripts.
+    pub fn adopt_transcripts(&mut self, transcripts: &Transcripts) {
+        for (ours, theirs) in self.trio_transcripts.iter_mut().zip(&transcripts.0) {
+            ours.update(theirs.as_bytes());
+        }
+    }
+
+    fn digest_shared_with(&self, peer: Seat) -> [u64; 4] {
+        let mut digest = blake3::Hasher::new();
+        digest.update(self.transcript.finalize().as_bytes());
+        for (trio, transcript) in Trio::all().zip(&self.trio_transcripts) {
+            if trio.contains(self.me()) && trio.contains(peer) {
+                digest.update(transcript.finalize().as_bytes());
+            }
+        }
+        bytemuck::cast(*digest.finalize().as_bytes())
+    }
+
+    /// Each trio's keystream, times its weight (Cramer, Damgård and Ishai, TCC 2005).
+    fn fill_random(&mut self, mut shares: [&mut [u64]; PLANES]) {
+        let (len, mut pad) = (shares[0].len(), [0; STRIDE_WORDS]);
+        shares.iter_mut().for_each(|plane| plane.fill(0));
+        for start in (0..len).step_by(STRIDE_WORDS) {
+            let pad = &mut pad[..STRIDE_WORDS.min(len - start)];
+            for (trio, prg) in Trio::all().zip(&mut self.trio_pads) {
+                if let Some(prg) = prg {
+                    prg.fill(pad);
+                    add_weighted(&mut shares, start, self.wire.seating.weight(trio), pad);
+                }
+            }
+        }
+    }
+
+    /// Adds a fresh sharing of zero, so that the honest parts of a sum show nothing but their total.
+    fn add_zero(&mut self, xor_share: &mut [u64]) {
+        let mut pad = [0; STRIDE_WORDS];
+        for part in xor_share.chunks_mut(STRIDE_WORDS) {
+            for prg in self.pair_pads.iter_mut().flatten() {
+                prg.fill(&mut pad[..part.len()]);
+                xor(part, &pad);
+            }
+        }
+    }
+
+    /// Adds up an XOR sharing. Returns the chunks of `words` that now hold the sum.
+    fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<Vec<Chunk>, Fault> {
+        let mut chunks = Vec::new();
+        if words.len() <= self.tuning.direct_words {
+            chunks = self.deal(0..words.len(), words.len().max(1));
+            chunks.iter().try_for_each(|chunk| self.sum_directly(step, audience, chunk, words))?;
+        } else {
+            for start in (0..words.len()).step_by(WINDOW_WORDS) {
+                let window = self.deal(start..words.len().min(start + WINDOW_WORDS), self.tuning.chunk_words);
+                self.sum_through_kings(step, audience, &window, words)?;
+                chunks.extend(window);
+            }
+        }
+        chunks.retain(|chunk| chunk.reaches(audience, self.me()));
+        for chunk in &chunks {
+            let transcript = match audience {
+                Audience::Trio => &mut self.trio_transcripts[chunk.trio().index()],
+                Audience::Everyone => &mut self.transcript,
+            };
+            transcript.update(bytemuck::cast_slice(&words[chunk.words.clone()]));
+        }
+        Ok(chunks)
+    }
+
+    /// Cuts a range into equal chunks, and gives each to the next king.
+    fn deal(&mut self, words: Range<usize>, at_most: usize) -> Vec<Chunk> {
+        let count = words.len().div_ceil(at_most);
+        let cut = |chunk: usize| words.start + words.len() * chunk / count;
+        let first = self.next_king;
+        self.next_king = first.after(count);
+        (0..count)
+            .map(|chunk| Chunk { words: cut(chunk)..cut(chunk + 1), king: first.after(chunk) })
+            .collect()
+    }
+
+    /// Everyone sends its part to the whole audience: half a round trip.
+    fn sum_directly(
+        &mut self,
+        step: Step,
+        audience: Audience,
+        chunk: &Chunk,
+        words: &mut [u64],
+    ) -> Result<(), Fault> {
+        self.add_zero(words);
+        for peer in self.me().others().filter(|&peer| chunk.reaches(audience, peer)) {
+            self.wire.send(peer, step, words)?;
+        }
+        if chunk.reaches(audience, self.me()) {
+            self.collect(step, words)?;
+        }
+        Ok(())
+    }
+
+    /// Everyone sends its part to the king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
+    fn sum_through_kings(
+        &mut self,
+        step: Step,
+        audience: Audience,
+        chunks: &[Chunk],
+        words: &mut [u64],
+    ) -> Result<(), Fault> {
+        let (me, answer) = (self.me(), Tag { step, from_king: true });
+        for chunk in chunks {
+            let part = &mut words[chunk.words.clone()];
+            self.add_zero(part);
+            if chunk.king != me {
+                self.wire.send(chunk.king, step, part)?;
+            }
+        }
+        for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
+            let part = &mut words[chunk.words.clone()];
+            self.collect(step, part)?;
+            for peer in me.others().filter(|&peer| chunk.reaches(audience, peer)) {
+                self.wire.send(peer, answer, part)?;
+            }
+        }
+        for chunk in chunks.iter().filter(|chunk| chunk.king != me && chunk.reaches(audience, me)) {
+            self.wire.recv(chunk.king, answer, &mut words[chunk.words.clone()])?;
+        }
+        Ok(())
+    }
+
+    /// Adds the other four parts to mine.
+    fn collect(&mut self, step: Step, part: &mut [u64]) -> Result<(), Fault> {
+        self.inbox.resize(part.len(), 0);
+        for peer in self.me().others() {
+            self.wire.recv(peer, step, &mut self.inbox)?;
+            xor(part, &self.inbox);
+        }
+        Ok(())
+    }
+}
+
+/// Hashes of what one party's trios were told.
+pub(crate) struct Transcripts(Vec<blake3::Hash>);

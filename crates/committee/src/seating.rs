@@ -1,0 +1,191 @@
+//! Who is on the committee, and the constants of GF(8) that follow from it.
+
+use std::fmt;
+
+use gridlock_circuit::Column;
+use gridlock_kernels::planes::{self, Matrix};
+use gridlock_sharing::{Gf8, Pair, ServerId};
+
+use crate::{Fault, PLANES};
+
+/// Five of the seven servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Committee {
+    members: [ServerId; Self::SIZE],
+    standing_by: Pair,
+}
+
+impl Committee {
+    /// The number of members.
+    pub const SIZE: usize = 5;
+
+    /// Everyone but these two.
+    pub fn without(standing_by: Pair) -> Self {
+        let mut members = standing_by.holders();
+        Self { members: std::array::from_fn(|_| members.next().expect("seven less two")), standing_by }
+    }
+
+    /// All 21 committees.
+    pub fn all() -> impl Iterator<Item = Self> {
+        Pair::all().map(Self::without)
+    }
+
+    /// The members, in order.
+    pub fn members(&self) -> [ServerId; Self::SIZE] {
+        self.members
+    }
+
+    /// The two servers that are not members.
+    pub fn standing_by(&self) -> Pair {
+        self.standing_by
+    }
+}
+
+impl fmt::Display for Committee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.members.map(ServerId::get))
+    }
+}
+
+/// A member's place at the table, from 0 to 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Seat(u8);
+
+impl Seat {
+    pub const ALL: [Self; Committee::SIZE] = [Self(0), Self(1), Self(2), Self(3), Self(4)];
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// The seat `steps` further round the table.
+    pub fn after(self, steps: usize) -> Self {
+        Self::ALL[(self.index() + steps) % Committee::SIZE]
+    }
+
+    /// The other four, starting with the next, so that not everybody turns to the same one first.
+    pub fn others(self) -> impl Iterator<Item = Self> {
+        (1..Committee::SIZE).map(move |steps| self.after(steps))
+    }
+}
+
+/// Three seats. Whichever two members are corrupt, one trio is all honest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Trio(u8);
+
+impl Trio {
+    pub const COUNT: usize = 10;
+
+    pub fn new(seats: [Seat; 3]) -> Self {
+        let trio = Self(seats.iter().fold(0, |set, seat| set | 1 << seat.0));
+        assert_eq!(trio.0.count_ones(), 3, "a seat was named twice");
+        trio
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0u8..1 << Committee::SIZE).filter(|set| set.count_ones() == 3).map(Self)
+    }
+
+    /// Its place in [`Trio::all`].
+    pub fn index(self) -> usize {
+        Self::all().take_while(|&trio| trio != self).count()
+    }
+
+    pub fn contains(self, seat: Seat) -> bool {
+        self.0 >> seat.0 & 1 == 1
+    }
+
+    /// Its seats, in order.
+    pub fn seats(self) -> impl Iterator<Item = Seat> {
+        Seat::ALL.into_iter().filter(move |&seat| self.contains(seat))
+    }
+}
+
+/// A committee as one of its members sees it.
+#[derive(Clone, Copy)]
+pub(crate) struct Seating {
+    committee: Committee,
+    me: Seat,
+    weights: [Gf8; Trio::COUNT],
+    lagrange: Gf8,
+}
+
+impl Seating {
+    pub fn new(committee: Committee, server: ServerId) -> Result<Self, Fault> {
+        let seat = Seat::ALL.into_iter().find(|seat| committee.members[seat.index()] == server);
+        let me = seat.ok_or(Fault::NotAMember(server))?;
+        let point = |seat: Seat| committee.members[seat.index()].point();
+        let mut weights = [Gf8::ZERO; Trio::COUNT];
+        for (weight, trio) in weights.iter_mut().zip(Trio::all()) {
+            let outsiders = Seat::ALL.into_iter().filter(|&seat| !trio.contains(seat));
+            *weight = Gf8::lagrange(Gf8::ZERO, outsiders.map(point), point(me));
+        }
+        let lagrange = Gf8::lagrange(point(me), me.others().map(point), Gf8::ZERO);
+        Ok(Self { committee, me, weights, lagrange })
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    pub fn me(&self) -> Seat {
+        self.me
+    }
+
+    pub fn server(&self, seat: Seat) -> ServerId {
+        self.committee.members[seat.index()]
+    }
+
+    /// My share of 1 on the polynomial that is zero outside `trio`. Bits that only the trio knows
+    /// become a sharing when each member multiplies them by its weight.
+    pub fn weight(&self, trio: Trio) -> Gf8 {
+        self.weights[trio.index()]
+    }
+
+    /// What `seat`'s share counts for, when the shares of `trio` are interpolated at `at`.
+    pub fn lagrange(&self, trio: Trio, seat: Seat, at: Gf8) -> Gf8 {
+        let others = trio.seats().filter(|&other| other != seat);
+        Gf8::lagrange(self.server(seat).point(), others.map(|other| self.server(other).point()), at)
+    }
+
+    /// The matrix `B` with `xᵀ·B·y = φ(λ·x·y)`, where λ is my Lagrange coefficient among all five
+    /// and φ takes plane 0. For shares `x` and `y` that is my XOR share of the product.
+    pub fn product_form(&self) -> Matrix {
+        Gf8::BASIS.map(|x| row(|y| (self.lagrange * x * y).bit(0)))
+    }
+
+    /// Adds my part of a five-party XOR sharing of `shares` to `target`.
+    pub fn add_xor_share(&self, target: &mut [u64], shares: [&[u64]; PLANES]) {
+        add_plane(target, 0, self.lagrange, shares);
+    }
+}
+
+/// The three planes of a share.
+pub(crate) fn planes(column: &Column) -> [&[u64]; PLANES] {
+    assert_eq!(column.planes(), PLANES);
+    [0, 1, 2].map(|plane| column.plane(plane))
+}
+
+/// The three planes of a share.
+pub(crate) fn planes_mut(column: &mut Column) -> [&mut [u64]; PLANES] {
+    let words = column.plane_words();
+    column.words_mut().get_disjoint_mut([0, 1, 2].map(|m| m * words..(m + 1) * words)).expect("three planes")
+}
+
+/// Adds `weight · bits` to a share, from word `start` on.
+pub(crate) fn add_weighted(shares: &mut [&mut [u64]; PLANES], start: usize, weight: Gf8, bits: &[u64]) {
+    for plane in (0..PLANES).filter(|&plane| weight.bit(plane)) {
+        planes::xor(&mut shares[plane][start..], bits);
+    }
+}
+
+/// Adds one plane of `factor · shares` to `target`.
+pub(crate) fn add_plane(target: &mut [u64], plane: usize, factor: Gf8, shares: [&[u64]; PLANES]) {
+    for source in (0..PLANES).filter(|&source| (factor * Gf8::BASIS[source]).bit(plane)) {
+        planes::xor(target, shares[source]);
+    }
+}
+
+fn row(entry: impl Fn(Gf8) -> bool) -> u8 {
+    (0..PLANES).fold(0, |row, m| row | u8::from(entry(Gf8::BASIS[m])) << m)
+}

@@ -1,0 +1,39 @@
+//! The sizes that trade memory, traffic and round trips. None of them bears on security.
+
+/// How a committee divides its work. All five members must use the same, or set-up fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// The number of lanes. Each also has a thread that checks its gates in the background.
+    pub lanes: usize,
+    /// The number of threads that carry exchanges.
+    pub workers: usize,
+    /// A lane's gates are checked in batches of this many words. A lane holds 240 bytes for each.
+    pub batch_words: usize,
+    /// A layer of up to this many words skips the king: half a round trip, for twice the traffic.
+    pub direct_words: usize,
+    /// A wider layer is dealt to the kings in chunks of up to this many words.
+    pub chunk_words: usize,
+}
+
+impl Tuning {
+    /// The measured best for this many lanes.
+    pub fn for_lanes(lanes: usize) -> Self {
+        // A batch takes three and a half round trips to check, so few lanes need large batches
+        // to keep a link full.
+        let batch_words = ((1 << 22) / lanes.max(1)).clamp(1 << 18, 1 << 20);
+        Self { lanes, workers: lanes.clamp(1, 8), batch_words, direct_words: 2048, chunk_words: 8192 }
+    }
+
+    /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
+    /// each lane's and its checker's, then each worker's.
+    pub fn channels(&self) -> usize {
+        1 + 2 * self.lanes + self.workers
+    }
+
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        let Self { lanes, workers, batch_words, direct_words, chunk_words } = self;
+        [lanes, workers, batch_words, direct_words, chunk_words]
+            .map(|size| (size as u64).to_le_bytes())
+            .concat()
+    }
+}

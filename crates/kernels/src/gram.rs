@@ -1,0 +1,293 @@
+//! The passes over a batch of AND gates that turn it into one inner product over GF(2⁶⁴).
+//!
+//! A plane is read as a sequence of *tiles*, each of [`ROWS`] rows of [`TILE_WIDTH`] words. Row `a`
+//! of the plane is row `a` of every tile, end to end, and `weights` has one element for each of
+//! its words. Every plane must have exactly `ROWS * weights.len()` words, in whole tiles.
+//!
+//! No address and no branch depends on the contents of a plane.
+
+use crate::gf64::{mul_lanes, reduce, times_x};
+use crate::simd::{Block, Kernel, LANES, Level, Vector};
+
+/// The rows of a tile.
+pub const ROWS: usize = 64;
+/// The words in each row of a tile.
+pub const TILE_WIDTH: usize = LANES;
+/// The words in a tile.
+pub const TILE_WORDS: usize = ROWS * TILE_WIDTH;
+
+type Tile = [Block; ROWS];
+
+/// The `ROWS × ROWS` matrix, row by row, of `Σ_w weights[w] · Σ_m (x[m]_a[w] AND y[m]_b[w])`.
+pub fn gram(x: [&[u64]; 3], y: [&[u64]; 3], weights: &[u64]) -> Vec<u64> {
+    Level::current().run(Gram::new(x, y, weights))
+}
+
+/// For each row `a`, `Σ_w weights[w] · plane_a[w]`.
+pub fn row_sums(plane: &[u64], weights: &[u64]) -> [u64; ROWS] {
+    Level::current().run(RowSums(tiles(plane, weights), weights.as_chunks().0))
+}
+
+/// Blends the rows of a plane: for each bit `j` of each word `w`, it gives `Σ_a factors[a] · bit`,
+/// times `weights[w] · Xʲ` if there are weights. That element goes where word `w` of row `j` was.
+pub fn blend(target: &mut [u64], plane: &[u64], factors: &[u64; ROWS], weights: Option<&[u64]>) {
+    Level::current().run(Blend::new(target, plane, factors, weights));
+}
+
+fn tiles<'a>(plane: &'a [u64], weights: &[u64]) -> &'a [Tile] {
+    assert!(plane.len() == ROWS * weights.len() && plane.len().is_multiple_of(TILE_WORDS));
+    plane.as_chunks().0.as_chunks().0
+}
+
+struct Gram<'a> {
+    x: [&'a [Tile]; 3],
+    y: [&'a [Tile]; 3],
+    weights: &'a [Block],
+}
+
+impl<'a> Gram<'a> {
+    fn new(x: [&'a [u64]; 3], y: [&'a [u64]; 3], weights: &'a [u64]) -> Self {
+        let [x, y] = [x, y].map(|planes| planes.map(|plane| tiles(plane, weights)));
+        Self { x, y, weights: weights.as_chunks().0 }
+    }
+}
+
+/// The sums of this many rows of `x` by this many rows of `y` stay in registers…
+const BAND: usize = 4;
+/// …over this many tiles, so that a band of each fits the L1 cache.
+const DEPTH: usize = 16;
+
+/// The three planes of one band of rows, in one tile.
+type Band<V> = [[V; 3]; BAND];
+
+impl Kernel for Gram<'_> {
+    type Output = Vec<u64>;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Vec<u64> {
+        const BANDS: usize = ROWS / BAND;
+        let mut sums = vec![[[V::empty_sum(); BAND]; BAND]; BANDS * BANDS];
+        let mut x = vec![[[V::splat(0); 3]; BAND]; BANDS * DEPTH.min(self.weights.len())];
+        let mut y = x.clone();
+        for (pass, weights) in self.weights.chunks(DEPTH).enumerate() {
+            let depth = weights.len();
+            pack(&mut x, self.x, pass * DEPTH, depth);
+            pack(&mut y, self.y, pass * DEPTH, depth);
+            for (a, x) in x.chunks(depth).take(BANDS).enumerate() {
+                for (b, y) in y.chunks(depth).take(BANDS).enumerate() {
+                    accumulate(&mut sums[a * BANDS + b], x, y, weights);
+                }
+            }
+        }
+        let mut matrix = vec![0; ROWS * ROWS];
+        for (entry, element) in matrix.iter_mut().enumerate() {
+            let (a, b) = (entry / ROWS, entry % ROWS);
+            *element = reduce(V::total(sums[a / BAND * BANDS + b / BAND][a % BAND][b % BAND]));
+        }
+        matrix
+    }
+}
+
+/// Makes each band of `depth` tiles contiguous. Tiles lie 4 KiB apart, so read in place they would
+/// all compete for the same few sets of the cache.
+#[inline(always)]
+fn pack<V: Vector>(bands: &mut [Band<V>], planes: [&[Tile]; 3], first: usize, depth: usize) {
+    for t in 0..depth {
+        for row in 0..ROWS {
+            for (m, plane) in planes.iter().enumerate() {
+                bands[row / BAND * depth + t][row % BAND][m] = V::load(&plane[first + t][row]);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn accumulate<V: Vector>(sums: &mut [[V::Sum; BAND]; BAND], x: &[Band<V>], y: &[Band<V>], weights: &[Block]) {
+    let mut registers = *sums;
+    for ((x, y), weight) in x.iter().zip(y).zip(weights) {
+        let weight = V::load(weight);
+        for (sums, x) in registers.iter_mut().zip(x) {
+            for (sum, y) in sums.iter_mut().zip(y) {
+                let product = x[0].and(y[0]).xor(x[1].and(y[1])).xor(x[2].and(y[2]));
+                *sum = product.clmul_add(weight, *sum);
+            }
+        }
+    }
+    *sums = registers;
+}
+
+struct RowSums<'a>(&'a [Tile], &'a [Block]);
+
+impl Kernel for RowSums<'_> {
+    type Output = [u64; ROWS];
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> [u64; ROWS] {
+        let mut sums = [V::empty_sum(); ROWS];
+        for (tile, weight) in self.0.iter().zip(self.1) {
+            for (sum, row) in sums.iter_mut().zip(tile) {
+                *sum = V::load(row).clmul_add(V::load(weight), *sum);
+            }
+        }
+        let mut totals = [0; ROWS];
+        for (total, sum) in totals.iter_mut().zip(sums) {
+            *total = reduce(V::total(sum));
+        }
+        totals
+    }
+}
+
+/// Rows are taken four at a time, and all 16 XORs of each four are tabulated.
+const GROUPS: usize = ROWS / 4;
+
+struct Blend<'a> {
+    target: &'a mut [Tile],
+    plane: &'a [Tile],
+    weights: Option<&'a [Block]>,
+    /// For each bit of the result, which entry of each group's table goes into it.
+    picks: [[u8; GROUPS]; 64],
+}
+
+impl<'a> Blend<'a> {
+    fn new(
+        target: &'a mut [u64],
+        plane: &'a [u64],
+        factors: &[u64; ROWS],
+        weights: Option<&'a [u64]>,
+    ) -> Self {
+        assert!(target.len() == plane.len() && plane.len().is_multiple_of(TILE_WORDS));
+        assert!(weights.is_none_or(|weights| ROWS * weights.len() == plane.len()));
+        let pick = |bit: usize, group: usize| {
+            (0..4).fold(16 * group as u8, |pick, i| {
+                pick | (factors[4 * group + i] >> bit & 1).to_le_bytes()[0] << i
+            })
+        };
+        Self {
+            target: target.as_chunks_mut().0.as_chunks_mut().0,
+            plane: plane.as_chunks().0.as_chunks().0,
+            weights: weights.map(|weights| weights.as_chunks().0),
+            picks: std::array::from_fn(|bit| std::array::from_fn(|group| pick(bit, group))),
+        }
+    }
+}
+
+impl Kernel for Blend<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let mut tables = [V::splat(0); 16 * GROUPS];
+        let mut result = [V::splat(0); 64];
+        for (t, (target, tile)) in self.target.iter_mut().zip(self.plane).enumerate() {
+            for (table, rows) in tables.as_chunks_mut::<16>().0.iter_mut().zip(tile.as_chunks::<4>().0) {
+                for entry in 1..16usize {
+                    table[entry] =
+                        table[entry & (entry - 1)].xor(V::load(&rows[entry.trailing_zeros() as usize]));
+                }
+            }
+            for (bits, picks) in result.iter_mut().zip(&self.picks) {
+                *bits = V::splat(0);
+                for &pick in picks {
+                    *bits = bits.xor(tables[usize::from(pick)]);
+                }
+            }
+            transpose(&mut result);
+            if let Some(weights) = self.weights {
+                let mut weight = V::load(&weights[t]);
+                for (target, element) in target.iter_mut().zip(&result) {
+                    *target = mul_lanes(*element, weight).store();
+                    weight = times_x(weight);
+                }
+            } else {
+                for (target, element) in target.iter_mut().zip(&result) {
+                    *target = element.store();
+                }
+            }
+        }
+    }
+}
+
+/// Transposes a 64 × 64 bit matrix in each lane, eight rows at a time so that they stay in registers.
+#[inline(always)]
+fn transpose<V: Vector>(rows: &mut [V; 64]) {
+    for first in 0..8 {
+        transpose_eight::<V, 8>(rows, first);
+    }
+    for first in 0..8 {
+        transpose_eight::<V, 1>(rows, 8 * first);
+    }
+}
+
+/// Three of the six rounds of block swaps, on eight rows that lie `STRIDE` apart.
+#[inline(always)]
+fn transpose_eight<V: Vector, const STRIDE: usize>(rows: &mut [V; 64], first: usize) {
+    let mut eight = [rows[first]; 8];
+    for i in 0..8 {
+        eight[i] = rows[first + i * STRIDE];
+    }
+    for (gap, uppers) in [(4, [0, 1, 2, 3]), (2, [0, 1, 4, 5]), (1, [0, 2, 4, 6])] {
+        let shift = (gap * STRIDE) as u32;
+        let low_halves = V::splat(u64::MAX / ((1 << shift) + 1));
+        for upper in uppers {
+            let swapped = eight[upper].shr(shift).xor(eight[upper + gap]).and(low_halves);
+            eight[upper] = eight[upper].xor(swapped.shl(shift));
+            eight[upper + gap] = eight[upper + gap].xor(swapped);
+        }
+    }
+    for i in 0..8 {
+        rows[first + i * STRIDE] = eight[i];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gf64::tests::schoolbook;
+    use crate::simd::noise;
+
+    /// More tiles than one pass of [`Gram`] takes, and not a multiple.
+    const WIDTH: usize = (DEPTH + 3) * TILE_WIDTH;
+
+    fn at(row: usize, w: usize) -> usize {
+        w / TILE_WIDTH * TILE_WORDS + row * TILE_WIDTH + w % TILE_WIDTH
+    }
+
+    fn weighted_sum(weights: &[u64], term: impl Fn(usize) -> u64) -> u64 {
+        weights.iter().enumerate().fold(0, |sum, (w, &weight)| sum ^ schoolbook(weight, term(w)))
+    }
+
+    #[test]
+    fn every_level_computes_the_gram_matrix_and_the_row_sums() {
+        let [x, y] = [0, 3].map(|seed| [0, 1, 2].map(|plane| noise(seed + plane, ROWS * WIDTH)));
+        let [x, y] = [&x, &y].map(|planes| planes.each_ref().map(Vec::as_slice));
+        let weights = noise(6, WIDTH);
+        let product = |a, b, w| (0..3).fold(0, |sum, m| sum ^ x[m][at(a, w)] & y[m][at(b, w)]);
+        let matrix: Vec<u64> =
+            (0..ROWS * ROWS).map(|i| weighted_sum(&weights, |w| product(i / ROWS, i % ROWS, w))).collect();
+        let sums = std::array::from_fn(|a| weighted_sum(&weights, |w| x[0][at(a, w)]));
+        for level in Level::available() {
+            assert_eq!(level.run(Gram::new(x, y, &weights)), matrix, "{level:?}");
+            assert_eq!(level.run(RowSums(tiles(x[0], &weights), weights.as_chunks().0)), sums, "{level:?}");
+        }
+    }
+
+    #[test]
+    fn every_level_blends_rows() {
+        let (plane, weights) = (noise(1, ROWS * WIDTH), noise(2, WIDTH));
+        let factors = noise(3, ROWS).try_into().unwrap();
+        for level in Level::available() {
+            let (mut plain, mut weighted) = (vec![7; plane.len()], vec![7; plane.len()]);
+            level.run(Blend::new(&mut plain, &plane, &factors, None));
+            level.run(Blend::new(&mut weighted, &plane, &factors, Some(&weights)));
+            for (j, w) in (0..64).flat_map(|j| (0..WIDTH).map(move |w| (j, w))) {
+                let element = (0..ROWS).fold(0, |sum, a| sum ^ (factors[a] * (plane[at(a, w)] >> j & 1)));
+                assert_eq!(plain[at(j, w)], element, "{level:?}");
+                assert_eq!(
+                    weighted[at(j, w)],
+                    schoolbook(schoolbook(weights[w], 1 << j), element),
+                    "{level:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Chooses an instruction set at run time, so that each kernel is written once for all of them.
+
+use std::sync::LazyLock;
+
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+/// An instruction set. Every level gives the same results, so servers need not agree on one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    /// Plain Rust.
+    Portable,
+    /// AVX2 and PCLMULQDQ.
+    Avx2,
+    /// AVX-512 and VPCLMULQDQ.
+    Avx512,
+}
+
+impl Level {
+    /// The best that this processor has, unless `GRIDLOCK_SIMD` says `avx2` or `portable`.
+    pub fn current() -> Self {
+        static CURRENT: LazyLock<Level> = LazyLock::new(|| {
+            let cap = match std::env::var("GRIDLOCK_SIMD").as_deref() {
+                Ok("portable") => Level::Portable,
+                Ok("avx2") => Level::Avx2,
+                _ => Level::Avx512,
+            };
+            Level::detect().min(cap)
+        });
+        *CURRENT
+    }
+
+    fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("pclmulqdq") {
+            let wide = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("vpclmulqdq");
+            return if wide { Self::Avx512 } else { Self::Avx2 };
+        }
+        Self::Portable
+    }
+
+    /// Every level that this processor has.
+    #[cfg(test)]
+    pub(crate) fn available() -> impl Iterator<Item = Self> {
+        [Self::Portable, Self::Avx2, Self::Avx512].into_iter().filter(|&level| level <= Self::detect())
+    }
+
+    /// Runs a kernel. The level must come from [`Level::current`] or `Level::available`.
+    #[inline]
+    pub(crate) fn run<K: Kernel>(self, kernel: K) -> K::Output {
+        debug_assert!(self <= Self::detect());
+        match self {
+            // SAFETY: both sources of levels ask the processor first.
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512 => unsafe { x86::run_avx512(kernel) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => unsafe { x86::run_avx2(kernel) },
+            _ => kernel.run::<Block>(),
+        }
+    }
+}
+
+/// The words in a [`Vector`].
+pub(crate) const LANES: usize = 8;
+
+/// A vector's worth of memory, and also the portable vector.
+pub(crate) type Block = [u64; LANES];
+
+/// A loop to be compiled for every level. `run` and all it calls must be `#[inline(always)]`, or
+/// they are compiled without the level's instructions.
+pub(crate) trait Kernel {
+    type Output;
+
+    fn run<V: Vector>(self) -> Self::Output;
+}
+
+/// Eight words, operated on side by side, in time that does not depend on their values.
+pub(crate) trait Vector: Copy {
+    /// A running XOR of carry-less products, over all lanes.
+    type Sum: Copy;
+
+    fn load(block: &Block) -> Self;
+    fn store(self) -> Block;
+    fn xor(self, other: Self) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn shl(self, bits: u32) -> Self;
+    fn shr(self, bits: u32) -> Self;
+    /// The low and the high word of each lane's carry-less product.
+    fn clmul(self, other: Self) -> (Self, Self);
+    fn empty_sum() -> Self::Sum;
+    fn clmul_add(self, other: Self, sum: Self::Sum) -> Self::Sum;
+    fn total(sum: Self::Sum) -> u128;
+
+    #[inline(always)]
+    fn splat(word: u64) -> Self {
+        Self::load(&[word; LANES])
+    }
+}
+
+impl Vector for Block {
+    type Sum = u128;
+
+    fn load(block: &Block) -> Self {
+        *block
+    }
+
+    fn store(self) -> Block {
+        self
+    }
+
+    #[inline]
+    fn xor(self, other: Self) -> Self {
+        std::array::from_fn(|lane| self[lane] ^ other[lane])
+    }
+
+    #[inline]
+    fn and(self, other: Self) -> Self {
+        std::array::from_fn(|lane| self[lane] & other[lane])
+    }
+
+    #[inline]
+    fn shl(self, bits: u32) -> Self {
+        self.map(|word| word << bits)
+    }
+
+    #[inline]
+    fn shr(self, bits: u32) -> Self {
+        self.map(|word| word >> bits)
+    }
+
+    fn clmul(self, other: Self) -> (Self, Self) {
+        let products: [u128; LANES] = std::array::from_fn(|lane| clmul(self[lane], other[lane]));
+        (products.map(|product| product as u64), products.map(|product| (product >> 64) as u64))
+    }
+
+    fn empty_sum() -> u128 {
+        0
+    }
+
+    fn clmul_add(self, other: Self, sum: u128) -> u128 {
+        self.into_iter().zip(other).fold(sum, |sum, (a, b)| sum ^ clmul(a, b))
+    }
+
+    fn total(sum: u128) -> u128 {
+        sum
+    }
+}
+
+/// A carry-less product from integer ones. With only every fifth bit set, a column adds up at
+/// most 13 ones, so its carries die out before the next column that is kept.
+#[inline]
+fn clmul(a: u64, b: u64) -> u128 {
+    const EVERY_FIFTH: u128 = 0x2108_4210_8421_0842_1084_2108_4210_8421;
+    let comb = |word: u64, phase: usize| u128::from(word & (EVERY_FIFTH as u64) << phase);
+    (0..5).fold(0, |product, phase| {
+        let columns = (0..5).fold(0, |sum, i| sum ^ (comb(a, i) * comb(b, (5 + phase - i) % 5)));
+        product | columns & EVERY_FIFTH << phase
+    })
+}
+
+/// Fewer than [`LANES`] words, followed by zeros.
+#[inline(always)]
+pub(crate) fn padded(words: &[u64]) -> Block {
+    let mut block = [0; LANES];
+    block[..words.len()].copy_from_slice(words);
+    block
+}
+
+/// Repeatable filler for the kernels' tests.
+#[cfg(test)]
+pub(crate) fn noise(seed: u64, len: usize) -> Vec<u64> {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    (0..len).map(|i| BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, i))).collect()
+}

@@ -1,0 +1,188 @@
+//! The vectors of x86-64.
+//!
+//! Their methods are safe to call because the types are private: a kernel can only get at one
+//! through the `run` function that enables its instructions.
+#![expect(clippy::undocumented_unsafe_blocks, reason = "the argument above covers them all")]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Block, Kernel, Vector};
+
+#[target_feature(enable = "avx512f,vpclmulqdq")]
+pub(super) fn run_avx512<K: Kernel>(kernel: K) -> K::Output {
+    kernel.run::<Avx512>()
+}
+
+#[target_feature(enable = "avx2,pclmulqdq")]
+pub(super) fn run_avx2<K: Kernel>(kernel: K) -> K::Output {
+    kernel.run::<Avx2>()
+}
+
+#[derive(Clone, Copy)]
+struct Avx512(__m512i);
+
+impl Avx512 {
+    /// The 128-bit products of the even lanes, and of the odd ones.
+    #[inline(always)]
+    fn products(self, other: Self) -> (__m512i, __m512i) {
+        unsafe {
+            (_mm512_clmulepi64_epi128(self.0, other.0, 0), _mm512_clmulepi64_epi128(self.0, other.0, 0x11))
+        }
+    }
+}
+
+impl Vector for Avx512 {
+    type Sum = __m512i;
+
+    #[inline(always)]
+    fn load(block: &Block) -> Self {
+        Self(unsafe { _mm512_loadu_si512(block.as_ptr().cast()) })
+    }
+
+    #[inline(always)]
+    fn store(self) -> Block {
+        unsafe { transmute(self.0) }
+    }
+
+    #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        Self(unsafe { _mm512_xor_si512(self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        Self(unsafe { _mm512_and_si512(self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn shl(self, bits: u32) -> Self {
+        Self(unsafe { _mm512_sllv_epi64(self.0, _mm512_set1_epi64(bits.into())) })
+    }
+
+    #[inline(always)]
+    fn shr(self, bits: u32) -> Self {
+        Self(unsafe { _mm512_srlv_epi64(self.0, _mm512_set1_epi64(bits.into())) })
+    }
+
+    #[inline(always)]
+    fn clmul(self, other: Self) -> (Self, Self) {
+        let (even, odd) = self.products(other);
+        unsafe { (Self(_mm512_unpacklo_epi64(even, odd)), Self(_mm512_unpackhi_epi64(even, odd))) }
+    }
+
+    #[inline(always)]
+    fn empty_sum() -> __m512i {
+        unsafe { _mm512_setzero_si512() }
+    }
+
+    #[inline(always)]
+    fn clmul_add(self, other: Self, sum: __m512i) -> __m512i {
+        const XOR_OF_THREE: i32 = 0x96;
+        let (even, odd) = self.products(other);
+        unsafe { _mm512_ternarylogic_epi64(sum, even, odd, XOR_OF_THREE) }
+    }
+
+    #[inline(always)]
+    fn total(sum: __m512i) -> u128 {
+        unsafe {
+            let half = _mm256_xor_si256(_mm512_castsi512_si256(sum), _mm512_extracti64x4_epi64(sum, 1));
+            transmute(_mm_xor_si128(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1)))
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Avx2(__m256i, __m256i);
+
+/// The 128-bit products of the even lanes, and of the odd ones, each as its low and high half.
+#[inline(always)]
+fn products(a: __m256i, b: __m256i) -> ([__m128i; 2], [__m128i; 2]) {
+    unsafe {
+        let (a_low, a_high) = (_mm256_castsi256_si128(a), _mm256_extracti128_si256(a, 1));
+        let (b_low, b_high) = (_mm256_castsi256_si128(b), _mm256_extracti128_si256(b, 1));
+        (
+            [_mm_clmulepi64_si128(a_low, b_low, 0), _mm_clmulepi64_si128(a_high, b_high, 0)],
+            [_mm_clmulepi64_si128(a_low, b_low, 0x11), _mm_clmulepi64_si128(a_high, b_high, 0x11)],
+        )
+    }
+}
+
+#[inline(always)]
+fn low_and_high_words(a: __m256i, b: __m256i) -> (__m256i, __m256i) {
+    let (even, odd) = products(a, b);
+    unsafe {
+        let (even, odd) = (_mm256_set_m128i(even[1], even[0]), _mm256_set_m128i(odd[1], odd[0]));
+        (_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd))
+    }
+}
+
+#[inline(always)]
+fn sum_of_products(a: __m256i, b: __m256i) -> __m128i {
+    let (even, odd) = products(a, b);
+    unsafe { _mm_xor_si128(_mm_xor_si128(even[0], even[1]), _mm_xor_si128(odd[0], odd[1])) }
+}
+
+impl Vector for Avx2 {
+    type Sum = __m128i;
+
+    #[inline(always)]
+    fn load(block: &Block) -> Self {
+        unsafe {
+            Self(_mm256_loadu_si256(block.as_ptr().cast()), _mm256_loadu_si256(block[4..].as_ptr().cast()))
+        }
+    }
+
+    #[inline(always)]
+    fn store(self) -> Block {
+        unsafe { transmute([self.0, self.1]) }
+    }
+
+    #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        unsafe { Self(_mm256_xor_si256(self.0, other.0), _mm256_xor_si256(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        unsafe { Self(_mm256_and_si256(self.0, other.0), _mm256_and_si256(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn shl(self, bits: u32) -> Self {
+        unsafe {
+            let bits = _mm256_set1_epi64x(bits.into());
+            Self(_mm256_sllv_epi64(self.0, bits), _mm256_sllv_epi64(self.1, bits))
+        }
+    }
+
+    #[inline(always)]
+    fn shr(self, bits: u32) -> Self {
+        unsafe {
+            let bits = _mm256_set1_epi64x(bits.into());
+            Self(_mm256_srlv_epi64(self.0, bits), _mm256_srlv_epi64(self.1, bits))
+        }
+    }
+
+    #[inline(always)]
+    fn clmul(self, other: Self) -> (Self, Self) {
+        let (first, second) = (low_and_high_words(self.0, other.0), low_and_high_words(self.1, other.1));
+        (Self(first.0, second.0), Self(first.1, second.1))
+    }
+
+    #[inline(always)]
+    fn empty_sum() -> __m128i {
+        unsafe { _mm_setzero_si128() }
+    }
+
+    #[inline(always)]
+    fn clmul_add(self, other: Self, sum: __m128i) -> __m128i {
+        let (first, second) = (sum_of_products(self.0, other.0), sum_of_products(self.1, other.1));
+        unsafe { _mm_xor_si128(sum, _mm_xor_si128(first, second)) }
+    }
+
+    #[inline(always)]
+    fn total(sum: __m128i) -> u128 {
+        unsafe { transmute(sum) }
+    }
+}
