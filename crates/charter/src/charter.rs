@@ -51,6 +51,18 @@ pub struct Operator {
     pub run_address: String,
 }
 
+impl Operator {
+    /// The entry as a file of its own, which an operator hands to whoever assembles the charter.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("an operator is a plain table")
+    }
+
+    /// Reads such a file.
+    pub fn load(path: &Path) -> Result<Self, CharterError> {
+        Ok(toml::from_str(&fs::read_to_string(path)?)?)
+    }
+}
+
 /// The charter's limits. Periods count runs, not days, so that no clock can make a server erase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

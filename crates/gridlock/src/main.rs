@@ -1,5 +1,6 @@
 //! The `gridlock` command. Each subcommand has a module with its `Args` and its `run`.
 
+mod charter;
 mod generate;
 
 use std::process::ExitCode;
@@ -21,12 +22,15 @@ struct Cli {
 enum Command {
     /// Write a synthetic economy.
     Generate(generate::Args),
+    /// Assemble a charter, enrol firms, replace a key, close a run early, or audit one.
+    Charter(charter::Args),
 }
 
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let outcome = match command {
         Command::Generate(args) => generate::run(args, json),
+        Command::Charter(args) => charter::run(args, json),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
