@@ -1,6 +1,7 @@
 //! How a backend stores a vector of secret bits.
 
 use std::fmt;
+use std::ops::Range;
 
 /// A vector of secret bits, as one backend holds it: a few bit-planes of equal length.
 ///
@@ -85,6 +86,71 @@ impl Column {
                 self.words[plane * words - 1] &= (1 << used) - 1;
             }
         }
+    }
+
+    /// Columns of one backend, end to end. A column with fewer planes is public, and fills the first.
+    pub fn concat<'a>(planes: usize, columns: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let mut whole = Self::zeros(planes, columns.clone().map(Self::len).sum());
+        let mut at = 0;
+        for column in columns {
+            whole.paste(at, column, 0..column.len);
+            at += column.len;
+        }
+        whole
+    }
+
+    /// The `len` bits from position `start`. Positions outside the column read as zero.
+    pub fn window(&self, start: isize, len: usize) -> Self {
+        let mut window = Self::zeros(self.planes, len);
+        let inside = |position: isize| position.clamp(0, self.len as isize) as usize;
+        let range = inside(start)..inside(start + len as isize);
+        if !range.is_empty() {
+            window.paste((range.start as isize - start) as usize, self, range);
+        }
+        window
+    }
+
+    /// Copies `range` of `from` to the positions from `at`, which must be zero.
+    fn paste(&mut self, at: usize, from: &Self, range: Range<usize>) {
+        for plane in 0..from.planes {
+            let (source, target) = (from.plane(plane), self.plane_mut(plane));
+            let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
+            let (mut read, mut written) = (range.start, at);
+            while read < range.end {
+                let count = (64 - written % 64).min(range.end - read);
+                let bits = ((word(read / 64) | word(read / 64 + 1) << 64) >> (read % 64)) as u64;
+                target[written / 64] |= (bits & u64::MAX >> (64 - count)) << (written % 64);
+                (read, written) = (read + count, written + count);
+            }
+        }
+    }
+
+    /// XORs in a column of the same length. A public one has a single plane.
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word ^= other);
+    }
+
+    /// ANDs with a public column.
+    pub(crate) fn mask(&mut self, public: &Self) {
+        for plane in 0..self.planes {
+            self.plane_mut(plane).iter_mut().zip(&public.words).for_each(|(word, mask)| *word &= mask);
+        }
+    }
+}
+
+/// Public bits, in one plane.
+impl FromIterator<bool> for Column {
+    fn from_iter<I: IntoIterator<Item = bool>>(bits: I) -> Self {
+        let (mut words, mut word, mut len) = (Vec::new(), 0, 0usize);
+        bits.into_iter().for_each(|bit| {
+            word |= u64::from(bit) << (len % 64);
+            len += 1;
+            if len % 64 == 0 {
+                words.push(std::mem::take(&mut word));
+            }
+        });
+        words.extend((len % 64 != 0).then_some(word));
+        Self { len, planes: 1, words }
     }
 }
 

@@ -1,7 +1,40 @@
 //! Oblivious circuits on vectors of secret bits, and the backends that run them.
+//!
+//! A circuit is ordinary Rust on [`Bits`] and [`Int`]: handles that record gates and hold no values,
+//! so there is nothing to branch on. A [`Machine`] sorts the recorded gates into layers and runs
+//! them on a [`Backend`]: [`Clear`] here, or a committee of servers.
+//!
+//! ```
+//! use gridlock_circuit::{Clear, Int, Machine, Segments};
+//!
+//! let mut backend = Clear::new(1);
+//! let mut machine = Machine::new(&mut backend)?;
+//! let firms = Segments::new(vec![vec![2, 3]]);
+//! let amounts = Int::public(firms.inner(), 0..=100, |slot| [10, 20, 30, 40, 50][slot]);
+//! let small = firms.sum(&amounts).is_below(&Int::constant(firms.outer(), 100));
+//! assert_eq!(machine.open(&small)?, [true, false]);
+//! # Ok::<(), gridlock_circuit::Abort>(())
+//! ```
 
 mod backend;
+mod bits;
+mod clear;
 mod column;
+mod int;
+mod machine;
+mod program;
+mod rows;
+mod segments;
+mod span;
+mod tally;
 
 pub use backend::{Abort, Backend, Lane, Parcel, RouteId};
+pub use bits::Bits;
+pub use clear::Clear;
 pub use column::Column;
+pub use int::{Int, width_of};
+pub use machine::{Frozen, Machine, Route};
+pub use rows::Rows;
+pub use segments::Segments;
+pub use span::{Selection, Span};
+pub use tally::Tally;

@@ -8,4 +8,5 @@ pub mod gf64;
 pub mod gram;
 pub mod planes;
 pub mod simd;
+pub mod select;
 pub mod transpose;

@@ -1,0 +1,249 @@
+//! Vectors of secret bits, as handles on a graph of gates.
+//!
+//! An operation computes nothing: it adds a node. The graph runs only when a [`crate::Machine`]
+//! needs a value, and then every gate runs in the earliest layer that its inputs allow. So plain
+//! ripple adders, written one after another, overlap by themselves, and unused gates never run.
+
+use std::cell::{Cell, RefCell};
+use std::ops::{BitAnd, BitOr, BitXor, Not};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use crate::{Column, Selection, Span};
+
+/// A vector of secret bits. It has no method that tells anything about their values.
+///
+/// ```compile_fail
+/// fn branch(secret: gridlock_circuit::Bits) { if secret == secret.clone() {} }
+/// ```
+#[derive(Clone)]
+pub struct Bits(pub(crate) Rc<Node>);
+
+pub(crate) struct Node {
+    pub span: Span,
+    /// A function of public data alone. It has one plane, and an AND with it is linear.
+    pub public: bool,
+    pub state: RefCell<State>,
+    /// Scratch for the compiler: this node's register, if it has one.
+    pub register: Cell<Option<u32>>,
+}
+
+pub(crate) enum State {
+    Constant(bool),
+    /// One column for each lane.
+    Known(Arc<[Column]>),
+    Unary(Unary, Bits),
+    Binary(Binary, Bits, Bits),
+}
+
+#[derive(Clone)]
+pub(crate) enum Unary {
+    Not,
+    Compress(Selection),
+    Expand(Selection),
+    Spread(Selection),
+    Parity(Selection),
+    Fill(Span),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Binary {
+    Xor,
+    /// An AND whose second operand is public.
+    Mask,
+    /// The only gate that costs communication.
+    And,
+}
+
+impl Bits {
+    fn new(span: &Span, public: bool, state: State) -> Self {
+        Self(Rc::new(Node { span: span.clone(), public, state: RefCell::new(state), register: Cell::new(None) }))
+    }
+
+    /// The same public bit everywhere.
+    pub fn constant(span: &Span, value: bool) -> Self {
+        Self::new(span, true, State::Constant(value))
+    }
+
+    /// Public bits: one at the selected positions.
+    pub fn marking(selection: &Selection) -> Self {
+        Self::known(selection.whole(), true, selection.mask.clone())
+    }
+
+    pub(crate) fn known(span: &Span, public: bool, pieces: Arc<[Column]>) -> Self {
+        Self::new(span, public, State::Known(pieces))
+    }
+
+    /// Its public geometry.
+    pub fn span(&self) -> &Span {
+        &self.0.span
+    }
+
+    /// The selected positions only.
+    pub fn compress(&self, selection: &Selection) -> Self {
+        assert_eq!(self.span(), selection.whole());
+        self.copy_to(selection.chosen(), Unary::Compress(selection.clone()))
+    }
+
+    /// Places the bits at the selected positions, with zeros elsewhere.
+    pub fn expand(&self, selection: &Selection) -> Self {
+        assert_eq!(self.span(), selection.chosen());
+        match self.as_constant() {
+            Some(true) => Self::marking(selection),
+            _ => self.copy_to(selection.whole(), Unary::Expand(selection.clone())),
+        }
+    }
+
+    /// Repeats each bit from its selected position up to the next. Each lane must start with one.
+    pub(crate) fn spread(&self, starts: &Selection) -> Self {
+        assert_eq!(self.span(), starts.chosen());
+        self.copy_to(starts.whole(), Unary::Spread(starts.clone()))
+    }
+
+    /// The XOR of the bits from each selected position up to the next.
+    pub(crate) fn parity(&self, starts: &Selection) -> Self {
+        assert_eq!(self.span(), starts.whole());
+        match self.as_constant() {
+            Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).parity(starts),
+            _ => self.copy_to(starts.chosen(), Unary::Parity(starts.clone())),
+        }
+    }
+
+    /// Gives a scalar to every position of a span.
+    pub fn fill(&self, span: &Span) -> Self {
+        assert!(self.span().pieces().iter().all(|&len| len == 1));
+        self.copy_to(span, Unary::Fill(span.clone()))
+    }
+
+    /// `yes` where this is set, and `no` elsewhere.
+    pub fn choose(&self, yes: &Self, no: &Self) -> Self {
+        no ^ &(self & &(yes ^ no))
+    }
+
+    /// Where any of the vectors is set, by a tree of least depth.
+    pub fn any(span: &Span, vectors: &[Self]) -> Self {
+        match vectors {
+            [] => Self::constant(span, false),
+            [only] => only.clone(),
+            _ => {
+                let (low, high) = vectors.split_at(vectors.len() / 2);
+                &Self::any(span, low) | &Self::any(span, high)
+            }
+        }
+    }
+
+    /// Where two tables differ in any column.
+    pub fn differ(left: &[Self], right: &[Self]) -> Self {
+        assert_eq!(left.len(), right.len());
+        let differences: Vec<Self> = left.iter().zip(right).map(|(left, right)| left ^ right).collect();
+        Self::any(left[0].span(), &differences)
+    }
+
+    fn copy_to(&self, span: &Span, how: Unary) -> Self {
+        match self.as_constant() {
+            Some(value) => Self::constant(span, value),
+            None => Self::new(span, self.0.public, State::Unary(how, self.clone())),
+        }
+    }
+
+    fn binary(gate: Binary, left: &Self, right: &Self) -> Self {
+        let public = left.0.public && right.0.public;
+        Self::new(left.span(), public, State::Binary(gate, left.clone(), right.clone()))
+    }
+
+    pub(crate) fn as_constant(&self) -> Option<bool> {
+        match *self.0.state.borrow() {
+            State::Constant(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Not for &Bits {
+    type Output = Bits;
+
+    fn not(self) -> Bits {
+        match self.as_constant() {
+            Some(value) => Bits::constant(self.span(), !value),
+            None => Bits::new(self.span(), self.0.public, State::Unary(Unary::Not, self.clone())),
+        }
+    }
+}
+
+impl BitXor for &Bits {
+    type Output = Bits;
+
+    fn bitxor(self, other: Self) -> Bits {
+        assert_eq!(self.span(), other.span());
+        match (self.as_constant(), other.as_constant()) {
+            (Some(false), _) => other.clone(),
+            (_, Some(false)) => self.clone(),
+            (Some(true), _) => !other,
+            (_, Some(true)) => !self,
+            _ if self.is(other) => Bits::constant(self.span(), false),
+            _ if self.0.public => Bits::binary(Binary::Xor, other, self),
+            _ => Bits::binary(Binary::Xor, self, other),
+        }
+    }
+}
+
+impl BitAnd for &Bits {
+    type Output = Bits;
+
+    fn bitand(self, other: Self) -> Bits {
+        assert_eq!(self.span(), other.span());
+        match (self.as_constant(), other.as_constant()) {
+            (Some(false), _) | (_, Some(true)) => self.clone(),
+            (_, Some(false)) | (Some(true), _) => other.clone(),
+            _ if self.is(other) => self.clone(),
+            _ if other.0.public => Bits::binary(Binary::Mask, self, other),
+            _ if self.0.public => Bits::binary(Binary::Mask, other, self),
+            _ => Bits::binary(Binary::And, self, other),
+        }
+    }
+}
+
+impl BitOr for &Bits {
+    type Output = Bits;
+
+    fn bitor(self, other: Self) -> Bits {
+        match (self.as_constant(), other.as_constant()) {
+            (Some(true), _) => self.clone(),
+            (_, Some(true)) => other.clone(),
+            _ => &(self ^ other) ^ &(self & other),
+        }
+    }
+}
+
+/// Lets an operator take its operands by value too, so that expressions need fewer `&`.
+macro_rules! by_value {
+    ($type:ty: $($operator:ident $method:ident),*) => {$(
+        impl $operator<$type> for $type {
+            type Output = $type;
+            fn $method(self, other: $type) -> $type { (&self).$method(&other) }
+        }
+        impl $operator<&$type> for $type {
+            type Output = $type;
+            fn $method(self, other: &$type) -> $type { (&self).$method(other) }
+        }
+        impl $operator<$type> for &$type {
+            type Output = $type;
+            fn $method(self, other: $type) -> $type { self.$method(&other) }
+        }
+    )*};
+}
+pub(crate) use by_value;
+
+by_value!(Bits: BitXor bitxor, BitAnd bitand, BitOr bitor);
+
+impl Not for Bits {
+    type Output = Bits;
+
+    fn not(self) -> Bits {
+        !&self
+    }
+}

@@ -1,0 +1,249 @@
+//! Where a circuit meets its backend: all that moves data between lanes, or makes it public.
+
+use std::sync::{Arc, Mutex};
+
+use rayon::prelude::*;
+
+use crate::bits::State;
+use crate::program::Program;
+use crate::{Abort, Backend, Bits, Column, Int, Parcel, RouteId, Rows, Segments, Selection, Span, Tally};
+
+/// Runs circuits on a backend, and counts what they cost.
+///
+/// A circuit learns secret values through [`Machine::open`] and in no other way.
+pub struct Machine<'a> {
+    backend: &'a mut dyn Backend,
+    /// One thread for each lane, since a lane blocks on its peers. A lone lane needs none.
+    threads: Option<rayon::ThreadPool>,
+    lanes: usize,
+    tally: Tally,
+}
+
+/// A secret permutation of `len` rows, ready for use. Tables are padded with zeros to that length.
+#[derive(Clone, Debug)]
+pub struct Route {
+    id: RouteId,
+    len: usize,
+    /// The rows that are kept on arrival.
+    arrival: Span,
+}
+
+impl<'a> Machine<'a> {
+    /// Starts the lanes' threads.
+    pub fn new(backend: &'a mut dyn Backend) -> Result<Self, Abort> {
+        let lanes = backend.lanes().len();
+        let pool = || rayon::ThreadPoolBuilder::new().num_threads(lanes).thread_name(|i| format!("lane-{i}")).build();
+        let threads = (lanes > 1).then(pool).transpose().map_err(Abort::new)?;
+        Ok(Self { backend, threads, lanes, tally: Tally::default() })
+    }
+
+    /// The number of pieces in every [`Span`].
+    pub fn lanes(&self) -> usize {
+        self.lanes
+    }
+
+    /// The work done so far.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// Runs all the gates that the targets depend on.
+    pub fn evaluate(&mut self, targets: &[Bits]) -> Result<(), Abort> {
+        let (program, nodes) = Program::compile(targets);
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        self.tally.gates += program.and_gates;
+        self.tally.layers += program.layers;
+
+        let engines: Vec<_> = self.backend.lanes().into_iter().map(Mutex::new).collect();
+        let run = |lane: usize| program.run(lane, *engines[lane].lock().expect("only its own thread locks a lane"));
+        let results = match &self.threads {
+            Some(threads) => threads.broadcast(|thread| run(thread.index())),
+            None => vec![run(0)],
+        };
+        let mut results = results.into_iter().map(|lane| lane.map(Vec::into_iter)).collect::<Result<Vec<_>, _>>()?;
+        for node in &nodes {
+            node.0.state.replace(State::Known(results.iter_mut().filter_map(Iterator::next).collect()));
+        }
+        Ok(())
+    }
+
+    /// Evaluates a table and hands it over in the backend's own form.
+    pub fn freeze(&mut self, table: &[Bits]) -> Result<Vec<Frozen>, Abort> {
+        self.evaluate(table)?;
+        let planes = self.backend.planes();
+        Ok(table.iter().map(|bits| Frozen { planes, span: bits.span().clone(), pieces: pieces(bits) }).collect())
+    }
+
+    /// Each column in one piece, cut or padded with zeros to `len` rows.
+    fn flatten(&mut self, table: &[Bits], len: usize) -> Result<Vec<Column>, Abort> {
+        Ok(self.freeze(table)?.par_iter().map(|frozen| frozen.column(len)).collect())
+    }
+
+    /// Moves a table to another span: row `i` of the result is row `i + offset`, or zero.
+    pub fn regroup(&mut self, table: &[Bits], offset: isize, span: &Span) -> Result<Vec<Bits>, Abort> {
+        let columns = self.flatten(table, table[0].span().len())?;
+        Ok(split(columns, offset, span))
+    }
+
+    /// Stores a table by rows.
+    pub fn pack(&mut self, table: &[Bits]) -> Result<Rows, Abort> {
+        Ok(Rows::pack(&self.flatten(table, table[0].span().len())?))
+    }
+
+    /// Stores a table by rows, in an order that is uniformly random and known to nobody.
+    pub fn shuffle(&mut self, table: &[Bits]) -> Result<Rows, Abort> {
+        let len = table[0].span().len();
+        let columns = self.flatten(table, len)?;
+        self.tally.shuffle(len, table.len());
+        Ok(Rows::pack(&self.backend.shuffle(columns)?))
+    }
+
+    /// Prepares to move row `i` to row `destination[i]`, which must be a permutation on every input.
+    pub fn route(&mut self, destination: &Int, arrival: &Span) -> Result<Route, Abort> {
+        let len = destination.span().len();
+        let columns = self.flatten(destination.bits(), len)?;
+        self.tally.shuffle(len, columns.len());
+        self.tally.open(len * columns.len());
+        Ok(Route { id: self.backend.route(columns)?, len, arrival: arrival.clone() })
+    }
+
+    /// Frees a route.
+    pub fn forget(&mut self, route: Route) {
+        self.backend.forget(route.id);
+    }
+
+    /// Moves each table along its route, all at the same time.
+    pub fn exchange<const N: usize>(&mut self, tables: [(&Route, &[Bits]); N]) -> Result<[Vec<Bits>; N], Abort> {
+        self.evaluate(&tables.map(|(_, table)| table).concat())?;
+        let mut parcels = Vec::new();
+        for (route, table) in tables {
+            parcels.push(Parcel { route: route.id, table: self.flatten(table, route.len)? });
+        }
+        self.tally.exchange(tables.iter().map(|(route, table)| route.len * table.len()).sum());
+        let mut arrived = self.backend.exchange(parcels)?.into_iter();
+        Ok(tables.map(|(route, _)| split(arrived.next().unwrap_or_default(), 0, &route.arrival)))
+    }
+
+    /// Moves numbers along a route.
+    pub fn send(&mut self, route: &Route, values: &Int) -> Result<Int, Abort> {
+        let [arrived] = self.exchange([(route, values.bits())])?;
+        Ok(values.with_bits(&arrived))
+    }
+
+    /// Moves a table along a route that is used only once.
+    pub fn scatter(&mut self, table: &[Bits], destination: &Int, arrival: &Span) -> Result<Vec<Bits>, Abort> {
+        self.evaluate(&[table, destination.bits()].concat())?;
+        let route = self.route(destination, arrival)?;
+        let [arrived] = self.exchange([(&route, table)])?;
+        self.forget(route);
+        Ok(arrived)
+    }
+
+    /// Makes bits public.
+    pub fn open(&mut self, bits: &Bits) -> Result<Vec<bool>, Abort> {
+        let len = bits.span().len();
+        let columns = self.flatten(std::slice::from_ref(bits), len)?;
+        self.tally.open(len);
+        let words = self.backend.open(&columns[0])?;
+        Ok((0..len).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
+    }
+
+    /// See [`Backend::coin`].
+    pub fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        self.tally.open(0);
+        self.backend.coin()
+    }
+
+    /// The sum of a whole vector, as a scalar.
+    pub fn total(&mut self, values: &Int) -> Result<Int, Abort> {
+        let lanes = Segments::lanes(values.span());
+        let (sums, copies) = self.copy_to_all_lanes(&lanes.sum(values))?;
+        Ok(copies.sum(&sums))
+    }
+
+    /// Whether any bit of a whole vector is set, as a scalar.
+    pub fn any(&mut self, bits: &Bits) -> Result<Bits, Abort> {
+        let lanes = Segments::lanes(bits.span());
+        let (found, copies) = self.copy_to_all_lanes(&Int::from(&lanes.any(bits)))?;
+        Ok(copies.any(&found.bit(0)))
+    }
+
+    /// For each position, the sum of all the values before it in the whole vector.
+    pub fn prefix_sums(&mut self, values: &Int) -> Result<Int, Abort> {
+        let lanes = Segments::lanes(values.span());
+        let (sums, copies) = self.copy_to_all_lanes(&lanes.sum(values))?;
+        let (count, ranges) = (copies.inner().pieces()[0], lanes.outer().ranges());
+        let earlier = Selection::from_fn(copies.inner(), |i| i % count < ranges[i / count].start);
+        let in_use = Selection::from_fn(copies.outer(), |lane| !ranges[lane].is_empty());
+        let start = copies.sum(&sums.when(&Bits::marking(&earlier))).compress(&in_use);
+        let len = values.span().len() as i128;
+        Ok(lanes.prefix_sums(&start, values).0.within(len * values.range().start().min(&0)..=len * values.range().end()))
+    }
+
+    /// Gives every lane a copy of a short vector, as one segment.
+    fn copy_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
+        let len = values.span().len().max(1);
+        let copies = Segments::new(vec![vec![len]; self.lanes]);
+        let copy = |column: Column| Bits::known(copies.inner(), false, vec![column; self.lanes].into());
+        let bits: Vec<Bits> = self.flatten(values.bits(), len)?.into_iter().map(copy).collect();
+        Ok((values.with_bits(&bits), copies))
+    }
+}
+
+/// An evaluated vector, kept between the steps of a circuit or on its way to a checkpoint.
+#[derive(Clone)]
+pub struct Frozen {
+    planes: usize,
+    span: Span,
+    pieces: Arc<[Column]>,
+}
+
+impl Frozen {
+    /// Takes up a vector from a checkpoint.
+    pub fn new(column: Column) -> Self {
+        Self { planes: column.planes(), span: Span::new([column.len()]), pieces: Arc::new([column]) }
+    }
+
+    /// The number of bits.
+    pub fn rows(&self) -> usize {
+        self.span.len()
+    }
+
+    /// In one piece, cut or padded with zeros to `len` bits.
+    pub fn column(&self, len: usize) -> Column {
+        let padding = Column::zeros(1, len.saturating_sub(self.rows()));
+        let whole = Column::concat(self.planes, self.pieces.iter().chain([&padding]));
+        if whole.len() == len { whole } else { whole.window(0, len) }
+    }
+
+    /// As secret bits on `span`, whatever was known about them before. A circuit therefore goes on
+    /// in the same way whether or not it passed through a checkpoint.
+    pub fn thaw(&mut self, span: &Span) -> Bits {
+        if self.span != *span || self.pieces.iter().any(|piece| piece.planes() != self.planes) {
+            (self.pieces, self.span) = (cut(&self.column(span.len()), 0, span), span.clone());
+        }
+        Bits::known(span, false, self.pieces.clone())
+    }
+}
+
+fn pieces(bits: &Bits) -> Arc<[Column]> {
+    match &*bits.0.state.borrow() {
+        State::Known(pieces) => pieces.clone(),
+        State::Constant(value) => {
+            let piece = |&len: &usize| Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)]);
+            bits.span().pieces().iter().map(piece).collect()
+        }
+        State::Unary(..) | State::Binary(..) => unreachable!("it was just evaluated"),
+    }
+}
+
+fn cut(column: &Column, offset: isize, span: &Span) -> Arc<[Column]> {
+    span.ranges().into_iter().map(|range| column.window(range.start as isize + offset, range.len())).collect()
+}
+
+fn split(columns: Vec<Column>, offset: isize, span: &Span) -> Vec<Bits> {
+    let table: Vec<_> = columns.into_par_iter().map(|column| cut(&column, offset, span)).collect();
+    table.into_iter().map(|pieces| Bits::known(span, false, pieces)).collect()
+}

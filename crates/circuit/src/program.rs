@@ -1,0 +1,234 @@
+//! Turns the pending part of a graph of gates into layers, and runs them in one lane.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use gridlock_kernels::select;
+
+use crate::bits::{Binary, State, Unary};
+use crate::{Abort, Bits, Column, Lane};
+
+/// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
+pub(crate) struct Program {
+    gates: Vec<Gate>,
+    order: Vec<Step>,
+    /// How often each register is read. A result that outlives the program has one read more.
+    reads: Vec<u32>,
+    results: Vec<usize>,
+    pub and_gates: u64,
+    pub layers: u64,
+}
+
+enum Gate {
+    Known(Arc<[Column]>),
+    Unary(Unary, usize),
+    /// The first operand of a linear gate is secret if either is.
+    Binary(Binary, usize, usize),
+}
+
+enum Step {
+    Linear(usize),
+    Layer(Vec<usize>),
+}
+
+impl Gate {
+    fn operands(&self) -> impl Iterator<Item = usize> {
+        match *self {
+            Self::Known(_) => [None, None],
+            Self::Unary(_, only) => [Some(only), None],
+            Self::Binary(_, left, right) => [Some(left), Some(right)],
+        }
+        .into_iter()
+        .flatten()
+    }
+
+    fn is_and(&self) -> bool {
+        matches!(self, Self::Binary(Binary::And, ..))
+    }
+}
+
+impl Program {
+    /// Also returns the nodes whose values [`Program::run`] yields: the targets, and every other
+    /// node on the way that something outside the program still refers to.
+    pub fn compile(targets: &[Bits]) -> (Self, Vec<Bits>) {
+        let (gates, nodes) = linearise(targets);
+        let mut reads = vec![0u32; gates.len()];
+        gates.iter().flat_map(Gate::operands).for_each(|operand| reads[operand] += 1);
+
+        let (mut results, mut kept, mut and_gates) = (Vec::new(), Vec::new(), 0);
+        for (register, node) in nodes.into_iter().enumerate() {
+            node.0.register.set(None);
+            if gates[register].is_and() {
+                and_gates += node.span().len() as u64;
+            }
+            let held_outside = Rc::strong_count(&node.0) > 1 + reads[register] as usize;
+            if held_outside && !matches!(gates[register], Gate::Known(_)) {
+                reads[register] += 1;
+                results.push(register);
+                kept.push(node);
+            }
+        }
+        let order = schedule(&gates);
+        let layers = order.iter().filter(|step| matches!(step, Step::Layer(_))).count() as u64;
+        (Self { gates, order, reads, results, and_gates, layers }, kept)
+    }
+
+    pub fn run(&self, lane: usize, engine: &mut dyn Lane) -> Result<Vec<Column>, Abort> {
+        let values = self.gates.iter().map(|_| None).collect();
+        let mut registers = Registers { gates: &self.gates, lane, values, reads: self.reads.clone() };
+        for step in &self.order {
+            match step {
+                Step::Linear(register) => registers.values[*register] = Some(registers.linear(*register)),
+                Step::Layer(layer) => {
+                    let operands = || layer.iter().flat_map(|&register| self.gates[register].operands());
+                    let columns: Vec<&Column> = operands().map(|operand| registers.read(operand)).collect();
+                    let products = engine.and(&columns.chunks(2).map(|pair| (pair[0], pair[1])).collect::<Vec<_>>())?;
+                    operands().for_each(|operand| registers.release(operand));
+                    for (&register, product) in layer.iter().zip(products) {
+                        registers.values[register] = Some(product);
+                    }
+                }
+            }
+        }
+        Ok(self.results.iter().map(|&register| registers.take(register)).collect())
+    }
+}
+
+/// Lists the nodes that the targets depend on, each after its operands.
+fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
+    let (mut gates, mut nodes) = (Vec::new(), Vec::new());
+    let mut stack: Vec<Bits> = targets.iter().rev().filter(|bits| bits.as_constant().is_none()).cloned().collect();
+    while let Some(node) = stack.pop() {
+        if node.0.register.get().is_some() {
+            continue;
+        }
+        let register = |operand: &Bits| operand.0.register.get().map(|r| r as usize).ok_or_else(|| operand.clone());
+        let gate = match &*node.0.state.borrow() {
+            State::Constant(_) => unreachable!("constants are folded away as gates are made"),
+            State::Known(pieces) => Ok(Gate::Known(pieces.clone())),
+            State::Unary(gate, only) => register(only).map(|only| Gate::Unary(gate.clone(), only)),
+            State::Binary(gate, left, right) => {
+                register(left).and_then(|left| Ok(Gate::Binary(*gate, left, register(right)?)))
+            }
+        };
+        match gate {
+            Ok(gate) => {
+                node.0.register.set(Some(gates.len() as u32));
+                gates.push(gate);
+                nodes.push(node);
+            }
+            Err(missing) => stack.extend([node, missing]),
+        }
+    }
+    (gates, nodes)
+}
+
+/// AND gates run as early as they can, which gives the least depth. Linear gates run as late as they
+/// can, so that a value spread over many slots takes memory only while it is needed.
+fn schedule(gates: &[Gate]) -> Vec<Step> {
+    let mut depth = vec![0usize; gates.len()];
+    for (register, gate) in gates.iter().enumerate() {
+        depth[register] = gate.operands().map(|operand| depth[operand]).max().unwrap_or(0) + usize::from(gate.is_and());
+    }
+    let layers = depth.iter().copied().max().unwrap_or(0);
+
+    // A gate's stage is the number of layers that run before it.
+    let mut stage = vec![layers; gates.len()];
+    for (register, gate) in gates.iter().enumerate().rev() {
+        if gate.is_and() {
+            stage[register] = depth[register] - 1;
+        }
+        gate.operands().for_each(|operand| stage[operand] = stage[operand].min(stage[register]));
+    }
+
+    let mut stages: Vec<(Vec<Step>, Vec<usize>)> = (0..=layers).map(|_| Default::default()).collect();
+    for (register, gate) in gates.iter().enumerate() {
+        let (linear, layer) = &mut stages[stage[register]];
+        match gate {
+            Gate::Known(_) => {}
+            _ if gate.is_and() => layer.push(register),
+            _ => linear.push(Step::Linear(register)),
+        }
+    }
+    let steps = |(linear, layer): (Vec<Step>, Vec<usize>)| {
+        linear.into_iter().chain((!layer.is_empty()).then_some(Step::Layer(layer)))
+    };
+    stages.into_iter().flat_map(steps).collect()
+}
+
+struct Registers<'a> {
+    gates: &'a [Gate],
+    lane: usize,
+    values: Vec<Option<Column>>,
+    reads: Vec<u32>,
+}
+
+impl Registers<'_> {
+    fn read(&self, register: usize) -> &Column {
+        match &self.gates[register] {
+            Gate::Known(pieces) => &pieces[self.lane],
+            _ => self.values[register].as_ref().expect("operands are computed first and freed last"),
+        }
+    }
+
+    fn release(&mut self, register: usize) {
+        self.reads[register] -= 1;
+        if self.reads[register] == 0 {
+            self.values[register] = None;
+        }
+    }
+
+    /// Reads a register for the caller to keep, without a copy if this is its last read.
+    fn take(&mut self, register: usize) -> Column {
+        self.reads[register] -= 1;
+        let unwanted = self.reads[register] == 0;
+        self.values[register].take_if(|_| unwanted).unwrap_or_else(|| self.read(register).clone())
+    }
+
+    fn linear(&mut self, register: usize) -> Column {
+        let (gates, lane) = (self.gates, self.lane);
+        match gates[register] {
+            Gate::Known(_) => unreachable!("known values are never scheduled"),
+            Gate::Binary(gate, left, right) => {
+                let mut value = self.take(left);
+                match gate {
+                    Binary::Xor => value.add(self.read(right)),
+                    _ => value.mask(self.read(right)),
+                }
+                self.release(right);
+                value
+            }
+            Gate::Unary(Unary::Not, only) => {
+                let mut value = self.take(only);
+                value.plane_mut(0).iter_mut().for_each(|word| *word = !*word);
+                value.clear_tail();
+                value
+            }
+            Gate::Unary(Unary::Compress(ref by), only) => self.moved(only, by.chosen().pieces()[lane], |from, to| {
+                select::compress(from, by.mask[lane].words(), to)
+            }),
+            Gate::Unary(Unary::Expand(ref by), only) => {
+                self.moved(only, by.mask[lane].len(), |from, to| select::expand(from, by.mask[lane].words(), to))
+            }
+            Gate::Unary(Unary::Spread(ref by), only) => {
+                self.moved(only, by.mask[lane].len(), |from, to| select::spread(from, by.mask[lane].words(), to))
+            }
+            Gate::Unary(Unary::Parity(ref by), only) => self.moved(only, by.chosen().pieces()[lane], |from, to| {
+                select::parity(from, by.mask[lane].words(), to)
+            }),
+            Gate::Unary(Unary::Fill(ref span), only) => {
+                self.moved(only, span.pieces()[lane], |from, to| to.fill(from[0].wrapping_neg()))
+            }
+        }
+    }
+
+    /// Rearranges every plane of a register in the same way.
+    fn moved(&mut self, register: usize, len: usize, rearrange: impl Fn(&[u64], &mut [u64])) -> Column {
+        let from = self.read(register);
+        let mut to = Column::zeros(from.planes(), len);
+        (0..from.planes()).for_each(|plane| rearrange(from.plane(plane), to.plane_mut(plane)));
+        to.clear_tail();
+        self.release(register);
+        to
+    }
+}

@@ -1,0 +1,79 @@
+//! Secret tables stored row by row, the form in which public reordering is cheap.
+
+use gridlock_kernels::transpose::{to_planes, to_rows};
+use rayon::prelude::*;
+
+use crate::{Bits, Column, Span};
+
+/// Rows are transposed in batches that fit in the cache.
+const BATCH_ROWS: usize = 2048;
+
+/// A secret table in which each row is a whole number of 64-bit words.
+pub struct Rows {
+    column: Column,
+    row_words: usize,
+}
+
+impl Rows {
+    /// Reads a column as consecutive rows of `row_words` words.
+    pub fn new(column: Column, row_words: usize) -> Self {
+        assert_eq!(column.len() % (64 * row_words), 0);
+        Self { column, row_words }
+    }
+
+    /// Transposes columns of equal length.
+    pub(crate) fn pack(table: &[Column]) -> Self {
+        let (planes, rows, row_words) = (table[0].planes(), table[0].len(), table.len().div_ceil(64));
+        let mut column = Column::zeros(planes, 64 * row_words * rows);
+        for plane in 0..planes {
+            column.plane_mut(plane).par_chunks_mut(BATCH_ROWS * row_words).enumerate().for_each(|(batch, out)| {
+                let mut words = vec![0u64; out.len() / row_words];
+                let range = batch * BATCH_ROWS / 64..(batch * BATCH_ROWS + words.len()).div_ceil(64);
+                for (word, group) in table.chunks(64).enumerate() {
+                    let sources: Vec<&[u64]> = group.iter().map(|column| &column.plane(plane)[range.clone()]).collect();
+                    to_rows(&sources, &mut words);
+                    out.chunks_mut(row_words).zip(&words).for_each(|(row, &value)| row[word] = value);
+                }
+            });
+        }
+        Self { column, row_words }
+    }
+
+    /// The rows, end to end.
+    pub fn column(&self) -> &Column {
+        &self.column
+    }
+
+    /// The rows, end to end.
+    pub fn into_column(self) -> Column {
+        self.column
+    }
+
+    /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
+    pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
+        let piece = |range: std::ops::Range<usize>| self.gather(range.len(), width, |i| source(range.start + i)).into_iter();
+        let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
+        (0..width).map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect())).collect()
+    }
+
+    /// [`Rows::pick`] for one lane.
+    pub(crate) fn gather(&self, rows: usize, width: usize, source: impl Fn(usize) -> usize) -> Vec<Column> {
+        let mut table = vec![Column::zeros(self.column.planes(), rows); width];
+        let (mut starts, mut words) = (Vec::new(), Vec::new());
+        for first in (0..rows).step_by(BATCH_ROWS) {
+            let end = rows.min(first + BATCH_ROWS);
+            starts.clear();
+            starts.extend((first..end).map(|row| source(row) * self.row_words));
+            for plane in 0..self.column.planes() {
+                let from = self.column.plane(plane);
+                for (word, group) in table.chunks_mut(64).enumerate() {
+                    words.clear();
+                    words.extend(starts.iter().map(|start| from[start + word]));
+                    let targets = group.iter_mut().map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
+                    to_planes(&words, &mut targets.collect::<Vec<_>>());
+                }
+            }
+        }
+        table
+    }
+}

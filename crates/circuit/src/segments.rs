@@ -1,0 +1,148 @@
+//! Sums and broadcasts within the public segments of a vector, such as each firm's slots.
+
+use rayon::prelude::*;
+
+use crate::{Bits, Column, Int, Selection, Span};
+
+/// A vector cut into consecutive segments, none of them empty and none in two lanes.
+///
+/// Each segment has a binary tree over its *inner* positions. The *outer* span has one position for
+/// each segment. A reduction costs one operation for each inner position, less one for each segment.
+pub struct Segments {
+    lengths: Vec<Vec<usize>>,
+    starts: Selection,
+    levels: Vec<Level>,
+}
+
+/// One level of all the trees: neighbours pair up, and an odd one out moves up alone.
+struct Level {
+    left: Selection,
+    right: Selection,
+    /// Those in the level above that have two children.
+    paired: Selection,
+}
+
+impl Segments {
+    /// Segments of the given lengths, lane by lane.
+    pub fn new(lengths: Vec<Vec<usize>>) -> Self {
+        assert!(lengths.iter().flatten().all(|&len| len > 0));
+        let longest = lengths.iter().flatten().copied().max().unwrap_or(1);
+        let level = |level: u32| {
+            let below = |len: usize| len.div_ceil(1 << level);
+            Level {
+                left: select(&lengths, below, |i, _| i % 2 == 0),
+                right: select(&lengths, below, |i, _| i % 2 == 1),
+                paired: select(&lengths, |len| below(len).div_ceil(2), |i, len| 2 * i + 1 < below(len)),
+            }
+        };
+        let levels = (0..longest.next_power_of_two().ilog2()).map(level).collect();
+        Self { starts: select(&lengths, |len| len, |i, _| i == 0), levels, lengths }
+    }
+
+    /// One segment for each lane that is not empty.
+    pub(crate) fn lanes(span: &Span) -> Self {
+        Self::new(span.pieces().iter().map(|&len| Vec::from_iter((len > 0).then_some(len))).collect())
+    }
+
+    /// Cuts each segment into blocks of at most `size`. Returns the positions by block, and the
+    /// blocks by segment.
+    pub fn blocks(&self, size: usize) -> (Self, Self) {
+        let cut = |len: usize| (0..len).step_by(size).map(move |start| size.min(len - start));
+        let blocks = self.lengths.iter().map(|lane| lane.iter().copied().flat_map(cut).collect());
+        let counts = self.lengths.iter().map(|lane| lane.iter().map(|len| len.div_ceil(size)).collect());
+        (Self::new(blocks.collect()), Self::new(counts.collect()))
+    }
+
+    /// The span of the positions.
+    pub fn inner(&self) -> &Span {
+        self.starts.whole()
+    }
+
+    /// The span of the segments.
+    pub fn outer(&self) -> &Span {
+        self.starts.chosen()
+    }
+
+    /// The first position of each segment.
+    pub fn starts(&self) -> &Selection {
+        &self.starts
+    }
+
+    /// Gives each segment's bit to all its positions. This is free.
+    pub fn spread_bits(&self, bits: &Bits) -> Bits {
+        bits.spread(&self.starts)
+    }
+
+    /// Gives each segment's number to all its positions. This is free.
+    pub fn spread(&self, values: &Int) -> Int {
+        values.moved(|bit| self.spread_bits(bit))
+    }
+
+    /// The sum of each segment.
+    pub fn sum(&self, values: &Int) -> Int {
+        self.up(values, |left, right| left + right).0
+    }
+
+    /// Whether any bit of each segment is set.
+    pub fn any(&self, bits: &Bits) -> Bits {
+        self.up(&bits.into(), or).0.bit(0)
+    }
+
+    /// The one value in each segment that is not zero, if there is at most one. This is free.
+    pub fn only(&self, values: &Int) -> Int {
+        values.moved(|bit| bit.parity(&self.starts))
+    }
+
+    /// Keeps only the first set bit of each segment.
+    pub fn first(&self, bits: &Bits) -> Bits {
+        let lefts = self.up(&bits.into(), or).1;
+        bits & !self.down(&Int::constant(self.outer(), 0), &lefts, or).bit(0)
+    }
+
+    /// For each position, `start` plus the values before it in its segment; and each segment's sum.
+    pub fn prefix_sums(&self, start: &Int, values: &Int) -> (Int, Int) {
+        let (sums, lefts) = self.up(values, |left, right| left + right);
+        let (start_range, sum_range) = (start.range(), sums.range());
+        let range = start_range.start() + sum_range.start()..=start_range.end() + sum_range.end();
+        (self.down(start, &lefts, |before, left| (before + left).within(range.clone())), sums)
+    }
+
+    /// Reduces each tree. Also returns, for each level, the left children that have a sibling.
+    fn up(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
+        let (mut values, mut lefts) = (values.clone(), Vec::new());
+        for level in &self.levels {
+            let all_left = values.compress(&level.left);
+            let left = all_left.compress(&level.paired);
+            let both = combine(&left, &values.compress(&level.right));
+            // XOR takes the left child out and puts the pair in.
+            values = all_left.merge(&both.merge(&left).expand(&level.paired));
+            lefts.push(left);
+        }
+        (values, lefts)
+    }
+
+    /// A left child inherits its parent's value. A right child combines it with its sibling's.
+    fn down(&self, roots: &Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
+        self.levels.iter().zip(lefts).rfold(roots.clone(), |parents, (level, left)| {
+            let right = combine(&parents.compress(&level.paired), left);
+            parents.expand(&level.left).merge(&right.expand(&level.right))
+        })
+    }
+}
+
+fn or(left: &Int, right: &Int) -> Int {
+    Int::from(&(left.bit(0) | right.bit(0)))
+}
+
+/// Selects position `i` of a segment of `len` by `keep(i, len)`, among its first `count(len)`.
+fn select(
+    lengths: &[Vec<usize>],
+    count: impl Fn(usize) -> usize + Sync,
+    keep: impl Fn(usize, usize) -> bool + Sync,
+) -> Selection {
+    let keep = &keep;
+    let lane = |lengths: &Vec<usize>| -> Column {
+        lengths.iter().flat_map(|&len| (0..count(len)).map(move |i| keep(i, len))).collect()
+    };
+    Selection::from_masks(lengths.par_iter().map(lane).collect())
+}

@@ -1,0 +1,87 @@
+//! The public geometry of a vector: its length in each lane, and public subsets of its positions.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+use crate::Column;
+
+/// The length of a vector, cut into one consecutive piece for each lane.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Span(Arc<[usize]>);
+
+impl Span {
+    /// Pieces of the given lengths.
+    pub fn new(pieces: impl IntoIterator<Item = usize>) -> Self {
+        Self(pieces.into_iter().collect())
+    }
+
+    /// `len` positions in pieces of about equal length.
+    pub fn even(lanes: usize, len: usize) -> Self {
+        let piece = len.div_ceil(lanes).next_multiple_of(64);
+        Self::new((0..lanes).map(|lane| len.saturating_sub(lane * piece).min(piece)))
+    }
+
+    /// One position in each lane: the span of a value that all lanes share.
+    pub fn scalar(lanes: usize) -> Self {
+        Self::new(vec![1; lanes])
+    }
+
+    /// The number of positions.
+    pub fn len(&self) -> usize {
+        self.0.iter().sum()
+    }
+
+    /// Whether it has no positions.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The length of each lane's piece.
+    pub fn pieces(&self) -> &[usize] {
+        &self.0
+    }
+
+    /// The positions of each lane's piece.
+    pub fn ranges(&self) -> Vec<Range<usize>> {
+        let mut end = 0;
+        let next = |len: &usize| {
+            end += len;
+            end - len..end
+        };
+        self.0.iter().map(next).collect()
+    }
+}
+
+/// A public subset of a span's positions, which are themselves a span.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    pub(crate) mask: Arc<[Column]>,
+    whole: Span,
+    chosen: Span,
+}
+
+impl Selection {
+    /// The positions for which `keep` holds.
+    pub fn from_fn(span: &Span, keep: impl Fn(usize) -> bool + Sync) -> Self {
+        Self::from_masks(span.ranges().into_par_iter().map(|range| range.map(&keep).collect()).collect())
+    }
+
+    /// The positions set in each lane's one-plane mask.
+    pub(crate) fn from_masks(mask: Vec<Column>) -> Self {
+        let ones = |mask: &Column| mask.words().iter().map(|word| word.count_ones() as usize).sum();
+        let (whole, chosen) = (Span::new(mask.iter().map(Column::len)), Span::new(mask.iter().map(ones)));
+        Self { mask: mask.into(), whole, chosen }
+    }
+
+    /// The span that it selects from.
+    pub fn whole(&self) -> &Span {
+        &self.whole
+    }
+
+    /// The span of the selected positions.
+    pub fn chosen(&self) -> &Span {
+        &self.chosen
+    }
+}

@@ -1,0 +1,57 @@
+//! What a circuit costs, counted as it runs.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+/// Round trips for a table to pass through a committee's ten hops.
+const EXCHANGE_LAYERS: u64 = 6;
+/// Round trips for the verification that comes before every opening.
+const OPEN_LAYERS: u64 = 40;
+/// Setting up a route also sends two 64-bit tags for each row, for the check of later exchanges.
+const ROUTE_TAG_BITS: usize = 128;
+
+/// Counted work. It is the same on every backend with the same number of lanes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// AND gates proper.
+    pub gates: u64,
+    /// Bits moved through a secret permutation, its set-up included.
+    pub exchanged_bits: u64,
+    /// Bits made public.
+    pub opened_bits: u64,
+    /// Sequential round trips: one for a layer of gates, 6 for an exchange and 40 for an opening.
+    pub layers: u64,
+}
+
+impl Tally {
+    /// All the work as AND gates, with an exchanged bit counted as two and an opened bit as one.
+    pub fn and_gates(&self) -> u64 {
+        self.gates + 2 * self.exchanged_bits + self.opened_bits
+    }
+
+    pub(crate) fn exchange(&mut self, bits: usize) {
+        self.exchanged_bits += bits as u64;
+        self.layers += EXCHANGE_LAYERS;
+    }
+
+    pub(crate) fn open(&mut self, bits: usize) {
+        self.opened_bits += bits as u64;
+        self.layers += OPEN_LAYERS;
+    }
+
+    /// A shuffle of a table with `width` columns, under fresh tags.
+    pub(crate) fn shuffle(&mut self, rows: usize, width: usize) {
+        self.exchange(rows * ROUTE_TAG_BITS);
+        self.exchange(rows * width);
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.gates += other.gates;
+        self.exchanged_bits += other.exchanged_bits;
+        self.opened_bits += other.opened_bits;
+        self.layers += other.layers;
+    }
+}

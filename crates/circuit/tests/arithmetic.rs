@@ -1,0 +1,94 @@
+//! Every operation against its plain meaning, on any number of lanes.
+
+use gridlock_circuit::{Bits, Clear, Int, Machine, Segments, Span};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn secret(machine: &mut Machine, span: &Span, bound: i64, values: &[i64]) -> Int {
+    let min = if values.iter().any(|&value| value < 0) { -bound } else { 0 };
+    let public = Int::public(span, min.into()..=bound.into(), |i| values[i]);
+    public.with_bits(&machine.regroup(public.bits(), 0, span).unwrap())
+}
+
+fn reveal(machine: &mut Machine, values: &Int) -> Vec<i64> {
+    let bits: Vec<Vec<bool>> = (0..64).map(|i| machine.open(&values.bit(i)).unwrap()).collect();
+    let value = |row: usize| bits.iter().rev().fold(0, |value, bits| value << 1 | i64::from(bits[row]));
+    let all: Vec<i64> = (0..values.span().len()).map(value).collect();
+    assert!(all.iter().all(|&value| values.range().contains(&value.into())));
+    all
+}
+
+proptest! {
+    #[test]
+    fn integers(lanes in 1..4usize, low in -300..1i64, pairs in vec((-300..=300i64, -9..=9i64), 0..200)) {
+        let mut backend = Clear::new(lanes);
+        let machine = &mut Machine::new(&mut backend).unwrap();
+        let (xs, ys): (Vec<i64>, Vec<i64>) = pairs.iter().map(|&(x, y)| (x.max(low / 150 * 150), y)).unzip();
+        let span = Span::even(lanes, xs.len());
+        let (x, y) = (secret(machine, &span, 300, &xs), secret(machine, &span, 9, &ys));
+        let signed = *x.range().start() < 0;
+        let mut check = |got: Int, want: &dyn Fn(i64, i64) -> i64| {
+            assert_eq!(reveal(machine, &got), xs.iter().zip(&ys).map(|(&x, &y)| want(x, y)).collect::<Vec<_>>());
+        };
+        check(&x + &y, &|x, y| x + y);
+        check(&y - &x, &|x, y| y - x);
+        check(-&x, &|x, _| -x);
+        check(&(&x << 3) >> 5, &|x, _| x >> 2);
+        check(x.min(&y), &|x, y| x.min(y));
+        check(x.abs(), &|x, _| x.abs());
+        check(x.positive_part(), &|x, _| x.max(0));
+        check(x.times(&y.abs()), &|x, y| x * y.abs());
+        check(x.saturate(5), &|x, _| if signed { x.clamp(-16, 15) } else { x.min(31) });
+        check(x.negated_when(&y.is_positive()), &|x, y| if y > 0 { -x } else { x });
+        check(x.add_with_carry(&y, &y.is_nonzero()), &|x, y| x + y + i64::from(y != 0));
+    }
+
+    #[test]
+    fn segments(lanes in vec(vec(vec(-50..=50i64, 1..90), 0..5), 1..4)) {
+        let mut backend = Clear::new(lanes.len());
+        let machine = &mut Machine::new(&mut backend).unwrap();
+        let segments = Segments::new(lanes.iter().map(|lane| lane.iter().map(Vec::len).collect()).collect());
+        let (groups, all) = (lanes.concat(), lanes.concat().concat());
+        let x = secret(machine, segments.inner(), 50, &all);
+        let before = |values: &[i64], start: i64| (0..values.len()).map(|i| start + values[..i].iter().sum::<i64>()).collect::<Vec<_>>();
+
+        let sums = segments.sum(&x);
+        assert_eq!(reveal(machine, &sums), groups.iter().map(|group| group.iter().sum()).collect::<Vec<i64>>());
+        let wanted: Vec<i64> = groups.iter().flat_map(|group| before(group, group.iter().sum())).collect();
+        assert_eq!(reveal(machine, &segments.prefix_sums(&sums, &x).0), wanted);
+        let first = segments.only(&x.when(&segments.first(&x.is_positive())));
+        let wanted: Vec<i64> = groups.iter().map(|group| group.iter().copied().find(|&x| x > 0).unwrap_or(0)).collect();
+        assert_eq!(reveal(machine, &first), wanted);
+        let spread: Vec<i64> = groups.iter().zip(wanted).flat_map(|(group, x)| vec![x; group.len()]).collect();
+        assert_eq!(reveal(machine, &segments.spread(&first)), spread);
+
+        let (total, prefixes) = (machine.total(&x).unwrap(), machine.prefix_sums(&x).unwrap());
+        assert_eq!(reveal(machine, &total), vec![all.iter().sum::<i64>(); lanes.len()]);
+        assert_eq!(reveal(machine, &prefixes), before(&all, 0));
+        let any = machine.any(&x.is_negative()).unwrap();
+        assert_eq!(machine.open(&any).unwrap()[0], all.iter().any(|&x| x < 0));
+    }
+}
+
+#[test]
+fn chained_adders_overlap_and_unused_gates_never_run() {
+    let mut backend = Clear::new(1);
+    let machine = &mut Machine::new(&mut backend).unwrap();
+    let firm = Segments::new(vec![vec![1024]]);
+    let amounts = secret(machine, firm.inner(), (1 << 40) - 1, &[7; 1024]);
+    let _unused = amounts.times(&amounts);
+    machine.evaluate(firm.sum(&amounts).bits()).unwrap();
+    assert!(machine.tally().layers <= 40 + 10, "ten levels of 40-bit adders share their layers");
+    assert!(machine.tally().gates <= 41 * 1024);
+}
+
+#[test]
+fn a_route_must_be_a_permutation() {
+    let mut backend = Clear::new(2);
+    let machine = &mut Machine::new(&mut backend).unwrap();
+    let span = Span::even(2, 100);
+    let reversed = Int::public(&span, 0..=99, |i| 99 - i as i64);
+    let arrived = machine.scatter(Int::positions(&span).bits(), &reversed, &span).unwrap();
+    assert_eq!(reveal(machine, &reversed.with_bits(&arrived)), reveal(machine, &reversed));
+    assert!(machine.route(&Int::from(&Bits::constant(&span, true)), &span).is_err());
+}
