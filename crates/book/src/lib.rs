@@ -60,6 +60,11 @@ pub enum Side {
     Receivable,
 }
 
+impl Side {
+    /// In the order in which a book holds them.
+    pub const BOTH: [Self; 2] = [Self::Payable, Self::Receivable];
+}
+
 /// One invoice, as one of its two firms sees it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Entry {
@@ -92,6 +97,11 @@ impl Shape {
     /// The number of slots, padding included.
     pub fn slots(&self) -> usize {
         self.slots_on(Side::Payable) + self.slots_on(Side::Receivable)
+    }
+
+    /// The side of each slot.
+    pub fn sides(self) -> impl Iterator<Item = Side> {
+        Side::BOTH.into_iter().flat_map(move |side| std::iter::repeat_n(side, self.slots_on(side)))
     }
 
     /// The length of a book of this shape, a multiple of 8.

@@ -57,7 +57,12 @@ pub(crate) enum Binary {
 
 impl Bits {
     fn new(span: &Span, public: bool, state: State) -> Self {
-        Self(Rc::new(Node { span: span.clone(), public, state: RefCell::new(state), register: Cell::new(None) }))
+        Self(Rc::new(Node {
+            span: span.clone(),
+            public,
+            state: RefCell::new(state),
+            register: Cell::new(None),
+        }))
     }
 
     /// The same public bit everywhere.

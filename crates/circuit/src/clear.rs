@@ -34,19 +34,28 @@ impl Clear {
     fn permute(&self, table: &[Column], sources: &[u32]) -> Vec<Column> {
         let ranges = Span::even(self.lanes.len(), sources.len()).ranges();
         if table.len() <= 2 {
-            return table.iter().map(|column| permute_bits(column.words(), sources, ranges[0].len())).collect();
+            return table
+                .iter()
+                .map(|column| permute_bits(column.words(), sources, ranges[0].len()))
+                .collect();
         }
         let rows = Rows::pack(table);
-        let piece = |range: std::ops::Range<usize>| rows.gather(range.len(), table.len(), |i| sources[range.start + i] as usize);
+        let piece = |range: std::ops::Range<usize>| {
+            rows.gather(range.len(), table.len(), |i| sources[range.start + i] as usize)
+        };
         let pieces: Vec<Vec<Column>> = ranges.into_par_iter().map(piece).collect();
-        (0..table.len()).into_par_iter().map(|i| Column::concat(1, pieces.iter().map(|piece| &piece[i]))).collect()
+        (0..table.len())
+            .into_par_iter()
+            .map(|i| Column::concat(1, pieces.iter().map(|piece| &piece[i])))
+            .collect()
     }
 }
 
 /// A lone column fits in the cache, so moving it bit by bit beats transposing it.
 fn permute_bits(from: &[u64], sources: &[u32], rows_a_task: usize) -> Column {
     let bit = |source: &u32| from[*source as usize / 64] >> (source % 64) & 1;
-    let word = |sources: &[u32]| sources.iter().enumerate().fold(0, |word, (i, source)| word | bit(source) << i);
+    let word =
+        |sources: &[u32]| sources.iter().enumerate().fold(0, |word, (i, source)| word | bit(source) << i);
     let words = sources.par_chunks(64).with_min_len(rows_a_task / 64 + 1).map(word).collect();
     Column::from_words(1, sources.len(), words)
 }
@@ -54,7 +63,11 @@ fn permute_bits(from: &[u64], sources: &[u32], rows_a_task: usize) -> Column {
 impl Lane for ClearLane {
     fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
         let and = |(left, right): &(&Column, &Column)| {
-            Column::from_words(1, left.len(), left.words().iter().zip(right.words()).map(|(a, b)| a & b).collect())
+            Column::from_words(
+                1,
+                left.len(),
+                left.words().iter().zip(right.words()).map(|(a, b)| a & b).collect(),
+            )
         };
         Ok(pairs.iter().map(and).collect())
     }
@@ -93,7 +106,10 @@ impl Backend for Clear {
     }
 
     fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        Ok(parcels.iter().map(|parcel| self.permute(&parcel.table, &self.routes[parcel.route.0 as usize])).collect())
+        Ok(parcels
+            .iter()
+            .map(|parcel| self.permute(&parcel.table, &self.routes[parcel.route.0 as usize]))
+            .collect())
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

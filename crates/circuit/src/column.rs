@@ -31,6 +31,19 @@ impl Column {
         column
     }
 
+    /// Plain bytes, in one plane.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let word = |bytes: &[u8]| u64::from_le_bytes(std::array::from_fn(|i| *bytes.get(i).unwrap_or(&0)));
+        Self { len: 8 * bytes.len(), planes: 1, words: bytes.chunks(8).map(word).collect() }
+    }
+
+    /// The first plane as bytes. On the clear backend those are the values.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes: Vec<u8> = self.plane(0).iter().flat_map(|word| word.to_le_bytes()).collect();
+        bytes.truncate(self.len.div_ceil(8));
+        bytes
+    }
+
     /// The number of secret bits.
     pub fn len(&self) -> usize {
         self.len

@@ -53,7 +53,9 @@ impl Int {
             columns.into_iter()
         };
         let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
-        Self::from_fn(range, |_| Bits::known(span, true, pieces.iter_mut().filter_map(Iterator::next).collect()))
+        Self::from_fn(range, |_| {
+            Bits::known(span, true, pieces.iter_mut().filter_map(Iterator::next).collect())
+        })
     }
 
     /// Each position's own number.
@@ -128,10 +130,12 @@ impl Int {
 
     /// `yes` where `condition` is set, and `no` elsewhere.
     pub fn choose(condition: &Bits, yes: &Self, no: &Self) -> Self {
-        Self::from_fn(yes.min.min(no.min)..=yes.max.max(no.max), |i| condition.choose(&yes.bit(i), &no.bit(i)))
+        Self::from_fn(yes.min.min(no.min)..=yes.max.max(no.max), |i| {
+            condition.choose(&yes.bit(i), &no.bit(i))
+        })
     }
 
-    /// The sum of two vectors of which, at each position, at most one is not zero. It is free.
+    /// The bitwise XOR, which is free. Where one of the two is zero, it is their sum.
     pub fn merge(&self, other: &Self) -> Self {
         Self::from_fn(self.min.min(other.min)..=self.max.max(other.max), |i| self.bit(i) ^ other.bit(i))
     }
@@ -161,7 +165,8 @@ impl Int {
 
     /// The smaller of the two.
     pub fn min(&self, other: &Self) -> Self {
-        Self::choose(&self.is_below(other), self, other).within(self.min.min(other.min)..=self.max.min(other.max))
+        Self::choose(&self.is_below(other), self, other)
+            .within(self.min.min(other.min)..=self.max.min(other.max))
     }
 
     /// The value, or zero if it is negative.
@@ -263,7 +268,9 @@ impl Shl<usize> for &Int {
 
     fn shl(self, shift: usize) -> Int {
         let zero = Bits::constant(self.span(), false);
-        Int::from_fn(self.min << shift..=self.max << shift, |i| i.checked_sub(shift).map_or(zero.clone(), |i| self.bit(i)))
+        Int::from_fn(self.min << shift..=self.max << shift, |i| {
+            i.checked_sub(shift).map_or(zero.clone(), |i| self.bit(i))
+        })
     }
 }
 

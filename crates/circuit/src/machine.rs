@@ -32,7 +32,9 @@ impl<'a> Machine<'a> {
     /// Starts the lanes' threads.
     pub fn new(backend: &'a mut dyn Backend) -> Result<Self, Abort> {
         let lanes = backend.lanes().len();
-        let pool = || rayon::ThreadPoolBuilder::new().num_threads(lanes).thread_name(|i| format!("lane-{i}")).build();
+        let pool = || {
+            rayon::ThreadPoolBuilder::new().num_threads(lanes).thread_name(|i| format!("lane-{i}")).build()
+        };
         let threads = (lanes > 1).then(pool).transpose().map_err(Abort::new)?;
         Ok(Self { backend, threads, lanes, tally: Tally::default() })
     }
@@ -57,12 +59,14 @@ impl<'a> Machine<'a> {
         self.tally.layers += program.layers;
 
         let engines: Vec<_> = self.backend.lanes().into_iter().map(Mutex::new).collect();
-        let run = |lane: usize| program.run(lane, *engines[lane].lock().expect("only its own thread locks a lane"));
+        let run =
+            |lane: usize| program.run(lane, *engines[lane].lock().expect("only its own thread locks a lane"));
         let results = match &self.threads {
             Some(threads) => threads.broadcast(|thread| run(thread.index())),
             None => vec![run(0)],
         };
-        let mut results = results.into_iter().map(|lane| lane.map(Vec::into_iter)).collect::<Result<Vec<_>, _>>()?;
+        let mut results =
+            results.into_iter().map(|lane| lane.map(Vec::into_iter)).collect::<Result<Vec<_>, _>>()?;
         for node in &nodes {
             node.0.state.replace(State::Known(results.iter_mut().filter_map(Iterator::next).collect()));
         }
@@ -73,7 +77,10 @@ impl<'a> Machine<'a> {
     pub fn freeze(&mut self, table: &[Bits]) -> Result<Vec<Frozen>, Abort> {
         self.evaluate(table)?;
         let planes = self.backend.planes();
-        Ok(table.iter().map(|bits| Frozen { planes, span: bits.span().clone(), pieces: pieces(bits) }).collect())
+        Ok(table
+            .iter()
+            .map(|bits| Frozen { planes, span: bits.span().clone(), pieces: pieces(bits) })
+            .collect())
     }
 
     /// Each column in one piece, cut or padded with zeros to `len` rows.
@@ -93,10 +100,11 @@ impl<'a> Machine<'a> {
     }
 
     /// Stores a table by rows, in an order that is uniformly random and known to nobody.
-    pub fn shuffle(&mut self, table: &[Bits]) -> Result<Rows, Abort> {
+    pub fn shuffle(&mut self, table: Vec<Bits>) -> Result<Rows, Abort> {
         let len = table[0].span().len();
-        let columns = self.flatten(table, len)?;
-        self.tally.shuffle(len, table.len());
+        let columns = self.flatten(&table, len)?;
+        drop(table);
+        self.tally.shuffle(len, columns.len());
         Ok(Rows::pack(&self.backend.shuffle(columns)?))
     }
 
@@ -115,7 +123,10 @@ impl<'a> Machine<'a> {
     }
 
     /// Moves each table along its route, all at the same time.
-    pub fn exchange<const N: usize>(&mut self, tables: [(&Route, &[Bits]); N]) -> Result<[Vec<Bits>; N], Abort> {
+    pub fn exchange<const N: usize>(
+        &mut self,
+        tables: [(&Route, &[Bits]); N],
+    ) -> Result<[Vec<Bits>; N], Abort> {
         self.evaluate(&tables.map(|(_, table)| table).concat())?;
         let mut parcels = Vec::new();
         for (route, table) in tables {
@@ -179,15 +190,19 @@ impl<'a> Machine<'a> {
         let in_use = Selection::from_fn(copies.outer(), |lane| !ranges[lane].is_empty());
         let start = copies.sum(&sums.when(&Bits::marking(&earlier))).compress(&in_use);
         let len = values.span().len() as i128;
-        Ok(lanes.prefix_sums(&start, values).0.within(len * values.range().start().min(&0)..=len * values.range().end()))
+        Ok(lanes
+            .prefix_sums(&start, values)
+            .0
+            .within(len * values.range().start().min(&0)..=len * values.range().end()))
     }
 
     /// Gives every lane a copy of a short vector, as one segment.
     fn copy_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
         let len = values.span().len().max(1);
         let copies = Segments::new(vec![vec![len]; self.lanes]);
+        let columns = self.flatten(values.bits(), len)?;
         let copy = |column: Column| Bits::known(copies.inner(), false, vec![column; self.lanes].into());
-        let bits: Vec<Bits> = self.flatten(values.bits(), len)?.into_iter().map(copy).collect();
+        let bits: Vec<Bits> = columns.into_iter().map(copy).collect();
         Ok((values.with_bits(&bits), copies))
     }
 }
@@ -201,19 +216,25 @@ pub struct Frozen {
 }
 
 impl Frozen {
-    /// Takes up a vector from a checkpoint.
-    pub fn new(column: Column) -> Self {
-        Self { planes: column.planes(), span: Span::new([column.len()]), pieces: Arc::new([column]) }
+    /// Vectors of one length, end to end.
+    pub fn concat(table: &[Self]) -> Column {
+        Column::concat(table[0].planes, table.iter().flat_map(|frozen| frozen.pieces.iter()))
     }
 
-    /// The number of bits.
-    pub fn rows(&self) -> usize {
-        self.span.len()
+    /// Undoes [`Frozen::concat`].
+    pub fn split(whole: &Column, vectors: usize) -> Vec<Self> {
+        let (planes, len) = (whole.planes(), whole.len() / vectors);
+        let vector = |i: usize| Self {
+            planes,
+            span: Span::new([len]),
+            pieces: Arc::new([whole.window((i * len) as isize, len)]),
+        };
+        (0..vectors).into_par_iter().map(vector).collect()
     }
 
     /// In one piece, cut or padded with zeros to `len` bits.
-    pub fn column(&self, len: usize) -> Column {
-        let padding = Column::zeros(1, len.saturating_sub(self.rows()));
+    fn column(&self, len: usize) -> Column {
+        let padding = Column::zeros(1, len.saturating_sub(self.span.len()));
         let whole = Column::concat(self.planes, self.pieces.iter().chain([&padding]));
         if whole.len() == len { whole } else { whole.window(0, len) }
     }
@@ -226,13 +247,20 @@ impl Frozen {
         }
         Bits::known(span, false, self.pieces.clone())
     }
+
+    /// Like [`Frozen::thaw`], for a scalar that may come from a different number of lanes.
+    pub fn thaw_scalar(&self, lanes: usize) -> Bits {
+        Bits::known(&Span::scalar(lanes), false, vec![self.column(1); lanes].into())
+    }
 }
 
 fn pieces(bits: &Bits) -> Arc<[Column]> {
     match &*bits.0.state.borrow() {
         State::Known(pieces) => pieces.clone(),
         State::Constant(value) => {
-            let piece = |&len: &usize| Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)]);
+            let piece = |&len: &usize| {
+                Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)])
+            };
             bits.span().pieces().iter().map(piece).collect()
         }
         State::Unary(..) | State::Binary(..) => unreachable!("it was just evaluated"),

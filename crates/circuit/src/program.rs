@@ -82,7 +82,8 @@ impl Program {
                 Step::Layer(layer) => {
                     let operands = || layer.iter().flat_map(|&register| self.gates[register].operands());
                     let columns: Vec<&Column> = operands().map(|operand| registers.read(operand)).collect();
-                    let products = engine.and(&columns.chunks(2).map(|pair| (pair[0], pair[1])).collect::<Vec<_>>())?;
+                    let products =
+                        engine.and(&columns.chunks(2).map(|pair| (pair[0], pair[1])).collect::<Vec<_>>())?;
                     operands().for_each(|operand| registers.release(operand));
                     for (&register, product) in layer.iter().zip(products) {
                         registers.values[register] = Some(product);
@@ -97,12 +98,14 @@ impl Program {
 /// Lists the nodes that the targets depend on, each after its operands.
 fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
     let (mut gates, mut nodes) = (Vec::new(), Vec::new());
-    let mut stack: Vec<Bits> = targets.iter().rev().filter(|bits| bits.as_constant().is_none()).cloned().collect();
+    let mut stack: Vec<Bits> =
+        targets.iter().rev().filter(|bits| bits.as_constant().is_none()).cloned().collect();
     while let Some(node) = stack.pop() {
         if node.0.register.get().is_some() {
             continue;
         }
-        let register = |operand: &Bits| operand.0.register.get().map(|r| r as usize).ok_or_else(|| operand.clone());
+        let register =
+            |operand: &Bits| operand.0.register.get().map(|r| r as usize).ok_or_else(|| operand.clone());
         let gate = match &*node.0.state.borrow() {
             State::Constant(_) => unreachable!("constants are folded away as gates are made"),
             State::Known(pieces) => Ok(Gate::Known(pieces.clone())),
@@ -128,7 +131,8 @@ fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
 fn schedule(gates: &[Gate]) -> Vec<Step> {
     let mut depth = vec![0usize; gates.len()];
     for (register, gate) in gates.iter().enumerate() {
-        depth[register] = gate.operands().map(|operand| depth[operand]).max().unwrap_or(0) + usize::from(gate.is_and());
+        depth[register] =
+            gate.operands().map(|operand| depth[operand]).max().unwrap_or(0) + usize::from(gate.is_and());
     }
     let layers = depth.iter().copied().max().unwrap_or(0);
 
@@ -204,18 +208,20 @@ impl Registers<'_> {
                 value.clear_tail();
                 value
             }
-            Gate::Unary(Unary::Compress(ref by), only) => self.moved(only, by.chosen().pieces()[lane], |from, to| {
-                select::compress(from, by.mask[lane].words(), to)
-            }),
-            Gate::Unary(Unary::Expand(ref by), only) => {
-                self.moved(only, by.mask[lane].len(), |from, to| select::expand(from, by.mask[lane].words(), to))
+            Gate::Unary(Unary::Compress(ref by), only) => {
+                self.moved(only, by.chosen().pieces()[lane], |from, to| {
+                    select::compress(from, by.mask[lane].words(), to)
+                })
             }
-            Gate::Unary(Unary::Spread(ref by), only) => {
-                self.moved(only, by.mask[lane].len(), |from, to| select::spread(from, by.mask[lane].words(), to))
+            Gate::Unary(Unary::Expand(ref by), only) => self
+                .moved(only, by.mask[lane].len(), |from, to| select::expand(from, by.mask[lane].words(), to)),
+            Gate::Unary(Unary::Spread(ref by), only) => self
+                .moved(only, by.mask[lane].len(), |from, to| select::spread(from, by.mask[lane].words(), to)),
+            Gate::Unary(Unary::Parity(ref by), only) => {
+                self.moved(only, by.chosen().pieces()[lane], |from, to| {
+                    select::parity(from, by.mask[lane].words(), to)
+                })
             }
-            Gate::Unary(Unary::Parity(ref by), only) => self.moved(only, by.chosen().pieces()[lane], |from, to| {
-                select::parity(from, by.mask[lane].words(), to)
-            }),
             Gate::Unary(Unary::Fill(ref span), only) => {
                 self.moved(only, span.pieces()[lane], |from, to| to.fill(from[0].wrapping_neg()))
             }

@@ -26,17 +26,25 @@ impl Rows {
         let (planes, rows, row_words) = (table[0].planes(), table[0].len(), table.len().div_ceil(64));
         let mut column = Column::zeros(planes, 64 * row_words * rows);
         for plane in 0..planes {
-            column.plane_mut(plane).par_chunks_mut(BATCH_ROWS * row_words).enumerate().for_each(|(batch, out)| {
-                let mut words = vec![0u64; out.len() / row_words];
-                let range = batch * BATCH_ROWS / 64..(batch * BATCH_ROWS + words.len()).div_ceil(64);
-                for (word, group) in table.chunks(64).enumerate() {
-                    let sources: Vec<&[u64]> = group.iter().map(|column| &column.plane(plane)[range.clone()]).collect();
-                    to_rows(&sources, &mut words);
-                    out.chunks_mut(row_words).zip(&words).for_each(|(row, &value)| row[word] = value);
-                }
-            });
+            column.plane_mut(plane).par_chunks_mut(BATCH_ROWS * row_words).enumerate().for_each(
+                |(batch, out)| {
+                    let mut words = vec![0u64; out.len() / row_words];
+                    let range = batch * BATCH_ROWS / 64..(batch * BATCH_ROWS + words.len()).div_ceil(64);
+                    for (word, group) in table.chunks(64).enumerate() {
+                        let sources: Vec<&[u64]> =
+                            group.iter().map(|column| &column.plane(plane)[range.clone()]).collect();
+                        to_rows(&sources, &mut words);
+                        out.chunks_mut(row_words).zip(&words).for_each(|(row, &value)| row[word] = value);
+                    }
+                },
+            );
         }
         Self { column, row_words }
+    }
+
+    /// The number of words in a row.
+    pub fn row_words(&self) -> usize {
+        self.row_words
     }
 
     /// The rows, end to end.
@@ -51,9 +59,13 @@ impl Rows {
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        let piece = |range: std::ops::Range<usize>| self.gather(range.len(), width, |i| source(range.start + i)).into_iter();
+        let piece = |range: std::ops::Range<usize>| {
+            self.gather(range.len(), width, |i| source(range.start + i)).into_iter()
+        };
         let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
-        (0..width).map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect())).collect()
+        (0..width)
+            .map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect()))
+            .collect()
     }
 
     /// [`Rows::pick`] for one lane.
@@ -69,7 +81,9 @@ impl Rows {
                 for (word, group) in table.chunks_mut(64).enumerate() {
                     words.clear();
                     words.extend(starts.iter().map(|start| from[start + word]));
-                    let targets = group.iter_mut().map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
+                    let targets = group
+                        .iter_mut()
+                        .map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
                     to_planes(&words, &mut targets.collect::<Vec<_>>());
                 }
             }

@@ -14,6 +14,19 @@ pub struct Job {
     pub audited: bool,
 }
 
+impl Job {
+    /// The number of slots in all books.
+    pub fn slots(&self) -> usize {
+        self.firms.iter().map(|firm| firm.shape.slots()).sum()
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.firms.is_sorted_by(|a, b| a.tag < b.tag)
+            && self.firms.iter().all(|firm| firm.shape.is_valid())
+            && self.firms.iter().map(Participant::input_bytes).sum::<usize>() / 8 < u32::MAX as usize
+    }
+}
+
 /// When the solver stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {

@@ -1,5 +1,27 @@
 //! The clearing computation, written once for every backend. It knows nothing of servers.
+//!
+//! It finds whole-cent setoffs, each within its invoice, that balance at every firm and have the
+//! largest sum: a maximum circulation. `stages.rs` lists the steps in order.
 
+mod books;
+mod certificate;
+mod cost;
+mod fallback;
+mod graph;
 mod job;
+mod join;
+mod layout;
+mod meeting;
+mod relaxation;
+mod result;
+mod run;
+mod schedule;
+mod sort;
+mod stages;
+mod vault;
+mod warm_start;
 
+pub use cost::Cost;
 pub use job::{Audit, History, Job, Mode, Participant};
+pub use run::{Error, Output, Rehearsal, Run, lanes_for, rehearse};
+pub use vault::PartId;

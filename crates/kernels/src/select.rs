@@ -137,10 +137,14 @@ mod tests {
             let mask: Vec<u64> = (0..words)
                 .map(|_| [0, u64::MAX, random(), random() & random() & random()][(random() >> 62) as usize])
                 .collect();
-            let wanted: Vec<bool> =
-                bits(&sparse).into_iter().zip(bits(&mask)).filter_map(|(bit, keep)| keep.then_some(bit)).collect();
+            let wanted: Vec<bool> = bits(&sparse)
+                .into_iter()
+                .zip(bits(&mask))
+                .filter_map(|(bit, keep)| keep.then_some(bit))
+                .collect();
 
-            let (mut dense, mut twin) = (vec![0; wanted.len().div_ceil(64)], vec![0; wanted.len().div_ceil(64)]);
+            let (mut dense, mut twin) =
+                (vec![0; wanted.len().div_ceil(64)], vec![0; wanted.len().div_ceil(64)]);
             compress(&sparse, &mask, &mut dense);
             compress_with(extract, &sparse, &mask, &mut twin);
             assert_eq!((&bits(&dense)[..wanted.len()], &dense), (&wanted[..], &twin));

@@ -1,0 +1,48 @@
+//! Proof of optimality, by linear programming duality.
+//!
+//! Give every firm a whole-number *level*. An invoice's *gain* is 1, less its debtor's level, plus
+//! its creditor's. Levels cancel around any balanced flow, so no result beats the sum of capacity
+//! times gain over the invoices that gain. A result meets that bound exactly if it sets off whole
+//! every invoice that gains, and nothing of any that loses.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+
+use crate::graph::Graph;
+use crate::relaxation::{Direction, Residual, tension};
+
+/// Levels are kept to this many bits, sign included.
+pub const LEVEL_BITS: usize = 12;
+
+/// Mends a guess at the levels by Bellman-Ford passes, and returns whether they then prove `flow`
+/// optimal, provided that it is valid.
+pub fn certify(
+    machine: &mut Machine,
+    graph: &Graph,
+    flow: &Int,
+    guess: &Int,
+    passes: usize,
+) -> Result<Bits, Abort> {
+    let one = Int::constant(&Span::scalar(machine.lanes()), 1);
+    let residual = |machine: &mut Machine, level: &Int, passes| {
+        let tension = tension(machine, graph, level, &one)?;
+        Residual::new(machine, graph, flow, &tension, Direction::Surplus, passes)
+    };
+    let (mut level, mut arcs) = (guess.clone(), residual(machine, guess, passes)?);
+    for _ in 0..passes {
+        let too_high = arcs.can_drain();
+        arcs.lift(machine, &!&too_high)?;
+        level = level - Int::from(&too_high);
+    }
+    // The verdict is worked out afresh, so it rests on nothing that the search did.
+    let violated = residual(machine, &level, 0)?.can_drain();
+    Ok(!machine.any(&violated)?)
+}
+
+/// The bound that any levels give, or the sum of all confirmed invoices if that is less.
+pub fn upper_bound(machine: &mut Machine, graph: &Graph, level: &Int) -> Result<Int, Abort> {
+    let difference = graph.difference(machine, level)?;
+    let gain = (Int::constant(difference.span(), 1) - difference).positive_part();
+    let capacity = graph.capacity(Payable);
+    Ok(machine.total(&capacity.times(&gain))?.min(&machine.total(capacity)?))
+}

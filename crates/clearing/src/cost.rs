@@ -1,0 +1,30 @@
+//! What a run has cost so far, by phase.
+
+use gridlock_circuit::Tally;
+use serde::{Deserialize, Serialize};
+
+/// Counted work. A checkpoint keeps it, but not the work of a segment that was thrown away.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost {
+    /// Each phase's name and work, in the order in which they began.
+    pub phases: Vec<(String, Tally)>,
+}
+
+impl Cost {
+    /// All the work as AND gates, with an exchanged bit counted as two.
+    pub fn and_gates(&self) -> u64 {
+        self.phases.iter().map(|(_, tally)| tally.and_gates()).sum()
+    }
+
+    /// Sequential round trips.
+    pub fn layers(&self) -> u64 {
+        self.phases.iter().map(|(_, tally)| tally.layers).sum()
+    }
+
+    pub(crate) fn add(&mut self, phase: &str, work: Tally) {
+        match self.phases.iter_mut().find(|(name, _)| name == phase) {
+            Some((_, tally)) => *tally += work,
+            None => self.phases.push((phase.to_owned(), work)),
+        }
+    }
+}

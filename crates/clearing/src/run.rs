@@ -1,0 +1,194 @@
+//! A run that its driver advances step by step, and may checkpoint between any two steps.
+
+use gridlock_circuit::{Abort, Backend, Clear, Column, Machine, Rows};
+use serde::{Deserialize, Serialize};
+
+use crate::graph::Graph;
+use crate::layout::Layout;
+use crate::schedule::Schedule;
+use crate::stages::{AUDIT, Ending, INPUT, STATEMENTS, Stage, Step};
+use crate::vault::{Catalogue, PartId, Vault};
+use crate::{Audit, Cost, Job, Mode};
+
+/// One run of the circuit. It must be given the same backend at every step; to change backends,
+/// [`Run::resume`] from its [`Run::cursor`] and [`Run::parts`].
+pub struct Run {
+    job: Job,
+    schedule: Schedule,
+    /// `None` once a step has failed.
+    stage: Option<Stage>,
+    vault: Vault,
+    cost: Cost,
+    /// What is derived from the above for one backend.
+    layout: Option<Layout>,
+    graph: Option<Graph>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    step: u32,
+    stage: Option<Stage>,
+    catalogue: Catalogue,
+    cost: Cost,
+}
+
+/// A finished run's result, still secret.
+pub struct Output {
+    /// Each firm's statement, end to end.
+    pub statements: Column,
+    /// The bytes of an [`Audit`].
+    pub audit: Column,
+    /// How many blocks followed the fixed schedule.
+    pub blocks: u32,
+    /// Whether the result was proved optimal. The fixed schedule does not tell.
+    pub certified: Option<bool>,
+}
+
+/// Why a run cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The backend gave up.
+    #[error(transparent)]
+    Abort(#[from] Abort),
+    /// The firms are out of order, a shape is not valid, or the input does not fit the shapes.
+    #[error("the job is malformed or does not fit its input")]
+    BadJob,
+    /// The cursor cannot be read, or does not name these parts.
+    #[error("the checkpoint is damaged or belongs to another version")]
+    BadCheckpoint,
+    /// An earlier step failed, so the state is incomplete.
+    #[error("the run has failed; resume it from a checkpoint")]
+    Failed,
+}
+
+impl Run {
+    /// Begins a run. `input` is each participant's input bytes, end to end.
+    pub fn start(job: &Job, input: Column) -> Result<Self, Error> {
+        if !job.is_valid()
+            || input.len() != 8 * job.firms.iter().map(|firm| firm.input_bytes()).sum::<usize>()
+        {
+            return Err(Error::BadJob);
+        }
+        let mut vault = Vault::default();
+        let stage = if job.firms.is_empty() {
+            vault.put_rows(AUDIT, Rows::new(Column::zeros(input.planes(), 8 * Audit::BYTES), 1));
+            vault.put_rows(STATEMENTS, Rows::new(input, 1));
+            Stage::Done(Ending { blocks: 0, certified: (job.mode != Mode::Fixed).then_some(true) })
+        } else {
+            vault.put_rows(INPUT, Rows::new(input, 1));
+            Stage::Read
+        };
+        Ok(Self::at(job, Some(stage), vault, Cost::default()))
+    }
+
+    /// Goes on from a checkpoint of the same job, on any backend and with any number of lanes.
+    pub fn resume(job: &Job, cursor: &[u8], parts: Vec<(PartId, Column)>) -> Result<Self, Error> {
+        let cursor: Cursor = postcard::from_bytes(cursor).map_err(|_| Error::BadCheckpoint)?;
+        Ok(Self::at(job, cursor.stage, Vault::import(cursor.step, cursor.catalogue, parts)?, cursor.cost))
+    }
+
+    fn at(job: &Job, stage: Option<Stage>, vault: Vault, cost: Cost) -> Self {
+        let schedule = Schedule::for_firms(job.firms.len());
+        Self { job: job.clone(), schedule, stage, vault, cost, layout: None, graph: None }
+    }
+
+    /// Does the next piece of work.
+    pub fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
+        let stage = self.stage.take().ok_or(Error::Failed)?;
+        let (phase, machine) = (stage.phase(), &mut Machine::new(backend)?);
+        let layout = self.layout.get_or_insert_with(|| Layout::new(&self.job, machine.lanes()));
+        self.vault.step += 1;
+        let mut step =
+            Step { machine, job: &self.job, schedule: &self.schedule, layout, vault: &mut self.vault };
+        self.stage = Some(step.run(stage, &mut self.graph)?);
+        self.cost.add(phase, machine.tally());
+        Ok(())
+    }
+
+    /// Whether [`Run::finish`] may be called.
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Some(Stage::Done(_)))
+    }
+
+    /// The share of the work that is done, roughly.
+    pub fn progress(&self) -> f64 {
+        self.stage.as_ref().map_or(0.0, |stage| stage.progress(&self.schedule))
+    }
+
+    /// The name of the phase that the next step belongs to.
+    pub fn phase(&self) -> &'static str {
+        self.stage.as_ref().map_or("failed", Stage::phase)
+    }
+
+    /// The work counted so far.
+    pub fn cost(&self) -> &Cost {
+        &self.cost
+    }
+
+    /// The public state. During the join's sort it holds about five bytes for each slot.
+    pub fn cursor(&self) -> Vec<u8> {
+        let (stage, catalogue, cost) = (self.stage.clone(), self.vault.catalogue(), self.cost.clone());
+        postcard::to_stdvec(&Cursor { step: self.vault.step, stage, catalogue, cost })
+            .expect("plain data always encodes")
+    }
+
+    /// The pieces of the secret state.
+    pub fn parts(&self) -> Vec<PartId> {
+        self.vault.ids()
+    }
+
+    /// One of [`Run::parts`].
+    pub fn part(&self, id: &PartId) -> Column {
+        self.vault.export(&id.name)
+    }
+
+    /// The result of a run that [`Run::is_done`].
+    pub fn finish(self) -> Output {
+        let Some(Stage::Done(Ending { blocks, certified })) = self.stage else {
+            panic!("the run is not done")
+        };
+        Output {
+            statements: self.vault.export(STATEMENTS),
+            audit: self.vault.export(AUDIT),
+            blocks,
+            certified,
+        }
+    }
+}
+
+/// Below this many slots, a lane's messages cost more than its gates.
+const SLOTS_A_LANE: usize = 1 << 17;
+
+/// How many lanes a committee should have for a job.
+pub fn lanes_for(job: &Job) -> usize {
+    (job.slots() / SLOTS_A_LANE).clamp(1, 20)
+}
+
+/// The result of a run in the clear.
+pub struct Rehearsal {
+    /// Each firm's statement, end to end.
+    pub statements: Vec<u8>,
+    /// What an auditor would get.
+    pub audit: Audit,
+    /// The counted work.
+    pub cost: Cost,
+    /// See [`Output::blocks`].
+    pub blocks: u32,
+    /// See [`Output::certified`].
+    pub certified: Option<bool>,
+}
+
+/// Runs the circuit on plain bits, and calls `progress` before each step.
+pub fn rehearse(job: &Job, input: &[u8], mut progress: impl FnMut(&Run)) -> Result<Rehearsal, Error> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut backend = Clear::new((job.slots() / SLOTS_A_LANE).clamp(1, cores));
+    let mut run = Run::start(job, Column::from_bytes(input))?;
+    while !run.is_done() {
+        progress(&run);
+        run.step(&mut backend)?;
+    }
+    let cost = run.cost().clone();
+    let Output { statements, audit, blocks, certified } = run.finish();
+    let audit = Audit::from_bytes(&audit.to_bytes().try_into().expect("the circuit writes a whole audit"));
+    Ok(Rehearsal { statements: statements.to_bytes(), audit, cost, blocks, certified })
+}

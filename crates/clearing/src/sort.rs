@@ -1,0 +1,160 @@
+//! Sorting a shuffled table by comparisons whose outcomes are public (Hamada et al., 2012).
+//!
+//! The keys are distinct and their order is uniformly random, so the outcomes are those of a random
+//! permutation whatever the keys are. We depart from the paper's quicksort by first sorting a sample
+//! of each bucket and splitting at its medians (Frazer and McKellar, 1970).
+
+use gridlock_circuit::{Abort, Int, Machine, Rows, Span};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+/// A sort in progress. All of it is public.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Sort {
+    /// The rows of the table, in the order found so far.
+    order: Vec<u32>,
+    /// The stretches of `order` that are not sorted yet.
+    buckets: Vec<Bucket>,
+    /// The number of levels done.
+    pub level: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Bucket {
+    start: u32,
+    len: u32,
+    /// This many rows at its start are a sorted sample of it.
+    sample: u32,
+}
+
+/// What one level does to one bucket.
+#[derive(Clone, Copy)]
+enum Move {
+    /// Compare all pairs among the first so many rows.
+    Rank(usize),
+    /// Compare the rows after a sorted sample of this size with its median.
+    Split(usize),
+}
+
+impl Sort {
+    pub fn new(rows: usize) -> Self {
+        let whole = Bucket { start: 0, len: rows as u32, sample: 0 };
+        Self {
+            order: (0..whole.len).collect(),
+            buckets: Vec::from_iter((rows > 1).then_some(whole)),
+            level: 0,
+        }
+    }
+
+    /// The rows in ascending order, once that is known.
+    pub fn sorted(&self) -> Option<&[u32]> {
+        self.buckets.is_empty().then_some(&self.order)
+    }
+
+    /// One level of comparisons. A row's key is its first `key_bits` columns.
+    pub fn advance(&mut self, machine: &mut Machine, table: &Rows, key_bits: usize) -> Result<(), Abort> {
+        // When few rows are left, a level's round trips cost more than its gates: finish them off.
+        let unsorted: usize = self.buckets.iter().map(|bucket| bucket.len as usize).sum();
+        let small = (self.order.len() / 2).max(1 << 14).div_ceil(unsorted).max(3);
+
+        let (order, plan) = (&self.order, |bucket: &Bucket| bucket.plan(small));
+        let pairs =
+            self.buckets.par_iter().flat_map_iter(|bucket| plan(bucket).pairs(&order[bucket.range()]));
+        let pairs: Vec<[u32; 2]> = pairs.collect();
+        let span = Span::even(machine.lanes(), pairs.len());
+        let [left, right] =
+            [0, 1].map(|end| Int::unsigned(&table.pick(&span, key_bits, |i| pairs[i][end] as usize)));
+        let below = left.is_below(&right);
+        drop((left, right, pairs));
+        let below = machine.open(&below)?;
+
+        let (mut outcomes, mut rest, mut done) = (&below[..], &mut self.order[..], 0);
+        let mut work = Vec::with_capacity(self.buckets.len());
+        for bucket in &self.buckets {
+            let (rows, own);
+            (rows, rest) = rest[bucket.range().start - done..].split_at_mut(bucket.len as usize);
+            (own, outcomes) = outcomes.split_at(plan(bucket).comparisons(rows.len()));
+            done = bucket.range().end;
+            work.push((bucket, rows, own));
+        }
+        let next = work
+            .into_par_iter()
+            .flat_map_iter(|(bucket, rows, below)| plan(bucket).apply(bucket, rows, below));
+        self.buckets = next.filter(|bucket| bucket.len > bucket.sample.max(1)).collect();
+        self.level += 1;
+        Ok(())
+    }
+}
+
+impl Bucket {
+    fn range(&self) -> std::ops::Range<usize> {
+        self.start as usize..(self.start + self.len) as usize
+    }
+
+    fn plan(&self, small: usize) -> Move {
+        let (len, sample) = (self.len as usize, self.sample as usize);
+        match sample {
+            _ if len <= small => Move::Rank(len),
+            0 if len >= 16 => Move::Rank((1 << (len.ilog2() / 2)) - 1),
+            _ => Move::Split(sample.max(1)),
+        }
+    }
+}
+
+impl Move {
+    fn comparisons(self, len: usize) -> usize {
+        match self {
+            Self::Rank(count) => count * (count - 1) / 2,
+            Self::Split(sample) => len - sample,
+        }
+    }
+
+    fn pairs(self, rows: &[u32]) -> impl Iterator<Item = [u32; 2]> {
+        let (ranked, sample) = match self {
+            Self::Rank(count) => (count, rows.len()),
+            Self::Split(sample) => (0, sample),
+        };
+        let against_median = rows[sample..].iter().map(move |&row| [row, rows[sample / 2]]);
+        all_pairs(ranked).map(|(i, j)| [rows[i], rows[j]]).chain(against_median)
+    }
+
+    /// Reorders a bucket's rows by the outcomes, and returns the buckets that it falls into.
+    fn apply(self, bucket: &Bucket, rows: &mut [u32], below: &[bool]) -> [Bucket; 2] {
+        match self {
+            Self::Rank(count) => {
+                let mut ranked: Vec<(u32, u32)> = rows[..count].iter().map(|&row| (0, row)).collect();
+                all_pairs(count)
+                    .zip(below)
+                    .for_each(|((i, j), &below)| ranked[if below { j } else { i }].0 += 1);
+                ranked.sort_unstable();
+                rows.iter_mut().zip(ranked).for_each(|(row, (_, ranked))| *row = ranked);
+                [Bucket { sample: count as u32, ..*bucket }, Bucket { len: 0, ..*bucket }]
+            }
+            Self::Split(sample) => {
+                let (mut low, mut high) = (sample / 2, rows[sample / 2..sample].to_vec());
+                for (i, &below) in (sample..).zip(below) {
+                    if below {
+                        rows[low] = rows[i];
+                        low += 1;
+                    } else {
+                        high.push(rows[i]);
+                    }
+                }
+                rows[low..].copy_from_slice(&high);
+                let (low, sample) = (low as u32, sample as u32);
+                [
+                    Bucket { start: bucket.start, len: low, sample: sample / 2 },
+                    Bucket {
+                        start: bucket.start + low + 1,
+                        len: bucket.len - low - 1,
+                        sample: (sample - 1) / 2,
+                    },
+                ]
+            }
+        }
+    }
+}
+
+fn all_pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..count).flat_map(|i| (0..i).map(move |j| (i, j)))
+}

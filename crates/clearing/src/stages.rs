@@ -1,0 +1,343 @@
+//! The whole computation, as a chain of short steps. Read this file first.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::books::{CatchUp, Slots};
+use crate::certificate::{self, LEVEL_BITS};
+use crate::graph::Graph;
+use crate::layout::{Layout, Sides};
+use crate::meeting::Meeting;
+use crate::relaxation::{self, Direction, PRICE_BITS, Solution};
+use crate::schedule::{Schedule, WARM_PASSES_A_STEP, WEIGHT};
+use crate::vault::Vault;
+use crate::warm_start::Ascent;
+use crate::{Job, Mode, fallback, join, result};
+
+// The names of the secrets that outlive a step.
+pub const INPUT: &str = "input";
+pub const STATEMENTS: &str = "statements";
+pub const AUDIT: &str = "audit";
+const OPEN: &str = "open amounts";
+const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
+const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
+const VELOCITY: &str = "velocities";
+/// The solution that aims at the exact optimum, with its weight as a power of two.
+const EXACT: [&str; 2] = ["exact flows", "exact prices"];
+const EXACT_WEIGHT: &str = "exact weight";
+/// Its copy, which gives up a little value to balance within the fixed schedule.
+const HASTY: [&str; 2] = ["hasty flows", "hasty prices"];
+/// The best balanced flow so far.
+const BEST: &str = "best flows";
+const FELL_BACK: &str = "fell back";
+
+/// The exact solver's weight may double up to this many bits.
+const WEIGHT_BITS: usize = 11;
+
+/// The next thing to do. All of it is public.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Stage {
+    Read,
+    CatchUp(Meeting),
+    Convene,
+    Join(Meeting),
+    WarmStart { pass: usize },
+    Relax { phase: usize },
+    Fallback,
+    Certify { blocks: u32 },
+    Refine { blocks: u32, phase: usize },
+    Finish(Ending),
+    Done(Ending),
+}
+
+/// All that a run makes public about its input.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Ending {
+    pub blocks: u32,
+    pub certified: Option<bool>,
+}
+
+impl Stage {
+    pub fn phase(&self) -> &'static str {
+        match self {
+            Self::Read | Self::CatchUp(_) => "carry forward",
+            Self::Convene | Self::Join(_) => "join",
+            Self::WarmStart { .. } => "warm start",
+            Self::Relax { .. } => "relaxation",
+            Self::Fallback => "fallback",
+            Self::Certify { .. } => "certificate",
+            Self::Refine { .. } => "further blocks",
+            Self::Finish(_) | Self::Done(_) => "final check",
+        }
+    }
+
+    /// A rough share of the work that is done. Further blocks count for little, being unknown.
+    pub fn progress(&self, schedule: &Schedule) -> f64 {
+        let between = |start: f64, end: f64, share: f64| start + (end - start) * share;
+        match self {
+            Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
+            Self::Join(meeting) => between(0.01, 0.06, meeting.progress()),
+            Self::WarmStart { pass } => between(0.06, 0.14, *pass as f64 / schedule.warm_passes as f64),
+            Self::Relax { phase } => between(0.14, 0.96, *phase as f64 / schedule.phases.len() as f64),
+            Self::Fallback => 0.96,
+            Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.99 - 0.02 / f64::from(1 + blocks),
+            Self::Finish(_) => 0.99,
+            Self::Done(_) => 1.0,
+        }
+    }
+}
+
+/// What a step works with.
+pub struct Step<'a, 'b> {
+    pub machine: &'a mut Machine<'b>,
+    pub job: &'a Job,
+    pub schedule: &'a Schedule,
+    pub layout: &'a Layout,
+    pub vault: &'a mut Vault,
+}
+
+impl Step<'_, '_> {
+    /// Does one stage and returns the next. The graph is set up when it is first needed, and again
+    /// on a new backend.
+    pub fn run(&mut self, stage: Stage, graph: &mut Option<Graph>) -> Result<Stage, Abort> {
+        match stage {
+            Stage::Read => return self.read(),
+            Stage::CatchUp(meeting) => return self.catch_up(meeting),
+            Stage::Convene => return self.convene(),
+            Stage::Join(meeting) => return self.join(meeting),
+            Stage::Done(_) => return Ok(stage),
+            _ => {}
+        }
+        let graph = match graph {
+            Some(graph) => graph,
+            None => graph.insert(self.graph()?),
+        };
+        match stage {
+            Stage::WarmStart { pass } => self.warm_start(graph, pass),
+            Stage::Relax { phase } => self.relax(graph, phase),
+            Stage::Fallback => self.fallback(graph),
+            Stage::Certify { blocks } => self.certify(graph, blocks),
+            Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
+            Stage::Finish(ending) => self.finish(graph, ending),
+            _ => unreachable!("it needs no graph"),
+        }
+    }
+
+    fn read(&mut self) -> Result<Stage, Abort> {
+        let input = self.vault.rows(INPUT);
+        let open = Slots::current(&input, self.job, self.layout).open();
+        self.vault.put(self.machine, &[(OPEN, &open)])?;
+        Ok(match CatchUp::new(self.job, self.machine.lanes()) {
+            Some(catch_up) => Stage::CatchUp(Meeting::convene(
+                self.machine,
+                self.vault,
+                catch_up.records(&input, self.job),
+            )?),
+            None => Stage::Convene,
+        })
+    }
+
+    fn catch_up(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
+        let catch_up = CatchUp::new(self.job, self.machine.lanes()).expect("the job has not changed");
+        let Some(twins) = meeting.advance(self.machine, self.vault, &catch_up.records)? else {
+            return Ok(Stage::CatchUp(meeting));
+        };
+        let open = self.open();
+        let open = catch_up.subtract(self.machine, self.job, self.layout, &twins, open)?;
+        self.vault.put(self.machine, &[(OPEN, &open)])?;
+        Ok(Stage::Convene)
+    }
+
+    fn convene(&mut self) -> Result<Stage, Abort> {
+        let slots = Slots::current(&self.vault.rows(INPUT), self.job, self.layout);
+        self.vault.remove(INPUT);
+        let records = join::records(self.layout, slots, &self.open());
+        Ok(Stage::Join(Meeting::convene(self.machine, self.vault, records)?))
+    }
+
+    fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
+        let Some(twins) = meeting.advance(self.machine, self.vault, self.layout.books.inner())? else {
+            return Ok(Stage::Join(meeting));
+        };
+        let confirmed = self.open().when(&twins.found);
+        let mates = join::mates(self.machine, self.layout, &twins)?;
+        for side in gridlock_book::Side::BOTH {
+            let capacity = confirmed.compress(&self.layout.on_side[side]);
+            self.vault.put(self.machine, &[(CAPACITY[side], &capacity), (MATES[side], &mates[side])])?;
+        }
+        Ok(Stage::WarmStart { pass: 0 })
+    }
+
+    fn graph(&mut self) -> Result<Graph, Abort> {
+        let sides = Sides::from_fn(|side| self.layout.on_side[side].chosen());
+        let capacity = Sides::from_fn(|side| self.vault.get(CAPACITY[side], sides[side]));
+        let span = join::mate_span(self.machine.lanes(), sides);
+        let mates = Sides::from_fn(|side| self.vault.get(MATES[side], &span));
+        Graph::new(self.machine, self.job, self.layout, &capacity, &mates)
+    }
+
+    fn warm_start(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
+        let (all, [_, price]) = (self.schedule.warm_passes, EXACT);
+        let ascent = match pass {
+            0 => Ascent::new(graph),
+            _ => Ascent {
+                price: self.vault.get(price, &graph.firms),
+                velocity: self.vault.get(VELOCITY, &graph.firms),
+            },
+        };
+        let end = all.min(pass + WARM_PASSES_A_STEP);
+        let ascent = ascent.run(self.machine, graph, pass..end, all)?;
+        if end < all {
+            self.vault.put(self.machine, &[(price, &ascent.price), (VELOCITY, &ascent.velocity)])?;
+            return Ok(Stage::WarmStart { pass: end });
+        }
+        self.store(EXACT, &Solution { flow: graph.capacity(Payable).clone(), price: ascent.price })?;
+        self.vault.put(self.machine, &[(EXACT_WEIGHT, &self.scalar(WEIGHT))])?;
+        Ok(Stage::Relax { phase: 0 })
+    }
+
+    fn relax(&mut self, graph: &Graph, phase: usize) -> Result<Stage, Abort> {
+        let phases = &self.schedule.phases;
+        let (before, now) = (phases[phase.saturating_sub(1)].weight, phases[phase].weight);
+        let name = |weight| if weight == WEIGHT { EXACT } else { HASTY };
+        let mut start = self.solution(graph, name(before));
+        start.price = match now {
+            0 => Int::constant(&graph.firms, 0),
+            _ => &start.price >> (before / now).ilog2() as usize,
+        };
+        let weight = self.scalar(now);
+        let end = relaxation::phase(
+            self.machine,
+            graph,
+            &start,
+            &weight,
+            Direction::of_phase(phase),
+            phases[phase].rounds,
+        )?;
+        self.store(name(now), &end)?;
+        Ok(if phase + 1 < phases.len() { Stage::Relax { phase: phase + 1 } } else { Stage::Fallback })
+    }
+
+    fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+        let flow = self.solution(graph, HASTY).flow;
+        let (flow, fell_back) = fallback::keep_balanced_islands(
+            self.machine,
+            self.job,
+            graph,
+            &flow,
+            self.schedule.flood_passes,
+        )?;
+        self.vault.put(self.machine, &[(BEST, &flow), (FELL_BACK, &Int::from(&fell_back))])?;
+        Ok(match self.job.mode {
+            Mode::Fixed => Stage::Finish(Ending::default()),
+            Mode::UntilOptimal { .. } => Stage::Certify { blocks: 0 },
+        })
+    }
+
+    /// Takes the exact solver's flow if it is balanced and better, and opens whether the best flow
+    /// is optimal. A balanced flow that is not shows that the weight was too coarse.
+    fn certify(&mut self, graph: &Graph, blocks: u32) -> Result<Stage, Abort> {
+        let (exact, weight, best) = (self.solution(graph, EXACT), self.weight(), self.best(graph));
+        let flows = graph.share(self.machine, &exact.flow)?;
+        let balanced = !self.machine.any(&graph.imbalance(&flows).is_nonzero())?;
+        let better = &balanced & !self.machine.total(&(&exact.flow - &best))?.is_negative();
+        let best = Int::choose(&better.fill(best.span()), &exact.flow, &best);
+        let fell_back = self.fell_back() & !better;
+
+        let (guess, passes) = (levels(&exact.price, &weight), self.schedule.certificate_passes);
+        let optimal = certificate::certify(self.machine, graph, &best, &guess, passes)?;
+        let refine = balanced & !weight.bit(WEIGHT_BITS - 1);
+        let price =
+            Int::choose(&refine.fill(&graph.firms), &(&exact.price << 1), &exact.price).saturate(PRICE_BITS);
+        let weight = Int::choose(&refine, &(&weight << 1), &weight).within(0..=1 << (WEIGHT_BITS - 1));
+        let fell_back = Int::from(&(fell_back & !&optimal));
+        self.vault.put(
+            self.machine,
+            &[(BEST, &best), (FELL_BACK, &fell_back), (EXACT[1], &price), (EXACT_WEIGHT, &weight)],
+        )?;
+
+        let certified = self.machine.open(&optimal)?[0];
+        Ok(match self.job.mode {
+            Mode::UntilOptimal { max_blocks } if !certified && blocks < max_blocks => {
+                Stage::Refine { blocks, phase: 0 }
+            }
+            _ => Stage::Finish(Ending { blocks, certified: Some(certified) }),
+        })
+    }
+
+    fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
+        let (start, weight, rounds) =
+            (self.solution(graph, EXACT), self.weight(), self.schedule.block_rounds);
+        let end =
+            relaxation::phase(self.machine, graph, &start, &weight, Direction::of_phase(phase), rounds)?;
+        self.store(EXACT, &end)?;
+        Ok(match phase + 1 {
+            phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
+            _ => Stage::Certify { blocks: blocks + 1 },
+        })
+    }
+
+    fn finish(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
+        let (best, open) = (self.best(graph), self.open());
+        let (setoffs, refused) = result::checked_setoffs(self.machine, self.layout, graph, &best)?;
+        let total = self.machine.total(&setoffs.compress(&self.layout.on_side[Payable]))?;
+        let upper_bound = match ending.certified {
+            Some(true) => self.machine.total(&best)?,
+            _ if self.job.audited => {
+                let levels = levels(&self.solution(graph, EXACT).price, &self.weight());
+                certificate::upper_bound(self.machine, graph, &levels)?
+            }
+            _ => self.machine.total(graph.capacity(Payable))?,
+        };
+        let fell_back = self.fell_back() | refused;
+        self.vault.put_rows(AUDIT, result::audit(self.machine, &total, &upper_bound, &fell_back)?);
+        self.vault.put_rows(STATEMENTS, result::statements(self.machine, &open, &setoffs)?);
+        self.vault.keep_only(&[AUDIT, STATEMENTS]);
+        Ok(Stage::Done(ending))
+    }
+
+    fn scalar(&self, value: i64) -> Int {
+        Int::constant(&Span::scalar(self.machine.lanes()), value.into())
+    }
+
+    fn open(&mut self) -> Int {
+        self.vault.get(OPEN, self.layout.books.inner())
+    }
+
+    fn best(&mut self, graph: &Graph) -> Int {
+        self.vault.get(BEST, graph.slots(Payable).inner())
+    }
+
+    fn weight(&mut self) -> Int {
+        self.vault.get_scalar(EXACT_WEIGHT, self.machine.lanes())
+    }
+
+    fn fell_back(&mut self) -> Bits {
+        self.vault.get_scalar(FELL_BACK, self.machine.lanes()).bit(0)
+    }
+
+    fn solution(&mut self, graph: &Graph, [flow, price]: [&str; 2]) -> Solution {
+        Solution {
+            flow: self.vault.get(flow, graph.slots(Payable).inner()),
+            price: self.vault.get(price, &graph.firms),
+        }
+    }
+
+    fn store(&mut self, [flow, price]: [&str; 2], solution: &Solution) -> Result<(), Abort> {
+        self.vault.put(self.machine, &[(flow, &solution.flow), (price, &solution.price)])
+    }
+}
+
+/// Prices in whole units of the weight, which is a secret power of two.
+fn levels(price: &Int, weight: &Int) -> Int {
+    let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
+    let zero = Int::constant(price.span(), 0);
+    weight
+        .bits()
+        .iter()
+        .enumerate()
+        .map(shifted)
+        .fold(zero, |level, term| level.merge(&term))
+        .saturate(LEVEL_BITS)
+}
