@@ -7,6 +7,6 @@ pub mod gather;
 pub mod gf64;
 pub mod gram;
 pub mod planes;
-pub mod simd;
 pub mod select;
+pub mod simd;
 pub mod transpose;
