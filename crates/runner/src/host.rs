@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc};
 
+use gridlock_book::FirmTag;
 use gridlock_charter::{BookId, RunId};
 use gridlock_clearing::Job;
 use gridlock_sharing::HeldSeeds;
@@ -24,7 +25,7 @@ pub trait Host: Send + Sync {
     fn roster(&self, run: RunId) -> io::Result<Roster>;
 
     /// A book that the roster names, checked against its header.
-    fn book(&self, book: BookId) -> io::Result<HeldBook>;
+    fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook>;
 }
 
 /// What a run is made from. It is the same on every server.

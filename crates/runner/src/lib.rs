@@ -1,10 +1,147 @@
 //! All that a server does between a run's close and every firm being able to fetch its result.
+//!
+//! Seven store, five compute, and any five can take over. The log decides who computes, which
+//! checkpoints count and what the result is, by the pure rules of [`RunState`]. A [`Runner`] acts on
+//! what the log has decided, and reaches it and the books through a [`Host`].
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `state` | Roll calls, strikes, checkpoints and release, as entries of the log |
+//! | `worker` | Gets ready, answers the roll call, releases the result |
+//! | `attempt`, `segments`, `scribe`, `watchdog` | A member's time in one committee |
+//! | `links` | The committee's connections |
+//! | `input`, `keys`, `checkpoint`, `results` | What is unsealed and sealed, and under which seeds |
+//! | `store`, `keeper`, `repair` | Files, and making them match the log |
 
+mod attempt;
+mod checkpoint;
+mod context;
 mod host;
+mod input;
+mod keeper;
+mod keys;
+mod links;
+mod repair;
+mod results;
+mod scribe;
+mod segments;
+mod shares;
 mod state;
+mod status;
+mod store;
+mod watchdog;
+mod worker;
 
-pub use host::{HeldBook, Host, Roster, Sources};
-pub use state::{
-    ActiveRun, Attempt, BlobRef, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome, Published, Release,
-    RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike, Vote,
+use std::{
+    io,
+    net::TcpListener,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+    thread::{self, JoinHandle},
+    time::Duration,
 };
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, StatementBundle};
+
+use self::{context::Context, links::Port, repair::Source, store::Store};
+pub use self::{
+    host::{HeldBook, Host, Roster, Sources},
+    state::{
+        ActiveRun, Attempt, BlobRef, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome, Published,
+        Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike, Vote,
+    },
+};
+
+/// How a runner is set up.
+pub struct Config {
+    /// The cooperative.
+    pub charter: Arc<Charter>,
+    /// This server's identity.
+    pub key: SecretKey,
+    /// Bound to the charter's `run_address` for this server.
+    pub listener: TcpListener,
+    /// A directory for the runner alone.
+    pub dir: PathBuf,
+    /// The time between checkpoints. By default it grows with the job, to 20 s.
+    pub segment: Option<Duration>,
+}
+
+/// One server's part in all runs. It works on threads of its own until it is dropped.
+pub struct Runner {
+    cx: Arc<Context>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Runner {
+    /// Starts following the log.
+    pub fn start(config: Config, host: Arc<dyn Host>) -> io::Result<Self> {
+        let Config { charter, key, listener, dir, segment } = config;
+        let port = Port::new(charter.clone(), &key, listener)?;
+        let cx = Arc::new(Context {
+            me: port.me,
+            charter,
+            key,
+            segment,
+            host,
+            port,
+            store: Store::open(&dir)?,
+            shelf: Default::default(),
+            report: Default::default(),
+            bytes_sent: Default::default(),
+            stopping: Default::default(),
+        });
+        let mut runner = Self { cx, threads: Vec::new() };
+        runner.spawn("run-worker", worker::run)?;
+        runner.spawn("run-keeper", keeper::run)?;
+        runner.spawn("run-port", |cx| {
+            let source = Source::default();
+            cx.port.listen(|| !cx.is_stopping(), |peer, wanted, wire| source.serve(cx, peer, wanted, wire));
+        })?;
+        Ok(runner)
+    }
+
+    /// A firm's statement, with all that it takes to check it. This reads the disk.
+    pub fn statement(&self, run: RunId, firm: FirmTag) -> Result<StatementBundle, Refusal> {
+        let Context { shelf, store, .. } = &*self.cx;
+        self.read(run, |published| shelf.statement(store, published, firm))?.ok_or(Refusal::NotInRun)
+    }
+
+    /// This server's share of a run's audit. The caller must have made sure that the auditor asks.
+    pub fn audit(&self, run: RunId) -> Result<AuditShare, Refusal> {
+        self.read(run, |published| results::audit_share(&self.cx.store, published))
+    }
+
+    /// The run in progress, or else the last one.
+    pub fn status(&self) -> Option<RunStatus> {
+        self.cx.report.status(&self.cx)
+    }
+
+    fn read<T>(&self, run: RunId, read: impl FnOnce(&Published) -> io::Result<T>) -> Result<T, Refusal> {
+        let state = self.cx.host.state().ok_or_else(|| Refusal::Unavailable("it is catching up".into()))?;
+        match state.published().get(&run) {
+            Some(published) => read(published).map_err(|error| {
+                tracing::debug!(%run, %error, "cannot read a result");
+                Refusal::Unavailable("it is still copying that result from its peers".into())
+            }),
+            None if state.published().keys().any(|&later| later > run) => Err(Refusal::NotKept),
+            None => Err(Refusal::NotPublished),
+        }
+    }
+
+    fn spawn(&mut self, name: &str, task: fn(&Context)) -> io::Result<()> {
+        let cx = self.cx.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || task(&cx))?);
+        Ok(())
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.cx.stopping.store(true, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            // A panic has been reported where it happened.
+            thread.join().ok();
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! What a server can say about a run in the log.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use gridlock_charter::{Digest, Publication, RunId, Signature};
 use gridlock_sharing::{Pair, ServerId};
@@ -142,3 +142,12 @@ impl Fault {
         Complaint { fault: self, accused: None }
     }
 }
+
+impl fmt::Display for Complaint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.fault.fmt(f)?;
+        self.accused.map_or(Ok(()), |server| write!(f, " (server {server})"))
+    }
+}
+
+impl std::error::Error for Complaint {}

@@ -11,7 +11,7 @@ mod servers;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use gridlock_charter::{Charter, Digest, Endorsed, Publication, QUORUM, RunId, Signature, WITNESSES};
 use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
@@ -202,7 +202,7 @@ impl ActiveRun {
     fn count(&mut self, charter: &Charter, from: ServerId, vote: &Vote) {
         match (&mut self.stage, vote) {
             (Stage::RollCall(call), Vote::Ready { nonce }) => {
-                call.ready.entry(from).or_insert(*nonce);
+                call.ready.insert(from, *nonce);
             }
             (Stage::RollCall(call), Vote::Proceed) => call.proceed.insert(from),
             (Stage::RollCall(call), Vote::Refill) => call.refill.insert(from),
@@ -368,5 +368,12 @@ impl Published {
     pub fn release(&self) -> Seeds {
         let seed_of = |pair| self.release.get(&pair).copied().map(Seed::from_bytes);
         Seeds::collect(seed_of).expect("a run is published only with all its seeds")
+    }
+}
+
+impl fmt::Display for Strike {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { round, committee, complainant, complaint } = self;
+        write!(f, "round {round}, servers {committee}: server {complainant} says that {complaint}")
     }
 }

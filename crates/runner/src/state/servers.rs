@@ -86,3 +86,10 @@ impl fmt::Debug for Servers {
         f.debug_set().entries(self.iter().map(ServerId::get)).finish()
     }
 }
+
+impl fmt::Display for Servers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let numbers: Vec<_> = self.iter().map(|server| server.to_string()).collect();
+        if numbers.is_empty() { f.write_str("none") } else { f.write_str(&numbers.join(", ")) }
+    }
+}

@@ -1,0 +1,113 @@
+//! A member's time in one committee. Three threads run side by side: one computes, a scribe stores and
+//! vouches for what that one has sealed, and a third watches the other members and the log.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+    thread,
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    ActiveRun, Attempt, Complaint, Fault, Stage, Vote,
+    checkpoint::SealedPart,
+    context::Context,
+    links::{Links, Meter, Plan, Pulse},
+    scribe::Scribe,
+    segments,
+    watchdog::{LONGEST_TICK, TICK, Watchdog},
+    worker::{Books, Start},
+};
+
+/// What the three threads share.
+pub(crate) struct Office<'a> {
+    pub cx: &'a Context,
+    /// The run as it stood when the committee was seated.
+    pub active: &'a ActiveRun,
+    pub attempt: &'a Attempt,
+    pub books: &'a Books,
+    pub meter: Arc<Meter>,
+    pub watchdog: Mutex<Watchdog>,
+}
+
+/// Returns when the log has ended the attempt. `sealed` are the parts of the checkpoint it starts from.
+pub(crate) fn serve(
+    cx: &Context,
+    active: &ActiveRun,
+    attempt: &Attempt,
+    books: &Books,
+    start: Start,
+    sealed: Vec<SealedPart>,
+) {
+    tracing::info!(run = %active.run, round = active.round, committee = ?attempt.members(), "seated");
+    let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
+    let watchdog = Mutex::new(Watchdog::new(active.timeout()));
+    let office = Office { cx, active, attempt, books, meter, watchdog };
+    let plan = Plan {
+        attempt: attempt.id,
+        members: attempt.members(),
+        channels: segments::tuning(&books.roster.job).channels(),
+        deadline: Instant::now() + active.timeout(),
+        is_wanted: &|| computing(cx, active).is_some(),
+    };
+    let Links { pulse, control, lanes, sockets: _open } = match Links::connect(&cx.port, &plan, &office.meter)
+    {
+        Ok(links) => links,
+        Err(complaint) => return complain(cx, active, complaint),
+    };
+
+    let already_sealed = sealed.iter().map(|part| part.id.clone()).collect();
+    let (work, queue) = mpsc::sync_channel(0);
+    thread::scope(|scope| {
+        scope.spawn(|| office.watch(pulse));
+        scope.spawn(|| office.halt_unless(|| Scribe::new(&office, sealed).run(queue)));
+        office.halt_unless(|| segments::compute(&office, control, lanes, start, already_sealed, work));
+    });
+}
+
+/// Complains until the committee is struck.
+pub(crate) fn complain(cx: &Context, active: &ActiveRun, complaint: Complaint) {
+    tracing::warn!(run = %active.run, round = active.round, %complaint, "giving up on the committee");
+    let mut ballot = cx.ballot(active.entry(Vote::Complain(complaint)));
+    while computing(cx, active).is_some() {
+        ballot.cast();
+        cx.pause();
+    }
+}
+
+/// The run and its attempt as they stand now, unless the log has ended the attempt.
+pub(crate) fn computing(cx: &Context, active: &ActiveRun) -> Option<(ActiveRun, Attempt)> {
+    let now = cx.same_round(active)?;
+    let Stage::Computing(attempt) = now.stage.clone() else { return None };
+    Some((now, attempt))
+}
+
+impl Office<'_> {
+    /// A bug in one thread must end in a complaint, or the other members would wait for us.
+    fn halt_unless(&self, task: impl FnOnce() -> Result<(), Complaint>) {
+        if let Err(complaint) = catch_unwind(AssertUnwindSafe(task)).unwrap_or(Err(self.local_fault())) {
+            self.meter.halt(complaint);
+        }
+    }
+
+    pub fn local_fault(&self) -> Complaint {
+        Fault::Local.by(self.cx.me)
+    }
+
+    fn watch(&self, mut pulse: Pulse) {
+        let mut last = Instant::now();
+        while computing(self.cx, self.active).is_some() {
+            let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
+            let verdict =
+                pulse.beat(tick).and_then(|heard| self.watchdog.lock().tick(tick, &heard, &self.meter));
+            match verdict.and(self.meter.verdict()) {
+                Ok(()) => thread::sleep(TICK),
+                Err(complaint) => complain(self.cx, self.active, self.meter.halt(complaint)),
+            }
+        }
+        // Nobody will hear of this one. It only stops the other threads.
+        self.meter.halt(Fault::Disconnected.by_someone());
+    }
+}

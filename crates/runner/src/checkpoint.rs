@@ -1,0 +1,120 @@
+//! A run between two segments, sealed so that any five servers can take it up.
+//!
+//! The circuit's state is a public cursor and named secret parts. Most parts do not change from one
+//! checkpoint to the next, so a manifest refers to old blobs, and only new parts are sealed.
+
+use std::io::{self, ErrorKind};
+
+use gridlock_charter::encode;
+use gridlock_circuit::Column;
+use gridlock_clearing::PartId;
+use gridlock_sharing::{HeldSeeds, Label};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlobRef,
+    keys::{KeyRef, Keys},
+    links::Wanted,
+    shares,
+    store::{Pin, Store},
+    worker::Start,
+};
+
+/// Work is divided among threads in pieces of this size.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// All that a checkpoint consists of. The log holds its hash.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    cursor: BlobRef,
+    pub parts: Vec<SealedPart>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SealedPart {
+    pub id: PartId,
+    bits: usize,
+    blob: BlobRef,
+    /// Those of the attempt that sealed it.
+    keys: KeyRef,
+    /// Counts that attempt's checkpoints.
+    sealing: u32,
+}
+
+/// A checkpoint that the committee has sealed, on its way to the disk.
+pub(crate) struct Sealed {
+    pub cursor: Vec<u8>,
+    pub sealing: u32,
+    pub progress: f64,
+    /// The parts that the checkpoint before has too.
+    pub kept: Vec<PartId>,
+    /// The others, each with its length in bits and its blob.
+    pub fresh: Vec<(PartId, usize, Vec<u8>)>,
+}
+
+/// This server's share of the mask for a part.
+pub(crate) fn mask(seeds: &HeldSeeds, id: &PartId, sealing: u32, bits: usize) -> Column {
+    let label = label(id, sealing);
+    in_pieces(bits, |offset, planes| seeds.add_mask(&label, offset as u64, planes))
+}
+
+fn label(id: &PartId, sealing: u32) -> Label {
+    Label::new("part of a checkpoint", &[&encode(id), &sealing.to_le_bytes()])
+}
+
+fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + Sync) -> Column {
+    let mut column = shares::zeros(bits);
+    let bytes = bits.div_ceil(8);
+    let lengths = (0..bytes).step_by(PIECE_BYTES).map(|offset| PIECE_BYTES.min(bytes - offset));
+    let pieces = shares::split(&mut column, lengths);
+    pieces.into_par_iter().enumerate().for_each(|(i, planes)| fill(i * PIECE_BYTES, planes));
+    column.clear_tail();
+    column
+}
+
+impl Sealed {
+    /// Syncs it to the disk, and returns its manifest. `before` are the parts of the checkpoint before.
+    pub fn write(self, before: &[SealedPart], keys: &Keys, pin: &mut Pin<'_>) -> io::Result<Manifest> {
+        let mut parts: Vec<_> = before.iter().filter(|part| self.kept.contains(&part.id)).cloned().collect();
+        pin.write_keys(&keys.public, &keys.seeds)?;
+        for (id, bits, blob) in self.fresh {
+            let blob = pin.write_blob(&blob)?;
+            parts.push(SealedPart { id, bits, blob, keys: keys.public.clone(), sealing: self.sealing });
+        }
+        Ok(Manifest { cursor: pin.write_blob(&self.cursor)?, parts })
+    }
+}
+
+impl Manifest {
+    /// The files that it refers to, seeds first: fewer servers hold those.
+    pub fn files(&self) -> Vec<Wanted> {
+        let mut files: Vec<_> =
+            self.parts.iter().map(|part| Wanted::Keys(part.keys.clone().into())).collect();
+        files.dedup();
+        files.extend(self.parts.iter().map(|part| part.blob).chain([self.cursor]).map(Wanted::Blob));
+        files
+    }
+
+    /// The cursor, and this server's shares of the parts.
+    pub fn unseal(&self, store: &Store) -> io::Result<Start> {
+        let parts = self.parts.par_iter().map(|part| Ok((part.id.clone(), part.unseal(store)?)));
+        Ok(Start::Checkpoint {
+            cursor: store.read_blob(self.cursor)?,
+            parts: parts.collect::<io::Result<_>>()?,
+        })
+    }
+}
+
+impl SealedPart {
+    fn unseal(&self, store: &Store) -> io::Result<Column> {
+        let (seeds, blob) = (store.read_keys(&self.keys)?, store.read_blob(self.blob)?);
+        if blob.len() < self.bits.div_ceil(8) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "a part is shorter than its manifest says"));
+        }
+        let label = label(&self.id, self.sealing);
+        Ok(in_pieces(self.bits, |offset, planes| {
+            seeds.add_share_at(&label, offset as u64, &blob[offset..][..planes[0].len()], planes);
+        }))
+    }
+}

@@ -1,0 +1,74 @@
+//! What the threads of a runner share.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::{Charter, SecretKey};
+use gridlock_sharing::ServerId;
+
+use crate::{ActiveRun, Host, RunEntry, links::Port, results::Shelf, status::Report, store::Store};
+
+/// How often a thread that waits for the log looks at it.
+const POLL: Duration = Duration::from_millis(20);
+/// How long a vote may go without effect before it is cast again.
+const REPEAT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Context {
+    pub me: ServerId,
+    pub charter: Arc<Charter>,
+    pub key: SecretKey,
+    pub segment: Option<Duration>,
+    pub host: Arc<dyn Host>,
+    pub port: Port,
+    pub store: Store,
+    pub shelf: Shelf,
+    pub report: Report,
+    /// To other servers on the run port, since the start.
+    pub bytes_sent: Arc<AtomicU64>,
+    pub stopping: AtomicBool,
+}
+
+impl Context {
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps a moment, and says whether to go on.
+    pub fn pause(&self) -> bool {
+        thread::sleep(POLL);
+        !self.is_stopping()
+    }
+
+    /// What has become of `earlier`, as long as its round lasts.
+    pub fn same_round(&self, earlier: &ActiveRun) -> Option<ActiveRun> {
+        let state = self.host.state().filter(|_| !self.is_stopping())?;
+        state.active().filter(|now| (now.run, now.round) == (earlier.run, earlier.round)).cloned()
+    }
+
+    pub fn ballot(&self, entry: RunEntry) -> Ballot<'_> {
+        Ballot { host: &*self.host, entry, cast_at: None }
+    }
+}
+
+/// A vote that the log may have dropped, and that is therefore repeated at a modest pace.
+pub(crate) struct Ballot<'a> {
+    host: &'a dyn Host,
+    entry: RunEntry,
+    cast_at: Option<Instant>,
+}
+
+impl Ballot<'_> {
+    /// Call this for as long as the vote has had no effect.
+    pub fn cast(&mut self) {
+        if self.cast_at.is_none_or(|at| at.elapsed() > REPEAT) {
+            self.host.submit(self.entry.clone());
+            self.cast_at = Some(Instant::now());
+        }
+    }
+}

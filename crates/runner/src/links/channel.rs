@@ -1,0 +1,155 @@
+//! A connection to each of the four other members, all driven by the one thread that owns the channel.
+//!
+//! No helper thread stands between the protocol and the kernel, so a layer of the circuit costs one
+//! wake-up for each flight of messages. Whenever the owner must wait, to send or to receive, it takes
+//! in what the others have sent. That is why five members who all send at once cannot deadlock.
+
+use std::{
+    io::IoSlice,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use gridlock_committee::MAX_UNREAD_BYTES;
+use gridlock_sharing::ServerId;
+use rustix::event::{PollFd, PollFlags};
+
+use super::{
+    meter::Meter,
+    wire::{READ_BYTES, Wire, wait_for_any},
+};
+use crate::{Complaint, Fault};
+
+/// How soon a waiting thread notices that the attempt is over.
+const HALT_LATENCY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Channel {
+    ends: Vec<End>,
+    meter: Arc<Meter>,
+    scratch: Vec<u8>,
+    messages_sent: u64,
+}
+
+struct End {
+    peer: ServerId,
+    wire: Wire,
+    /// What arrived before the break can still be taken.
+    broken: bool,
+}
+
+/// The protocol step and the length. Both ends know them, so a difference is a fault.
+fn header(step: u32, bytes: usize) -> [u8; 8] {
+    (u64::from(step) << 32 | bytes as u64).to_le_bytes()
+}
+
+impl Channel {
+    pub(super) fn new(wires: Vec<(ServerId, Wire)>, meter: Arc<Meter>) -> Self {
+        let ends = wires.into_iter().map(|(peer, wire)| End { peer, wire, broken: false }).collect();
+        Self { ends, meter, scratch: vec![0; READ_BYTES], messages_sent: 0 }
+    }
+
+    pub fn peers(&self) -> Vec<ServerId> {
+        self.ends.iter().map(|end| end.peer).collect()
+    }
+
+    /// Returns once the kernel has the whole message.
+    pub fn send(&mut self, to: ServerId, step: u32, message: &[u8]) -> Result<(), Complaint> {
+        let end = self.end(to)?;
+        let header = header(step, message.len());
+        let queued = self.ends[end].wire.queue(&[IoSlice::new(&header), IoSlice::new(message)]);
+        self.ends[end].broken |= queued.is_err();
+        self.messages_sent += 1;
+        self.meter.count_message(header.len() + message.len(), self.messages_sent);
+        self.wait_until(end, PollFlags::OUT, |end| {
+            let flushed = end.wire.flush();
+            end.broken |= flushed.is_err();
+            flushed.unwrap_or(false)
+        })
+    }
+
+    /// Receives a message of exactly this step and length.
+    pub fn recv(&mut self, from: ServerId, step: u32, message: &mut [u8]) -> Result<(), Complaint> {
+        let end = self.end(from)?;
+        let mut received = [0; 8];
+        self.take(end, &mut received)?;
+        if received != header(step, message.len()) {
+            return Err(self.meter.halt(Fault::CheckFailed.by(from)));
+        }
+        self.take(end, message)
+    }
+
+    /// Sends the same message to all four, and returns theirs.
+    pub fn swap(&mut self, step: u32, message: &[u8]) -> Result<Vec<(ServerId, Vec<u8>)>, Complaint> {
+        let mut answers: Vec<_> = self.ends.iter().map(|end| (end.peer, vec![0; message.len()])).collect();
+        answers.iter().try_for_each(|(peer, _)| self.send(*peer, step, message))?;
+        answers.iter_mut().try_for_each(|(peer, answer)| self.recv(*peer, step, answer))?;
+        Ok(answers)
+    }
+
+    fn end(&self, peer: ServerId) -> Result<usize, Complaint> {
+        self.meter.check()?;
+        let end = self.ends.iter().position(|end| end.peer == peer);
+        end.ok_or_else(|| self.meter.halt(Fault::Local.by_someone()))
+    }
+
+    fn take(&mut self, end: usize, into: &mut [u8]) -> Result<(), Complaint> {
+        let mut taken = 0;
+        self.wait_until(end, PollFlags::IN, |end| {
+            taken += end.wire.take(&mut into[taken..]);
+            taken == into.len()
+        })
+    }
+
+    fn wait_until(
+        &mut self,
+        awaited: usize,
+        event: PollFlags,
+        mut is_done: impl FnMut(&mut End) -> bool,
+    ) -> Result<(), Complaint> {
+        if is_done(&mut self.ends[awaited]) {
+            return Ok(());
+        }
+        let (meter, peer) = (self.meter.clone(), self.ends[awaited].peer);
+        let _waiting = meter.waiting();
+        let mut others_last_heard = Instant::now();
+        loop {
+            meter.check()?;
+            if self.ends[awaited].broken {
+                return Err(meter.halt(Fault::Disconnected.by(peer)));
+            }
+            if self.take_in(awaited, event).map_err(|_| meter.halt(Fault::Local.by_someone()))? {
+                others_last_heard = Instant::now();
+            }
+            if is_done(&mut self.ends[awaited]) {
+                meter.count_lateness(peer, others_last_heard.elapsed());
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sleeps until the awaited end is ready or anything arrives, and decrypts what has. Says whether
+    /// any other end had something.
+    fn take_in(&mut self, awaited: usize, event: PollFlags) -> std::io::Result<bool> {
+        let interest = |(i, end): (usize, &End)| {
+            let mut flags = if i == awaited { event } else { PollFlags::empty() };
+            // A member that floods us is no longer read, and TCP holds it back.
+            flags.set(PollFlags::IN, end.wire.available() < MAX_UNREAD_BYTES);
+            (!end.broken && !flags.is_empty()).then_some((i, flags))
+        };
+        let watched: Vec<_> = self.ends.iter().enumerate().filter_map(interest).collect();
+        let mut sockets: Vec<_> =
+            watched.iter().map(|&(i, flags)| PollFd::new(&**self.ends[i].wire.socket(), flags)).collect();
+        wait_for_any(&mut sockets, HALT_LATENCY)?;
+        let events: Vec<_> = sockets.iter().map(PollFd::revents).collect();
+
+        let mut heard_others = false;
+        for ((i, _), events) in watched.into_iter().zip(events) {
+            if !events.difference(PollFlags::OUT).is_empty() {
+                let end = &mut self.ends[i];
+                end.broken = end.wire.fill(&mut self.scratch).is_err();
+                heard_others |= i != awaited;
+            }
+        }
+        Ok(heard_others)
+    }
+}

@@ -1,0 +1,100 @@
+//! What all channels of one attempt have in common: the switch that stops them, and their counters.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridlock_sharing::ServerId;
+
+use crate::{Complaint, Fault};
+
+/// TLS 1.3 adds a header, a type and a tag to each record of up to 16 KiB.
+const RECORD_BYTES: usize = 16 << 10;
+const RECORD_OVERHEAD_BYTES: usize = 22;
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    halted: OnceLock<Complaint>,
+    closed: AtomicBool,
+    bytes_sent: AtomicU64,
+    /// The same for the whole server, which outlives the attempt.
+    total_bytes_sent: Arc<AtomicU64>,
+    /// Messages sent by the busiest channel, which tracks the number of sequential flights.
+    most_messages: AtomicU64,
+    waiting_threads: AtomicUsize,
+    lateness_ns: [AtomicU64; ServerId::COUNT],
+}
+
+/// Marks a thread as waiting for the network until it is dropped.
+pub(super) struct Waiting<'a>(&'a Meter);
+
+impl Meter {
+    pub fn new(total_bytes_sent: Arc<AtomicU64>) -> Self {
+        Self { total_bytes_sent, ..Self::default() }
+    }
+
+    /// Makes every channel fail from now on. Returns the first reason given, which is the real one.
+    pub fn halt(&self, complaint: Complaint) -> Complaint {
+        *self.halted.get_or_init(|| complaint)
+    }
+
+    /// Fails if anything has halted the attempt.
+    pub fn verdict(&self) -> Result<(), Complaint> {
+        self.halted.get().map_or(Ok(()), |&complaint| Err(complaint))
+    }
+
+    /// Stops the channels without a complaint. The protocol does that when it is done, and also when
+    /// it has failed and is about to say why.
+    pub(super) fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+
+    /// Fails if the channels must stop.
+    pub(super) fn check(&self) -> Result<(), Complaint> {
+        self.verdict()?;
+        if self.closed.load(Relaxed) { Err(Fault::Local.by_someone()) } else { Ok(()) }
+    }
+
+    pub fn bytes_sent(&self) -> u64 {
+        self.bytes_sent.load(Relaxed)
+    }
+
+    pub fn most_messages(&self) -> u64 {
+        self.most_messages.load(Relaxed)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiting_threads.load(Relaxed) > 0
+    }
+
+    /// How long threads have waited for `peer` after hearing from everybody else, since the last call.
+    pub fn take_lateness(&self, peer: ServerId) -> Duration {
+        Duration::from_nanos(self.lateness_ns[peer.index()].swap(0, Relaxed))
+    }
+
+    pub(super) fn count_message(&self, bytes: usize, nth_on_its_channel: u64) {
+        let on_the_wire = bytes + bytes.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES;
+        self.bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
+        self.total_bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
+        self.most_messages.fetch_max(nth_on_its_channel, Relaxed);
+    }
+
+    pub(super) fn count_lateness(&self, peer: ServerId, lateness: Duration) {
+        self.lateness_ns[peer.index()].fetch_add(lateness.as_nanos() as u64, Relaxed);
+    }
+
+    pub(super) fn waiting(&self) -> Waiting<'_> {
+        self.waiting_threads.fetch_add(1, Relaxed);
+        Waiting(self)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting_threads.fetch_sub(1, Relaxed);
+    }
+}

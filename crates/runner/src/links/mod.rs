@@ -1,0 +1,118 @@
+//! The connections among a committee: mutual TLS, one connection for each member and thread.
+//!
+//! With 20 lanes that is some 200 connections a server. In return no lock, queue or thread is shared
+//! between lanes, encryption spreads over the cores by itself, and so does the kernel's work.
+
+mod channel;
+mod meter;
+mod port;
+mod pulse;
+#[cfg(test)]
+mod tests;
+mod transport;
+mod wire;
+
+use std::{net::TcpStream, sync::Arc, thread, time::Instant};
+
+use gridlock_charter::Digest;
+use gridlock_sharing::ServerId;
+
+pub(crate) use self::{
+    channel::Channel,
+    meter::Meter,
+    port::{Hello, Port, Wanted},
+    pulse::{Pulse, Silence},
+    transport::Lanes,
+    wire::Wire,
+};
+use crate::{Complaint, Fault, Servers};
+
+/// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
+const DIALLERS: usize = 12;
+
+/// What members say to each other outside the circuit.
+#[derive(Clone, Copy)]
+pub(crate) enum Talk {
+    Deal,
+    CompareDealings,
+    EndOfSegment,
+}
+
+impl Talk {
+    pub fn step(self) -> u32 {
+        self as u32
+    }
+}
+
+/// All connections of one attempt.
+pub(crate) struct Links {
+    pub pulse: Pulse,
+    /// For [`Talk`].
+    pub control: Channel,
+    /// For the circuit.
+    pub lanes: Lanes,
+    /// Holds every connection open. A member that gives up keeps this until the log has its
+    /// complaint, or else the others would blame it for hanging up.
+    pub sockets: Vec<Arc<TcpStream>>,
+}
+
+/// What to connect.
+pub(crate) struct Plan<'a> {
+    pub attempt: Digest,
+    pub members: Servers,
+    /// How many channels the circuit needs.
+    pub channels: usize,
+    pub deadline: Instant,
+    /// Whether the attempt still stands.
+    pub is_wanted: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl Links {
+    /// Of two members, the one with the lower number dials.
+    pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
+        let count = 2 + plan.channels;
+        let link = |peer: ServerId, index| {
+            let wire =
+                if port.me < peer { dial(port, plan, peer, index) } else { claim(port, plan, peer, index) };
+            wire.map(|wire| (index, peer, wire)).ok_or(Fault::Unreachable.by(peer))
+        };
+        let wires = thread::scope(|scope| {
+            let mut tasks = Vec::new();
+            for peer in plan.members.without(port.me).iter() {
+                let threads = if port.me < peer { DIALLERS } else { 1 };
+                tasks.extend((0..threads).map(|first| {
+                    scope.spawn(move || {
+                        (first..count).step_by(threads).map(|index| link(peer, index)).collect()
+                    })
+                }));
+            }
+            let joined = tasks.into_iter().map(|task| task.join().unwrap_or(Err(Fault::Local.by_someone())));
+            joined.collect::<Result<Vec<Vec<_>>, _>>()
+        })?;
+
+        let sockets = wires.iter().flatten().map(|(.., wire)| wire.socket().clone()).collect();
+        let mut bundles: Vec<Vec<(ServerId, Wire)>> = (0..count).map(|_| Vec::new()).collect();
+        for (index, peer, wire) in wires.into_iter().flatten() {
+            bundles[index].push((peer, wire));
+        }
+        let pulse = Pulse::new(bundles.remove(0));
+        let mut channels: Vec<_> =
+            bundles.into_iter().map(|wires| Channel::new(wires, meter.clone())).collect();
+        let control = channels.remove(0);
+        Ok(Self { pulse, control, lanes: Lanes::new(channels, meter.clone()), sockets })
+    }
+}
+
+fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize) -> Option<Wire> {
+    let mut wire = port.dial(peer, plan.deadline).ok()?;
+    wire.send(&Hello::Link { attempt: plan.attempt, index }, plan.deadline).ok().map(|()| wire)
+}
+
+fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize) -> Option<Wire> {
+    loop {
+        let wire = port.claim(peer, plan.attempt, index);
+        if wire.is_some() || Instant::now() > plan.deadline || !(plan.is_wanted)() {
+            return wire;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The one port on which a server takes part in runs. Only the charter's servers get past the handshake.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    net::{TcpListener, TcpStream, ToSocketAddrs},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::{Charter, Digest, SecretKey};
+use gridlock_net::tls::{self, Audience};
+use gridlock_sharing::ServerId;
+use parking_lot::{Condvar, Mutex};
+use rustix::event::{PollFd, PollFlags};
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+use serde::{Deserialize, Serialize};
+
+use super::wire::{Wire, wait_for_any};
+use crate::{BlobRef, keys::KeyRef};
+
+/// How long a caller has to say who it is and what it wants.
+const GREETING_TIME: Duration = Duration::from_secs(20);
+/// When more callers than this have not yet said so, the oldest is hung up on.
+const MAX_STRANGERS: usize = 256;
+/// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
+const MAX_UNCLAIMED: usize = 128;
+const POLL: Duration = Duration::from_millis(50);
+
+/// The first thing that a caller says.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Hello {
+    /// This connection is one of an attempt's links.
+    Link { attempt: Digest, index: usize },
+    /// Send me a file.
+    Fetch(Wanted),
+}
+
+/// What a server can ask of another.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wanted {
+    Blob(BlobRef),
+    Keys(Box<KeyRef>),
+}
+
+pub(crate) struct Port {
+    pub me: ServerId,
+    charter: Arc<Charter>,
+    listener: TcpListener,
+    answering: Arc<ServerConfig>,
+    calling: [Arc<ClientConfig>; ServerId::COUNT],
+    strangers: Mutex<VecDeque<Arc<TcpStream>>>,
+    /// Links may arrive before this server has read in the log that it is seated.
+    unclaimed: Mutex<[VecDeque<(Digest, usize, Wire)>; ServerId::COUNT]>,
+    arrival: Condvar,
+}
+
+impl Port {
+    pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
+        let me = charter.server_with(&key.public());
+        listener.set_nonblocking(true)?;
+        Ok(Self {
+            me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
+            listener,
+            answering: tls::server_config(&charter, key, Audience::Peers),
+            calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
+            charter,
+            strangers: Mutex::default(),
+            unclaimed: Mutex::default(),
+            arrival: Condvar::new(),
+        })
+    }
+
+    /// Connects to a peer, which has proved who it is when this returns.
+    pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Wire> {
+        let connect = |address| {
+            let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+            TcpStream::connect_timeout(&address, left)
+        };
+        let mut socket = Err(ErrorKind::AddrNotAvailable.into());
+        for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
+            socket = socket.or_else(|_: io::Error| connect(address));
+        }
+        let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
+        Wire::establish(Arc::new(socket?), tls.map_err(io::Error::other)?.into(), deadline)
+    }
+
+    /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
+    pub fn listen(
+        &self,
+        is_open: impl Fn() -> bool,
+        serve: impl Fn(ServerId, Wanted, Wire) -> io::Result<()> + Sync,
+    ) {
+        thread::scope(|scope| {
+            while is_open() {
+                let socket = match self.listener.accept() {
+                    Ok((socket, _)) => Arc::new(socket),
+                    Err(error) => {
+                        self.await_caller(&error);
+                        continue;
+                    }
+                };
+                self.admit_stranger(socket.clone());
+                let serve = &serve;
+                let answer = move || match self.greet(socket)? {
+                    (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
+                    (peer, Hello::Link { attempt, index }, wire) => {
+                        self.leave_for_claim(peer, (attempt, index, wire));
+                        Ok(())
+                    }
+                };
+                if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, answer)
+                {
+                    tracing::warn!(%error, "cannot take a call on the run port");
+                }
+            }
+            self.strangers.lock().drain(..).for_each(hang_up);
+        });
+    }
+
+    /// Waits a moment for a link that `peer` dials.
+    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<Wire> {
+        let mut unclaimed = self.unclaimed.lock();
+        let links = &mut unclaimed[peer.index()];
+        match links.iter().position(|link| (link.0, link.1) == (attempt, index)) {
+            Some(at) => links.remove(at).map(|(.., wire)| wire),
+            None => {
+                self.arrival.wait_for(&mut unclaimed, POLL);
+                None
+            }
+        }
+    }
+
+    fn await_caller(&self, error: &io::Error) {
+        let mut listener = [PollFd::new(&self.listener, PollFlags::IN)];
+        if error.kind() != ErrorKind::WouldBlock || wait_for_any(&mut listener, POLL).is_err() {
+            tracing::warn!(%error, "cannot accept on the run port");
+            thread::sleep(POLL);
+        }
+    }
+
+    fn admit_stranger(&self, socket: Arc<TcpStream>) {
+        let mut strangers = self.strangers.lock();
+        strangers.push_back(socket);
+        if strangers.len() > MAX_STRANGERS {
+            strangers.drain(..1).for_each(hang_up);
+        }
+    }
+
+    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Wire)> {
+        let deadline = Instant::now() + GREETING_TIME;
+        let greeting =
+            ServerConnection::new(self.answering.clone()).map_err(io::Error::other).and_then(|tls| {
+                let mut wire = Wire::establish(socket.clone(), tls.into(), deadline)?;
+                let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
+                Ok((peer, wire.recv(deadline)?, wire))
+            });
+        self.strangers.lock().retain(|stranger| !Arc::ptr_eq(stranger, &socket));
+        greeting
+    }
+
+    fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, Wire)) {
+        let links = &mut self.unclaimed.lock()[peer.index()];
+        links.push_back(link);
+        if links.len() > MAX_UNCLAIMED {
+            links.pop_front();
+        }
+        self.arrival.notify_all();
+    }
+}
+
+fn hang_up(socket: Arc<TcpStream>) {
+    // It fails only if the caller has gone already.
+    socket.shutdown(std::net::Shutdown::Both).ok();
+}

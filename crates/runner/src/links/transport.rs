@@ -1,0 +1,52 @@
+//! The links, as the committee's protocol sees them.
+
+use std::sync::Arc;
+
+use gridlock_committee::{LinkError, Tag, Transport};
+use gridlock_sharing::ServerId;
+use parking_lot::Mutex;
+
+use super::{Channel, Meter};
+use crate::{Complaint, Fault};
+
+/// The circuit's channels, until its threads take them.
+pub(crate) struct Lanes {
+    channels: Mutex<Vec<Option<Channel>>>,
+    meter: Arc<Meter>,
+}
+
+impl Lanes {
+    pub(super) fn new(channels: Vec<Channel>, meter: Arc<Meter>) -> Self {
+        Self { channels: Mutex::new(channels.into_iter().map(Some).collect()), meter }
+    }
+}
+
+impl Transport for Lanes {
+    fn channel(&self, index: usize) -> Box<dyn gridlock_committee::Channel> {
+        Box::new(self.channels.lock()[index].take().expect("each channel is asked for once"))
+    }
+
+    fn close(&self) {
+        self.meter.close();
+    }
+}
+
+impl gridlock_committee::Channel for Channel {
+    fn send(&mut self, to: ServerId, tag: Tag, message: &[u8]) -> Result<(), LinkError> {
+        Channel::send(self, to, tag.code().into(), message).map_err(link_error)
+    }
+
+    fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
+        Channel::recv(self, from, tag.code().into(), message).map_err(link_error)
+    }
+}
+
+/// The meter keeps the complaint itself.
+fn link_error(complaint: Complaint) -> LinkError {
+    match complaint.fault {
+        Fault::Silent | Fault::Crawling => LinkError::Silent,
+        Fault::Disconnected => LinkError::Disconnected(complaint.to_string()),
+        Fault::CheckFailed => LinkError::WrongStep,
+        _ => LinkError::Closed,
+    }
+}

@@ -1,0 +1,107 @@
+//! Puts checkpoints and the result on disk and in the log, one at a time, while the committee goes on.
+//!
+//! That overlap is safe. What is sealed has been verified, and work that runs ahead of a checkpoint
+//! which never commits is dropped like any other failed segment.
+
+use std::{
+    io,
+    sync::mpsc::Receiver,
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::encode;
+
+use crate::{
+    Checkpoint, Complaint, Fault, Servers, Vote,
+    attempt::{Office, computing},
+    checkpoint::{self, SealedPart},
+    keys::Keys,
+    results,
+    store::Pin,
+};
+
+/// Disks differ more than links do, so a member has this many timeouts to vouch after we did.
+const VOUCH_TIMEOUTS: u32 = 6;
+/// How long a stand-by has to show that it is there.
+const PING_TIME: Duration = Duration::from_secs(1);
+
+/// Something that the committee has sealed.
+pub(crate) enum Work {
+    Checkpoint(checkpoint::Sealed, Box<Keys>),
+    Result(Box<results::Sealed>),
+}
+
+pub(crate) struct Scribe<'a> {
+    office: &'a Office<'a>,
+    /// The parts of the last checkpoint.
+    parts: Vec<SealedPart>,
+    next_number: u32,
+}
+
+impl<'a> Scribe<'a> {
+    pub fn new(office: &'a Office<'a>, parts: Vec<SealedPart>) -> Self {
+        Self { office, parts, next_number: office.active.next_checkpoint() }
+    }
+
+    pub fn run(mut self, queue: Receiver<Work>) -> Result<(), Complaint> {
+        for work in queue {
+            let mut pin = self.office.cx.store.pin();
+            let vote = self.write(work, &mut pin).map_err(|error| {
+                tracing::error!(%error, "cannot store what the committee has sealed");
+                self.office.local_fault()
+            })?;
+            self.vouch(vote)?;
+            self.next_number += 1;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, work: Work, pin: &mut Pin<'_>) -> io::Result<Vote> {
+        let Office { active, attempt, books, .. } = self.office;
+        match work {
+            Work::Result(sealed) => {
+                Ok(Vote::Finish(sealed.write(active.run, attempt.id, &books.roster, pin)?.into()))
+            }
+            Work::Checkpoint(sealed, keys) => {
+                let progress_ppm = (sealed.progress * 1e6) as u32;
+                let written = sealed.write(&self.parts, &keys, pin)?;
+                let manifest = pin.write_blob(&encode(&written))?;
+                self.parts = written.parts;
+                let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };
+                Ok(Vote::Checkpoint { checkpoint, stragglers: self.replaceable_stragglers() })
+            }
+        }
+    }
+
+    /// A straggler is better than nobody, so none is named unless a stand-by answers.
+    fn replaceable_stragglers(&self) -> Servers {
+        let Office { cx, attempt, watchdog, .. } = self.office;
+        let stragglers = watchdog.lock().stragglers();
+        let answers = |stand_by| cx.port.dial(stand_by, Instant::now() + PING_TIME).is_ok();
+        if stragglers.is_empty() || attempt.members().others().iter().any(answers) {
+            stragglers
+        } else {
+            Servers::default()
+        }
+    }
+
+    /// Returns when all five have vouched, or the attempt is over. A slow log is no member's fault, so
+    /// the others' time runs only once the log shows our own vote.
+    fn vouch(&self, vote: Vote) -> Result<(), Complaint> {
+        let Office { cx, active, .. } = self.office;
+        let (mut ballot, mut counted_at) = (cx.ballot(active.entry(vote)), None);
+        while let Some((now, attempt)) = computing(cx, active) {
+            if now.next_checkpoint() > self.next_number {
+                break;
+            }
+            if !attempt.vouched.contains_key(&cx.me) {
+                ballot.cast();
+            } else if counted_at.get_or_insert_with(Instant::now).elapsed() > now.timeout() * VOUCH_TIMEOUTS {
+                let accused = attempt.members().iter().find(|member| !attempt.vouched.contains_key(member));
+                return Err(Complaint { fault: Fault::DidNotVouch, accused });
+            }
+            cx.pause();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Drives the circuit on shares, and seals its state at the end of each segment and its output at the
+//! end of all. One member and one run last as long as the committee does, since setting up is costly.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc::SyncSender},
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::WITNESSES;
+use gridlock_clearing::{Job, PartId, Run, lanes_for};
+use gridlock_committee::{self as committee, Committee, Member, Tuning};
+
+use crate::{
+    Complaint, Fault, Servers,
+    attempt::{Office, computing},
+    checkpoint,
+    keys::{self, Keys, Purpose},
+    links::{Channel, Lanes, Talk},
+    results,
+    scribe::Work,
+    worker::Start,
+};
+
+pub(crate) fn tuning(job: &Job) -> Tuning {
+    Tuning::for_lanes(lanes_for(job))
+}
+
+/// A failure loses one segment, and a checkpoint costs a part of one. Both grow with the job: this
+/// gives half a second up to 15,000 slots, 3 s at 600,000 and 20 s at 25 million.
+fn segment_for(job: &Job) -> Duration {
+    Duration::from_secs_f64(((job.slots() as f64).sqrt() / 250.0).clamp(0.5, 20.0))
+}
+
+struct Computer<'a> {
+    office: &'a Office<'a>,
+    control: Channel,
+    member: Member,
+    /// The parts of the last checkpoint.
+    sealed: BTreeSet<PartId>,
+    /// How many checkpoints this attempt has sealed.
+    sealings: u32,
+    /// Whether three members wished, after the step before, that the segment end.
+    is_segment_over: bool,
+}
+
+/// Computes from `start` to the result, and hands what it seals to the scribe.
+pub(crate) fn compute(
+    office: &Office<'_>,
+    mut control: Channel,
+    lanes: Lanes,
+    start: Start,
+    sealed: BTreeSet<PartId>,
+    scribe: SyncSender<Work>,
+) -> Result<(), Complaint> {
+    let Office { cx, active, attempt, books, .. } = office;
+    let job = &books.roster.job;
+    let keys = keys::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
+    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning(job), Arc::new(lanes))
+        .map_err(|fault| complaint_of(&fault))?;
+    let mut computer = Computer { office, control, member, sealed, sealings: 0, is_segment_over: false };
+    let mut run = match start {
+        Start::Input(input) => Run::start(job, input),
+        Start::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts),
+    }
+    .map_err(|error| computer.blame(&error))?;
+
+    let segment = cx.segment.unwrap_or_else(|| segment_for(job));
+    let mut began = Instant::now();
+    while !run.is_done() {
+        if computer.agree_on_segment_end(began.elapsed() >= segment && computer.is_log_up_to_date())? {
+            let checkpoint = computer.seal_checkpoint(&run, &keys)?;
+            scribe
+                .send(Work::Checkpoint(checkpoint, keys.clone().into()))
+                .map_err(|_| office.local_fault())?;
+            began = Instant::now();
+        }
+        run.step(&mut computer.member).map_err(|error| computer.blame(&error))?;
+        cx.report.set_step(active.round, &run);
+    }
+    scribe.send(Work::Result(computer.seal_result(run)?.into())).map_err(|_| office.local_fault())
+}
+
+impl Computer<'_> {
+    /// Clocks differ, so members vote. To take one flight instead of two, each tells its wish for the
+    /// next step together with its conclusion about this one. A liar who splits the vote is caught
+    /// there, before honest members can go different ways.
+    fn agree_on_segment_end(&mut self, wish: bool) -> Result<bool, Complaint> {
+        let is_over = self.is_segment_over;
+        let theirs = self.control.swap(Talk::EndOfSegment.step(), &[is_over.into(), wish.into()])?;
+        if let Some((peer, _)) = theirs.iter().find(|(_, message)| message[0] != u8::from(is_over)) {
+            return Err(Fault::CheckFailed.by(*peer));
+        }
+        let wishes = usize::from(wish) + theirs.iter().filter(|(_, message)| message[1] != 0).count();
+        self.is_segment_over = !is_over && wishes >= WITNESSES;
+        Ok(is_over)
+    }
+
+    /// Whether every checkpoint sealed so far has committed. Until then another would only queue.
+    fn is_log_up_to_date(&self) -> bool {
+        let Office { cx, active, .. } = self.office;
+        let due = active.next_checkpoint() + self.sealings;
+        computing(cx, active).is_some_and(|(now, _)| now.next_checkpoint() == due)
+    }
+
+    fn seal_checkpoint(&mut self, run: &Run, keys: &Keys) -> Result<checkpoint::Sealed, Complaint> {
+        let began = Instant::now();
+        // The cursor follows from opened values alone, and each was verified when it was opened.
+        let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
+        self.sealings += 1;
+        let mut fresh = Vec::new();
+        for id in parts.difference(&self.sealed) {
+            let part = run.part(id);
+            let mask = checkpoint::mask(&keys.seeds, id, self.sealings, part.len());
+            let blob = self.member.seal(&part, mask).map_err(|fault| complaint_of(&fault))?;
+            fresh.push((id.clone(), part.len(), blob));
+        }
+        let kept = parts.intersection(&self.sealed).cloned().collect();
+        self.sealed = parts;
+        let bytes: usize = fresh.iter().map(|(.., blob)| blob.len()).sum();
+        tracing::info!(phase = run.phase(), progress = run.progress(), bytes, took = ?began.elapsed(), "sealed a checkpoint");
+        Ok(checkpoint::Sealed {
+            cursor: run.cursor(),
+            sealing: self.sealings,
+            progress: run.progress(),
+            kept,
+            fresh,
+        })
+    }
+
+    fn seal_result(mut self, run: Run) -> Result<results::Sealed, Complaint> {
+        let Office { cx, active, attempt, books, .. } = self.office;
+        let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
+        let output = run.finish();
+        let release_keys = keys::deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
+        let audit_keys = keys::deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
+        let mut seal = |secret, mask| self.member.seal(secret, mask).map_err(|fault| complaint_of(&fault));
+        let masks = results::statement_masks(&books.roster, &books.seeds, &release_keys.seeds, attempt.id);
+        Ok(results::Sealed {
+            slices: seal(&output.statements, masks)?,
+            audit: seal(&output.audit, results::audit_mask(&audit_keys.seeds, attempt.id))?,
+            release_keys,
+            audit_keys,
+            blocks: output.blocks,
+            certified: output.certified,
+            and_gates,
+            layers,
+        })
+    }
+
+    fn blame(&self, error: &gridlock_clearing::Error) -> Complaint {
+        match error {
+            gridlock_clearing::Error::Abort(abort) => {
+                abort.cause().map_or(self.office.local_fault(), complaint_of)
+            }
+            _ => {
+                tracing::error!(%error, "the circuit cannot go on");
+                self.office.local_fault()
+            }
+        }
+    }
+}
+
+pub(crate) fn seating(members: Servers) -> Committee {
+    let is_outside = |pair: &gridlock_sharing::Pair| members.iter().all(|member| !pair.contains(member));
+    Committee::without(gridlock_sharing::Pair::all().find(is_outside).expect("five members leave two out"))
+}
+
+/// A failed link has halted the meter already, with a better reason than can be given here.
+fn complaint_of(fault: &committee::Fault) -> Complaint {
+    tracing::warn!(%fault, "the committee's protocol gave up");
+    match *fault {
+        committee::Fault::Link { peer, .. } => Fault::Disconnected.by(peer),
+        committee::Fault::KeysDiffer(peer) | committee::Fault::TranscriptsDiffer { peer, .. } => {
+            Fault::CheckFailed.by(peer)
+        }
+        _ => Fault::CheckFailed.by_someone(),
+    }
+}

@@ -1,0 +1,130 @@
+//! What operators see of a run. All of it is public: the log's view, and this server's counters.
+
+use std::{io, sync::atomic::Ordering};
+
+use gridlock_charter::{RunId, RunStatus};
+use gridlock_clearing::Run;
+use jiff::Timestamp;
+use parking_lot::Mutex;
+
+use crate::{ActiveRun, MEMBERS, RunState, Setbacks, Stage, context::Context};
+
+#[derive(Default)]
+pub(crate) struct Report(Mutex<Option<Local>>);
+
+/// What only this server knows about the latest run that it saw in progress.
+#[derive(Clone)]
+struct Local {
+    run: RunId,
+    closed_at: Timestamp,
+    published_at: Option<Timestamp>,
+    bytes_sent_before: u64,
+    /// The last step that it computed.
+    step: Option<Step>,
+    /// What keeps it from taking part.
+    obstacle: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Step {
+    round: u32,
+    phase: &'static str,
+    progress: f64,
+    and_gates: u64,
+    layers: u64,
+}
+
+impl Report {
+    /// Notes when a run begins and ends.
+    pub fn follow(&self, state: &RunState, cx: &Context) {
+        let mut local = self.0.lock();
+        let Some(ActiveRun { run, .. }) = state.active() else {
+            if let Some(local) = local.as_mut().filter(|local| state.published().contains_key(&local.run)) {
+                local.published_at.get_or_insert_with(Timestamp::now);
+            }
+            return;
+        };
+        local.take_if(|local| local.run < *run);
+        local.get_or_insert_with(|| Local {
+            run: *run,
+            closed_at: Timestamp::now(),
+            published_at: None,
+            bytes_sent_before: cx.bytes_sent.load(Ordering::Relaxed),
+            step: None,
+            obstacle: None,
+        });
+    }
+
+    pub fn set_step(&self, round: u32, run: &Run) {
+        let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
+        if let Some(local) = &mut *self.0.lock() {
+            local.step =
+                Some(Step { round, phase: run.phase(), progress: run.progress(), and_gates, layers });
+        }
+    }
+
+    pub fn set_obstacle(&self, error: Option<&io::Error>) {
+        let obstacle = error.map(io::Error::to_string);
+        if let Some(local) = self.0.lock().as_mut().filter(|local| local.obstacle != obstacle) {
+            if let Some(reason) = &obstacle {
+                tracing::info!(run = %local.run, reason, "not ready yet");
+            }
+            local.obstacle = obstacle;
+        }
+    }
+
+    /// The run in progress, or else the last one.
+    pub fn status(&self, cx: &Context) -> Option<RunStatus> {
+        let state = cx.host.state()?;
+        self.follow(&state, cx);
+        let latest = state.published().last_key_value();
+        let run = state.active().map(|active| active.run).or(latest.map(|(&run, _)| run))?;
+        let local = self.0.lock().clone().filter(|local| local.run == run);
+        let mut status = RunStatus::new(run);
+        if let Some(active) = state.active() {
+            describe(active, local.as_ref(), &mut status);
+        } else if let Some((_, published)) = latest {
+            (status.phase, status.progress) = ("published".into(), 1.0);
+            (status.and_gates, status.layers) = (published.outcome.and_gates, published.outcome.layers);
+            list(&published.setbacks, &mut status);
+        }
+        if let Some(local) = local {
+            (status.closed_at, status.published_at) = (Some(local.closed_at), local.published_at);
+            status.bytes_sent = cx.bytes_sent.load(Ordering::Relaxed) - local.bytes_sent_before;
+        }
+        Some(status)
+    }
+}
+
+fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
+    status.progress = active.checkpoint.map_or(0.0, |checkpoint| f64::from(checkpoint.progress_ppm) / 1e6);
+    status.phase = match &active.stage {
+        Stage::RollCall(call) if call.ready.len() < MEMBERS => {
+            format!("waiting: it takes five servers, and those ready are {}", call.present())
+        }
+        Stage::RollCall(_) => "choosing a committee".into(),
+        Stage::Computing(attempt) => {
+            status.committee = attempt.members().into();
+            let step = local.and_then(|local| local.step).filter(|step| step.round == active.round);
+            if let Some(Step { progress, and_gates, layers, .. }) = step {
+                (status.progress, status.and_gates, status.layers) = (progress, and_gates, layers);
+            }
+            step.map_or("computing", |step| step.phase).into()
+        }
+        Stage::Releasing(_) => {
+            status.progress = 1.0;
+            "releasing the result".into()
+        }
+    };
+    // A member is done a moment before the run is, and 1 would say that firms can fetch.
+    status.progress = status.progress.min(0.999);
+    if let Some(obstacle) = local.and_then(|local| local.obstacle.as_ref()) {
+        status.phase += &format!(" (this server is not ready: {obstacle})");
+    }
+    list(&active.setbacks, status);
+}
+
+fn list(setbacks: &Setbacks, status: &mut RunStatus) {
+    status.strikes = setbacks.strikes.iter().map(ToString::to_string).collect();
+    status.segments_redone = setbacks.segments_redone.into();
+}

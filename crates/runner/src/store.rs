@@ -1,0 +1,208 @@
+//! The files of runs: blobs named by their hash, and this server's seeds named by their commitments.
+//!
+//! A file appears under its name only when it is whole and synced, and is checked whenever it is read.
+//! One that fails the check is removed, so that the keeper fetches it again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use gridlock_charter::{Digest, decode, encode};
+use gridlock_sharing::HeldSeeds;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+use crate::{BlobRef, keys::KeyRef};
+
+const BLOBS: &str = "blobs";
+const KEYS: &str = "keys";
+const DRAFTS: &str = "drafts";
+
+pub(crate) struct Store {
+    dir: PathBuf,
+    drafts: AtomicU64,
+    /// Files that the log does not refer to yet, and how many [`Pin`]s hold each.
+    pinned: Mutex<BTreeMap<Digest, usize>>,
+}
+
+/// Shields files from [`Store::sweep`] until it is dropped.
+pub(crate) struct Pin<'a> {
+    store: &'a Store,
+    names: Vec<Digest>,
+}
+
+/// A file being written. Unless it is kept, it vanishes.
+pub(crate) struct Draft {
+    path: PathBuf,
+    file: File,
+}
+
+impl BlobRef {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        Self { digest: Digest::of_bytes(bytes), bytes: bytes.len() as u64 }
+    }
+}
+
+impl Store {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        for folder in [BLOBS, KEYS, DRAFTS] {
+            fs::create_dir_all(dir.join(folder))?;
+        }
+        for draft in fs::read_dir(dir.join(DRAFTS))? {
+            fs::remove_file(draft?.path())?;
+        }
+        for folder in dir.ancestors().take(2).filter(|folder| folder.is_dir()) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0), pinned: Mutex::default() })
+    }
+
+    pub fn has_blob(&self, blob: BlobRef) -> bool {
+        fs::metadata(self.path(BLOBS, blob.digest)).is_ok_and(|file| file.len() == blob.bytes)
+    }
+
+    /// Opens a blob without checking it, for a reader who checks what it gets.
+    pub fn open_blob(&self, blob: BlobRef) -> io::Result<File> {
+        File::open(self.path(BLOBS, blob.digest))
+    }
+
+    pub fn read_blob(&self, blob: BlobRef) -> io::Result<Vec<u8>> {
+        let bytes = fs::read(self.path(BLOBS, blob.digest))?;
+        if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob)) }
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self, blob: BlobRef) -> io::Result<T> {
+        decode(&self.read_blob(blob)?).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }
+
+    /// Removes a blob that turned out to be damaged, and returns the error to pass on.
+    pub fn discard_blob(&self, blob: BlobRef) -> io::Error {
+        discard(&self.path(BLOBS, blob.digest))
+    }
+
+    pub fn draft(&self) -> io::Result<Draft> {
+        let path = self.dir.join(DRAFTS).join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        Ok(Draft { path, file })
+    }
+
+    /// Keeps a draft whose hash the caller has checked.
+    pub fn keep_blob(&self, blob: BlobRef, draft: Draft) -> io::Result<()> {
+        self.keep(BLOBS, blob.digest, draft)
+    }
+
+    pub fn read_keys(&self, key: &KeyRef) -> io::Result<HeldSeeds> {
+        let path = self.path(KEYS, key.name());
+        let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
+        seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| discard(&path))
+    }
+
+    pub fn write_keys(&self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
+        if self.read_keys(key).is_ok() {
+            return Ok(());
+        }
+        let mut draft = self.draft()?;
+        draft.write_all(&Zeroizing::new(encode(seeds)))?;
+        self.keep(KEYS, key.name(), draft)
+    }
+
+    pub fn pin(&self) -> Pin<'_> {
+        Pin { store: self, names: Vec::new() }
+    }
+
+    /// Erases all that is neither pinned nor `needed`. That is asked under the lock, so that no file
+    /// slips through between losing its pin and being named by the log.
+    pub fn sweep(&self, needed: impl FnOnce() -> Option<BTreeSet<Digest>>) -> io::Result<()> {
+        let pinned = self.pinned.lock();
+        let Some(needed) = needed() else { return Ok(()) };
+        for folder in [KEYS, BLOBS] {
+            for file in fs::read_dir(self.dir.join(folder))? {
+                let path = file?.path();
+                let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+                if name.is_some_and(|name| !needed.contains(&name) && !pinned.contains_key(&name)) {
+                    if folder == KEYS {
+                        overwrite(&path)?;
+                    }
+                    fs::remove_file(path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep(&self, folder: &str, name: Digest, draft: Draft) -> io::Result<()> {
+        draft.file.sync_all()?;
+        fs::rename(&draft.path, self.path(folder, name))?;
+        File::open(self.dir.join(folder))?.sync_all()
+    }
+
+    fn path(&self, folder: &str, name: Digest) -> PathBuf {
+        self.dir.join(folder).join(name.to_string())
+    }
+}
+
+impl Pin<'_> {
+    pub fn write_blob(&mut self, bytes: &[u8]) -> io::Result<BlobRef> {
+        let blob = BlobRef::of(bytes);
+        self.hold(blob.digest);
+        let mut draft = self.store.draft()?;
+        draft.write_all(bytes)?;
+        self.store.keep_blob(blob, draft).map(|()| blob)
+    }
+
+    pub fn write_keys(&mut self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
+        self.hold(key.name());
+        self.store.write_keys(key, seeds)
+    }
+
+    fn hold(&mut self, name: Digest) {
+        *self.store.pinned.lock().entry(name).or_default() += 1;
+        self.names.push(name);
+    }
+}
+
+impl Drop for Pin<'_> {
+    fn drop(&mut self) {
+        let mut pinned = self.store.pinned.lock();
+        for name in &self.names {
+            pinned.entry(*name).and_modify(|count| *count -= 1);
+        }
+        pinned.retain(|_, count| *count > 0);
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // After a rename there is nothing here; after any other failure the next start cleans up.
+        fs::remove_file(&self.path).ok();
+    }
+}
+
+fn discard(path: &Path) -> io::Error {
+    tracing::warn!(path = %path.display(), "a file of a run is damaged, and will be fetched again");
+    let damaged = || io::Error::new(ErrorKind::InvalidData, format!("{} was damaged", path.display()));
+    fs::remove_file(path).err().unwrap_or_else(damaged)
+}
+
+/// The best that a program can do. A file system that writes elsewhere keeps the old blocks for a while.
+fn overwrite(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+    file.sync_data()
+}

@@ -1,0 +1,182 @@
+//! A server's duties in a run, in the order in which the log calls for them: get ready, answer the
+//! roll call, serve if seated, and release the result.
+
+use std::{
+    io::{self, ErrorKind},
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::RunId;
+use gridlock_circuit::Column;
+use gridlock_clearing::PartId;
+use gridlock_sharing::{HeldSeeds, Seed};
+
+use crate::{
+    ActiveRun, Attempt, Fault, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote, attempt,
+    checkpoint::{Manifest, SealedPart},
+    context::Context,
+    input,
+    keeper::Holding,
+    results,
+};
+
+/// Once five are ready, the others get this part of a timeout to make a better committee.
+const GRACE: f64 = 0.2;
+/// How long to wait for files or books that are still being repaired.
+const RETRY: Duration = Duration::from_millis(250);
+
+/// What a server keeps in memory throughout a run.
+pub(crate) struct Books {
+    run: RunId,
+    pub roster: Roster,
+    /// Those of each firm's book. They are read with the first input or checkpoint.
+    pub seeds: Vec<HeldSeeds>,
+}
+
+/// This server's shares of where the circuit stands.
+pub(crate) enum Start {
+    Input(Column),
+    Checkpoint { cursor: Vec<u8>, parts: Vec<(PartId, Column)> },
+}
+
+pub(crate) fn run(cx: &Context) {
+    let mut books = None;
+    while cx.pause() {
+        let Some(state) = cx.host.state() else { continue };
+        cx.report.follow(&state, cx);
+        let Some(active) = state.active() else {
+            books = None;
+            continue;
+        };
+        let outcome = match &active.stage {
+            Stage::RollCall(_) => take_part(cx, &state, active, &mut books),
+            // Whatever we knew of this attempt is gone. To join it again could reuse its masks.
+            Stage::Computing(attempt) if attempt.members().contains(cx.me) => {
+                attempt::complain(cx, active, Fault::Restarted.by(cx.me));
+                Ok(())
+            }
+            Stage::Computing(_) => load(cx, active.run, &mut books).and_then(|books| books.read_seeds(cx)),
+            Stage::Releasing(release) => hand_in(cx, active, release),
+        };
+        cx.report.set_obstacle(outcome.as_ref().err());
+        let until = Instant::now() + RETRY;
+        while outcome.is_err() && Instant::now() < until && cx.pause() {}
+    }
+}
+
+fn take_part(
+    cx: &Context,
+    state: &RunState,
+    active: &ActiveRun,
+    books: &mut Option<Books>,
+) -> io::Result<()> {
+    let began = Instant::now();
+    let books = load(cx, active.run, books)?;
+    let (start, sealed) = get_ready(cx, state, active, books)?;
+    cx.report.set_obstacle(None);
+    // The nonce lives in this call alone, so it seats us once at most.
+    let nonce = *Seed::random().expose();
+    let seated = answer_roll_call(cx, active, nonce, began.elapsed());
+    if let Some((active, attempt)) = seated.filter(|(_, attempt)| attempt.nonces.get(&cx.me) == Some(&nonce))
+    {
+        attempt::serve(cx, &active, &attempt, books, start, sealed);
+    }
+    Ok(())
+}
+
+fn load<'a>(cx: &Context, run: RunId, books: &'a mut Option<Books>) -> io::Result<&'a mut Books> {
+    books.take_if(|books| books.run != run);
+    match books {
+        Some(books) => Ok(books),
+        None => Ok(books.insert(Books { run, roster: cx.host.roster(run)?, seeds: Vec::new() })),
+    }
+}
+
+impl Books {
+    fn read_seeds(&mut self, cx: &Context) -> io::Result<()> {
+        if self.seeds.is_empty() {
+            self.seeds = input::book_seeds(&*cx.host, &self.roster)?;
+        }
+        Ok(())
+    }
+}
+
+/// Does all that needs a disk before reporting ready, so that no committee waits for one.
+fn get_ready(
+    cx: &Context,
+    state: &RunState,
+    active: &ActiveRun,
+    books: &mut Books,
+) -> io::Result<(Start, Vec<SealedPart>)> {
+    let Some(checkpoint) = active.checkpoint else {
+        let input;
+        (input, books.seeds) = input::share(cx, state, &books.roster)?;
+        return Ok((Start::Input(input), Vec::new()));
+    };
+    require(cx, &Holding::Checkpoint(checkpoint.manifest), "the last checkpoint is still being fetched")?;
+    books.read_seeds(cx)?;
+    let manifest: Manifest = cx.store.read_value(checkpoint.manifest)?;
+    Ok((manifest.unseal(&cx.store)?, manifest.parts))
+}
+
+/// Votes until a committee is seated. Others may well take as long to get ready as we did.
+fn answer_roll_call(
+    cx: &Context,
+    active: &ActiveRun,
+    nonce: Nonce,
+    our_delay: Duration,
+) -> Option<(ActiveRun, Attempt)> {
+    let [mut ready, mut proceed, mut refill] =
+        [Vote::Ready { nonce }, Vote::Proceed, Vote::Refill].map(|vote| cx.ballot(active.entry(vote)));
+    let mut five_ready_at = None;
+    loop {
+        let now = cx.same_round(active)?;
+        let call = match &now.stage {
+            Stage::RollCall(call) => call,
+            Stage::Computing(attempt) => return Some((now.clone(), attempt.clone())),
+            Stage::Releasing(_) => return None,
+        };
+        if call.ready.get(&cx.me) != Some(&nonce) {
+            ready.cast();
+        }
+        if call.ready.len() >= MEMBERS {
+            let waited =
+                five_ready_at.get_or_insert_with(Instant::now).elapsed().saturating_sub(our_delay / 2);
+            if waited > now.timeout().mul_f64(GRACE) && !call.proceed.contains(cx.me) {
+                proceed.cast();
+            }
+            if waited > now.timeout()
+                && !now.has_untried_among(call.present())
+                && !call.refill.contains(cx.me)
+            {
+                refill.cast();
+            }
+        }
+        cx.pause();
+    }
+}
+
+/// Signs a result only with all of it on disk, so that five signatures mean three honest servers can
+/// hand it out.
+fn hand_in(cx: &Context, active: &ActiveRun, release: &Release) -> io::Result<()> {
+    if release.signatures.contains_key(&cx.me) {
+        return Ok(());
+    }
+    require(cx, &Holding::Unreleased((*release.outcome).clone()), "the result is still being fetched")?;
+    let publication = &release.outcome.publication;
+    let held = cx.store.read_keys(&results::release_keys(publication))?;
+    let seeds = held.iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
+    let signature = cx.key.sign(cx.charter.id(), publication);
+    let mut ballot = cx.ballot(active.entry(Vote::Release { signature, seeds }));
+    while cx.same_round(active).is_some_and(
+        |now| matches!(now.stage, Stage::Releasing(release) if !release.signatures.contains_key(&cx.me)),
+    ) {
+        ballot.cast();
+        cx.pause();
+    }
+    Ok(())
+}
+
+fn require(cx: &Context, holding: &Holding, otherwise: &str) -> io::Result<()> {
+    if holding.is_complete(&cx.store) { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, otherwise)) }
+}
