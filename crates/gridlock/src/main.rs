@@ -2,6 +2,7 @@
 
 mod charter;
 mod generate;
+mod server;
 
 use std::process::ExitCode;
 
@@ -24,6 +25,8 @@ enum Command {
     Generate(generate::Args),
     /// Assemble a charter, enrol firms, replace a key, close a run early, or audit one.
     Charter(charter::Args),
+    /// Set up, run or recover one operator's server.
+    Server(server::Args),
 }
 
 fn main() -> ExitCode {
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Generate(args) => generate::run(args, json),
         Command::Charter(args) => charter::run(args, json),
+        Command::Server(args) => server::run(args, json),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,101 @@
+//! `gridlock server`: one operator's server.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use gridlock_server::ServerDir;
+use serde_json::json;
+use tracing_subscriber::EnvFilter;
+
+/// The consensus library warns of every view that a dead server misses.
+const DEFAULT_LOG: &str = "warn,gridlock=info,commonware=error";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make this operator's key, and its entry for the charter.
+    Init {
+        /// The server's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Who runs the server. By default, the directory's name.
+        #[arg(long)]
+        name: Option<String>,
+        /// The name or address at which others reach this machine.
+        #[arg(long, default_value = "127.0.0.1")]
+        host: String,
+        /// The port for firms. The other servers use the next two.
+        #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65534))]
+        port: u16,
+    },
+    /// Run the server. It logs to stderr; set GRIDLOCK_LOG=debug for more.
+    Run {
+        /// The server's directory, with the charter in it as charter.toml.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Exit when stdin closes, so that no server outlives the program that started it.
+        #[arg(long, hide = true)]
+        exit_with_stdin: bool,
+    },
+    /// Prepare an empty data directory after the old one was lost. `server run` then catches up.
+    Recover {
+        /// The server's directory.
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
+    match args.command {
+        Command::Init { dir, name, host, port } => {
+            let name = name.unwrap_or_else(|| dir.file_name().unwrap_or_default().to_string_lossy().into());
+            let dir = ServerDir::new(dir);
+            let operator = dir.init(&name, [0, 1, 2].map(|offset| format!("{host}:{}", port + offset)))?;
+            if json {
+                println!("{}", json!(operator));
+            } else {
+                println!("Made the key {}. Back it up, and show it to nobody.", dir.key_path().display());
+                println!("Send {} to whoever assembles the charter.", dir.operator_path().display());
+                println!(
+                    "Save the charter as {}, then use `gridlock server run`.",
+                    dir.charter_path().display()
+                );
+            }
+        }
+        Command::Run { dir, exit_with_stdin } => {
+            start_logging(json);
+            if exit_with_stdin {
+                std::thread::spawn(|| {
+                    let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                    std::process::exit(0);
+                });
+            }
+            match gridlock_server::run(&ServerDir::new(dir))? {}
+        }
+        Command::Recover { dir } => {
+            let dir = ServerDir::new(dir);
+            dir.recover()?;
+            if json {
+                println!("{}", json!({ "data": dir.data_path() }));
+            } else {
+                println!(
+                    "{} is ready. `gridlock server run` will fill it from the peers.",
+                    dir.data_path().display()
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_env("GRIDLOCK_LOG").unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG));
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    if json { logs.json().init() } else { logs.with_ansi(io::stderr().is_terminal()).init() }
+}

@@ -1,0 +1,197 @@
+//! What firms, operators and the auditor ask. Every request may come twice, or from a stranger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use gridlock_book::FirmTag;
+use gridlock_charter::{
+    Account, AuditShare, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM, Question, Refusal, Request,
+    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
+};
+
+use crate::ledger::{Ledger, Motion};
+use crate::node::Node;
+
+/// How long an operator is kept waiting for the log.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How far behind the others a healthy server may be.
+const LAG: Duration = Duration::from_millis(300);
+/// How long each server waits for the one before it to put an enrolment into the log.
+const ENROLMENT_TURN: Duration = Duration::from_millis(400);
+/// A log that has not moved for this long is reported as paused.
+const STALL: Duration = Duration::from_secs(5);
+
+/// What the API needs from this server's part in the runs.
+pub trait Worker: Send + Sync {
+    /// A firm's statement. The run is published and kept, and the firm was in it.
+    fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>>;
+    /// This server's share of the audit of a run that is published and kept.
+    fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>>;
+    /// The run in progress, or else the last one.
+    fn status(&self) -> Option<RunStatus>;
+}
+
+/// A server's public face.
+#[derive(Clone)]
+pub struct Api {
+    pub node: Node,
+    pub worker: Arc<dyn Worker>,
+}
+
+impl Api {
+    /// Answers a request that came over the connection `session`. The future must be polled to its end.
+    pub async fn handle(&self, session: Session, request: Request) -> Response {
+        let mut answer = self.try_handle(session, &request).await;
+        if let Err(Refusal::UnknownFirm | Refusal::Unauthorised | Refusal::NotPublished) = answer {
+            // The caller may have heard from other servers what we are about to apply.
+            self.node.core.platform.sleep(LAG).await;
+            answer = self.try_handle(session, &request).await;
+        }
+        answer.unwrap_or_else(Response::Refused)
+    }
+
+    async fn try_handle(&self, session: Session, request: &Request) -> Result<Response, Refusal> {
+        match request {
+            Request::Status => Ok(Response::Status(Box::new(self.status()))),
+            _ if !self.node.books.is_complete() => Err(Refusal::Unavailable("it is catching up".into())),
+            Request::Save(deposit) => Ok(Response::Receipt(Box::new(self.node.books.save(deposit).await?))),
+            Request::Ask(question) => self.ask(session, question).await,
+            Request::Enrol(batch) => self.enrol(batch).await,
+            Request::Close(request) => self.close(request).await,
+        }
+    }
+
+    async fn ask(&self, session: Session, signed: &SignedQuestion) -> Result<Response, Refusal> {
+        let (core, books) = (&self.node.core, &self.node.books);
+        let ledger = || core.replica.ledger.read();
+        let asker = match signed.question.firm() {
+            Some(firm) => ledger().firm(firm)?.member.key,
+            None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
+        };
+        signed.verify(core.charter.id(), core.me, session, &asker).map_err(|_| Refusal::Unauthorised)?;
+        match signed.question {
+            Question::Account(firm) => Ok(Response::Account(Box::new(self.account(firm)?))),
+            Question::Book(firm, id) => {
+                ledger().firm(firm)?.book(id).ok_or(Refusal::NotKept)?;
+                Ok(Response::Book(Box::new(books.get((firm, id)).ok_or(Refusal::NotYet)?)))
+            }
+            Question::Statement(firm, run) => {
+                {
+                    let ledger = ledger();
+                    check_published(&ledger, run)?;
+                    ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?;
+                }
+                Ok(Response::Statement(Box::new(self.worker.statement(run, firm).await?)))
+            }
+            Question::Audit(run) => {
+                check_published(&ledger(), run)?;
+                Ok(Response::Audit(Box::new(self.worker.audit(run).await?)))
+            }
+        }
+    }
+
+    fn account(&self, tag: FirmTag) -> Result<Account, Refusal> {
+        let core = &self.node.core;
+        let (mut account, newest) = {
+            let ledger = core.replica.ledger.read();
+            let firm = ledger.firm(tag)?;
+            let kept = ledger.runs().published().keys().copied();
+            let account = Account {
+                generation: firm.member.generation,
+                max_slots: firm.member.max_slots.min(core.charter.limits().max_book_slots),
+                sequence: firm.sequence,
+                book: None,
+                open_run: ledger.open_run(),
+                published: ledger.published(),
+                statements: kept.filter(|&run| firm.book_in(run).is_some()).collect(),
+            };
+            (account, firm.books.last().map(|book| book.summary.key()))
+        };
+        if let Some(key) = newest {
+            account.book = Some(self.node.books.get(key).ok_or(Refusal::NotYet)?.signed);
+        }
+        Ok(account)
+    }
+
+    async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Response, Refusal> {
+        let core = &self.node.core;
+        let members = batch.check(&core.charter)?;
+        let settled =
+            || core.replica.ledger.when(|ledger| !members.iter().any(|member| ledger.would_enrol(member)));
+        // Operators send a batch to all seven, and the log needs it once. So the servers take turns.
+        let turn = (usize::from(batch.message.digest(core.charter.id()).0[0]) + core.me.index()) % SERVERS;
+        if core.platform.within(ENROLMENT_TURN * turn as u32, settled()).await.is_none() {
+            core.submit(&Motion::Enrol(batch.clone())).ok_or(Refusal::Busy)?;
+            core.platform.within(PATIENCE, settled()).await.ok_or(Refusal::NotYet)?;
+        }
+        let ledger = core.replica.ledger.read();
+        let is_in_force =
+            |member: &Member| ledger.firm(member.id.tag()).is_ok_and(|firm| firm.member == *member);
+        let rejected = (0..).zip(members).filter(|(_, member)| !is_in_force(member));
+        Ok(Response::Enrolled { rejected: rejected.map(|(place, _)| place).collect() })
+    }
+
+    async fn close(&self, request: &Endorsed<EarlyClose>) -> Result<Response, Refusal> {
+        let core = &self.node.core;
+        let run = request.verify(&core.charter, QUORUM)?.run;
+        let open = core.replica.ledger.read().open_run();
+        if run > open {
+            return Err(Refusal::NotPublished);
+        }
+        if run == open {
+            core.submit(&Motion::Close(request.clone())).ok_or(Refusal::Busy)?;
+            let closed = core.replica.ledger.when(|ledger| ledger.open_run() > run);
+            core.platform.within(PATIENCE, closed).await.ok_or(Refusal::NotYet)?;
+        }
+        Ok(Response::Closed)
+    }
+
+    /// What this server says of itself. None of it is secret.
+    pub fn status(&self) -> Status {
+        let (core, books) = (&self.node.core, &self.node.books);
+        let peers = core.peers.reachable();
+        let reachable = peers.len() + 1;
+        let health = match core.log.stalled_for() > STALL {
+            true if reachable < QUORUM => Health::Paused(format!(
+                "only {reachable} of the {SERVERS} servers can be reached, and {QUORUM} are needed"
+            )),
+            true if books.is_complete() => Health::Paused(format!(
+                "the log has stalled although {reachable} servers can be reached: fewer than {QUORUM} are voting"
+            )),
+            _ if books.is_complete() => Health::Serving,
+            _ => Health::CatchingUp,
+        };
+        let (run, books_missing, log_height) =
+            (self.worker.status(), books.missing() as u64, core.log.height());
+        let ledger = core.replica.ledger.read();
+        Status {
+            health,
+            peers,
+            log_height,
+            firms: ledger.firms().len() as u64,
+            books: ledger.books_in_open_run(),
+            books_missing,
+            open_run: Some(ledger.open_run()),
+            next_cutoff: ledger.calendar().next(),
+            published: ledger.published(),
+            run,
+            peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
+        }
+    }
+}
+
+fn check_published(ledger: &Ledger, run: RunId) -> Result<(), Refusal> {
+    match ledger.runs().published().contains_key(&run) {
+        true => Ok(()),
+        false if Some(run) > ledger.published() => Err(Refusal::NotPublished),
+        false => Err(Refusal::NotKept),
+    }
+}
+
+/// Only Linux tells.
+fn peak_rss_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}

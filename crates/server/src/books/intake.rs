@@ -1,0 +1,89 @@
+//! The first step of saving: check a deposit, sync it, and say so in the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlock_charter::{Deposit, Receipt, Refusal};
+use tokio::sync::oneshot;
+
+use super::{Books, keys_of};
+use crate::ledger::{Motion, PENDING_A_SERVER, Summary};
+
+/// How long a firm is kept waiting before it is told to ask again.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// With this many books waiting for the log, further firms are told to come back.
+const MAX_UNLOGGED: usize = 1 << 16;
+/// Writes and entries that one firm may have under way.
+const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
+const BOOKS_AN_ENTRY: usize = 4096;
+/// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
+const ENTRIES_IN_FLIGHT: usize = 3;
+const ENTRY_GAP: Duration = Duration::from_millis(5);
+
+impl Books {
+    /// Saves a firm's book. The future must be polled to its end.
+    pub async fn save(&self, deposit: &Deposit) -> Result<Receipt, Refusal> {
+        let summary = self.vet(deposit)?;
+        self.shelve(&[(summary.key(), deposit.clone())]).await;
+
+        let (reply, receipt) = oneshot::channel();
+        self.shelf.lock().slots.entry(summary.key()).or_default().waiting.push((summary, reply));
+        if self.is_known_to_the_log(&summary) {
+            self.unpin(std::iter::once(summary.key()));
+        } else {
+            self.unlogged.update(|unlogged| unlogged.push(summary));
+        }
+        let answer = self.core.platform.within(PATIENCE, receipt).await.and_then(Result::ok);
+        answer.unwrap_or_else(|| {
+            self.core.replica.touch([summary.firm]);
+            Err(Refusal::NotYet)
+        })
+    }
+
+    /// Refuses all that can be refused before anything is written, the cheapest checks first.
+    fn vet(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
+        let (core, header) = (&self.core, &deposit.signed.header);
+        let (key, generation) = {
+            let ledger = core.replica.ledger.read();
+            let member = &ledger.firm(header.firm)?.member;
+            (member.key, member.generation)
+        };
+        if self.unlogged.read().len() >= MAX_UNLOGGED {
+            return Err(Refusal::Busy);
+        }
+        deposit.signed.verify(core.charter.id(), &key).map_err(|_| Refusal::Unauthorised)?;
+        header.check()?;
+        let summary = Summary::of(header, generation);
+        core.replica.ledger.read().verdict(&core.charter, &summary)?;
+        deposit.check(core.me)?;
+        let pins: u32 = self.shelf.lock().slots.range(keys_of(header.firm)).map(|(_, slot)| slot.pins).sum();
+        if pins >= MAX_PINS_A_FIRM { Err(Refusal::Busy) } else { Ok(summary) }
+    }
+
+    fn is_known_to_the_log(&self, summary: &Summary) -> bool {
+        let ledger = self.core.replica.ledger.read();
+        let firm = ledger.firm(summary.firm);
+        firm.is_ok_and(|firm| firm.book(summary.id).is_some() || firm.is_pending_at(self.core.me, summary.id))
+    }
+
+    /// Tells the log of the stored books, thousands under one signature.
+    pub(super) async fn log_stored(self: Arc<Self>) {
+        futures::future::join_all((0..ENTRIES_IN_FLIGHT).map(|_| self.log_batches())).await;
+    }
+
+    async fn log_batches(&self) {
+        loop {
+            self.unlogged.when(|unlogged| !unlogged.is_empty()).await;
+            self.core.platform.sleep(ENTRY_GAP).await;
+            let batch: Vec<_> = self
+                .unlogged
+                .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
+            if !batch.is_empty()
+                && let Some(ticket) = self.core.submit(&Motion::Stored(batch.clone()))
+            {
+                self.core.log.applied(ticket).await;
+            }
+            self.unpin(batch.iter().map(Summary::key));
+        }
+    }
+}

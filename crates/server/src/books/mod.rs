@@ -1,0 +1,170 @@
+//! The books on this server's disk, kept in step with the ledger.
+//!
+//! Saving has two steps. In `intake` a server syncs a firm's deposit and says so in the log. Once five
+//! have, the ledger admits the book, and only then does `tend` sign a receipt. `tend` also erases what
+//! the ledger no longer needs, and lists what it needs and we lack, which `repair` fetches.
+
+mod intake;
+mod repair;
+mod tend;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use gridlock_book::FirmTag;
+use gridlock_charter::{BookId, Deposit, Receipt, Refusal, decode, encode};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::oneshot;
+
+use crate::ledger::{BookKey, Summary};
+use crate::node::Core;
+use crate::store::{Batch, Store, StoreError};
+use crate::watched::Watched;
+
+const KEY_PREFIX: &[u8] = b"book/";
+/// Batches being repaired at once.
+const REPAIRERS: usize = 4;
+
+/// This server's books.
+pub struct Books {
+    core: Arc<Core>,
+    store: Arc<dyn Store>,
+    /// Taken after the ledger's lock, never before.
+    shelf: Mutex<Shelf>,
+    /// Books on disk of which the log has not been told.
+    unlogged: Watched<Vec<Summary>>,
+    /// Whether every book admitted before this server started is on its disk.
+    is_complete: Watched<bool>,
+}
+
+/// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
+/// disk sees them in the order in which they were decided.
+#[derive(Default)]
+struct Shelf {
+    slots: BTreeMap<BookKey, Slot>,
+    missing: BTreeSet<BookKey>,
+    /// The missing books, with when each was noticed or last tried. It may list some that have come.
+    repairs: VecDeque<(SystemTime, BookKey)>,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// The write has been synced.
+    is_durable: bool,
+    /// Writes and log entries under way, which must end before the book may be erased.
+    pins: u32,
+    /// Firms waiting for a receipt.
+    waiting: Vec<(Summary, oneshot::Sender<Result<Receipt, Refusal>>)>,
+}
+
+fn store_key((firm, id): BookKey) -> Vec<u8> {
+    [KEY_PREFIX, &firm.0.to_be_bytes(), &id.0].concat()
+}
+
+fn keys_of(firm: FirmTag) -> std::ops::RangeInclusive<BookKey> {
+    (firm, BookId([0; 32]))..=(firm, BookId([u8::MAX; 32]))
+}
+
+impl Books {
+    /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
+    pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
+        let keys = store.keys(KEY_PREFIX)?;
+        let (shelf, unlogged, is_complete) = Default::default();
+        let books = Self { core, store, shelf, unlogged, is_complete };
+        let check = |stored_under: &Vec<u8>| Ok(books.load(stored_under)?.map(|(key, _)| key));
+        let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
+        let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
+        drop(books.store.write(Batch::remove(damaged.map(|(key, _)| key))));
+        let on_disk = |key| (key, Slot { is_durable: true, ..Slot::default() });
+        books.shelf.lock().slots = intact.into_iter().flatten().map(on_disk).collect();
+        Ok(Arc::new(books))
+    }
+
+    /// The tasks that keep the books in step, by name. None of them ends.
+    pub fn tasks(self: &Arc<Self>) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
+        let mut tasks =
+            vec![("tend", self.clone().tend().boxed()), ("intake", self.clone().log_stored().boxed())];
+        tasks.extend((0..REPAIRERS).map(|_| ("repair", self.clone().repair().boxed())));
+        tasks
+    }
+
+    /// Whether this server has caught up with the log and holds all that was admitted before it started.
+    pub fn is_complete(&self) -> bool {
+        *self.is_complete.read()
+    }
+
+    /// Waits for [`Self::is_complete`].
+    pub async fn complete(&self) {
+        self.is_complete.when(|is_complete| *is_complete).await;
+    }
+
+    /// How many admitted books have yet to be fetched.
+    pub fn missing(&self) -> usize {
+        self.shelf.lock().missing.len()
+    }
+
+    /// Whether this book is on the disk.
+    pub fn holds(&self, key: BookKey) -> bool {
+        self.shelf.lock().slots.get(&key).is_some_and(|slot| slot.is_durable)
+    }
+
+    /// A book, checked against its id. One that has gone bad is fetched again.
+    pub fn get(&self, key: BookKey) -> Option<Deposit> {
+        if !self.holds(key) {
+            return None;
+        }
+        let found = self.load(&store_key(key)).ok().flatten();
+        if found.is_none()
+            && let Some(slot) = self.shelf.lock().slots.get_mut(&key)
+        {
+            tracing::warn!(book = %key.1, "a stored book is damaged");
+            slot.is_durable = false;
+            self.core.replica.touch([key.0]);
+        }
+        found.map(|(_, deposit)| deposit)
+    }
+
+    fn load(&self, stored_under: &[u8]) -> Result<Option<(BookKey, Deposit)>, StoreError> {
+        let deposit = self.store.get(stored_under)?.and_then(|bytes| decode::<Deposit>(&bytes).ok());
+        Ok(deposit.and_then(|deposit| {
+            let key = (deposit.signed.header.firm, deposit.signed.header.id());
+            (store_key(key) == stored_under && deposit.check(self.core.me).is_ok()).then_some((key, deposit))
+        }))
+    }
+
+    /// Puts checked deposits on the disk, and leaves a pin on each. If the write fails, the server stops
+    /// and this never returns.
+    async fn shelve(&self, deposits: &[(BookKey, Deposit)]) {
+        let encoded: Vec<_> = deposits.iter().map(|(key, deposit)| (*key, encode(deposit))).collect();
+        let written = {
+            let (mut shelf, mut batch) = (self.shelf.lock(), Batch::default());
+            for (key, bytes) in encoded {
+                let slot = shelf.slots.entry(key).or_default();
+                slot.pins += 1;
+                if !slot.is_durable {
+                    batch.0.push((store_key(key), Some(bytes.into())));
+                }
+            }
+            self.store.write(batch)
+        };
+        self.core.halt.unless(written.await).await;
+        let mut shelf = self.shelf.lock();
+        for (key, _) in deposits {
+            shelf.slots.entry(*key).or_default().is_durable = true;
+            shelf.missing.remove(key);
+        }
+    }
+
+    fn unpin(&self, keys: impl Iterator<Item = BookKey> + Clone) {
+        let mut shelf = self.shelf.lock();
+        for key in keys.clone() {
+            shelf.slots.entry(key).and_modify(|slot| slot.pins -= 1);
+        }
+        drop(shelf);
+        self.core.replica.touch(keys.map(|(firm, _)| firm));
+    }
+}

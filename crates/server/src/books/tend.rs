@@ -1,0 +1,118 @@
+//! Compares the shelf with the ledger, one firm at a time: signs receipts, erases, and lists repairs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{Admission, Receipt, Refusal};
+use tokio::sync::oneshot;
+
+use super::{Books, Shelf, keys_of, store_key};
+use crate::ledger::{BookKey, Ledger};
+use crate::store::Batch;
+
+/// Firms looked at under one hold of the locks, and so roughly the receipts under one signature.
+const FIRMS_A_TURN: usize = 2048;
+const TURN_GAP: Duration = Duration::from_millis(1);
+const COMPLETENESS_POLL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+struct Chores {
+    receipts: Vec<(Admission, oneshot::Sender<Result<Receipt, Refusal>>)>,
+    erase: Vec<BookKey>,
+}
+
+impl Books {
+    pub(super) async fn tend(self: Arc<Self>) {
+        // Before that, our ledger may be old, and we might erase what a newer one needs.
+        self.core.log.readmitted().await;
+        self.core.replica.touched.update(|touched| touched.everyone = true);
+        while self.take_turn() {
+            self.core.platform.sleep(TURN_GAP).await;
+        }
+        futures::join!(self.await_backlog(), async {
+            loop {
+                self.core.replica.touched.when(|touched| touched.everyone || !touched.firms.is_empty()).await;
+                self.take_turn();
+                self.core.platform.sleep(TURN_GAP).await;
+            }
+        });
+    }
+
+    /// Declares this server complete once the books that are missing now have come or are not needed.
+    async fn await_backlog(&self) {
+        let mut backlog: Vec<_> = self.shelf.lock().missing.iter().copied().collect();
+        tracing::info!(missing = backlog.len(), "compared the stored books with the ledger");
+        while let Some(last) = backlog.last() {
+            if self.shelf.lock().missing.contains(last) {
+                self.core.platform.sleep(COMPLETENESS_POLL).await;
+            } else {
+                backlog.pop();
+            }
+        }
+        tracing::info!("serving");
+        self.is_complete.update(|is_complete| *is_complete = true);
+    }
+
+    /// Looks at some of the touched firms. True if there may be more.
+    fn take_turn(&self) -> bool {
+        let core = &self.core;
+        if core.replica.touched.update(|touched| std::mem::take(&mut touched.everyone)) {
+            let everyone: Vec<_> = core.replica.ledger.read().firms().keys().copied().collect();
+            core.replica.touch(everyone);
+        }
+        let firms: Vec<_> = core
+            .replica
+            .touched
+            .update(|touched| std::iter::from_fn(|| touched.firms.pop_first()).take(FIRMS_A_TURN).collect());
+
+        let mut chores = Chores::default();
+        {
+            let (ledger, mut shelf) = (core.replica.ledger.read(), self.shelf.lock());
+            for &firm in &firms {
+                self.review_slots(&ledger, &mut shelf, firm, &mut chores);
+                self.review_missing(&ledger, &mut shelf, firm);
+            }
+            if !chores.erase.is_empty() {
+                // If this is lost, the next start erases them again.
+                drop(self.store.write(Batch::remove(chores.erase.into_iter().map(store_key))));
+            }
+        }
+        if !chores.receipts.is_empty() {
+            let (admissions, replies): (Vec<_>, Vec<_>) = chores.receipts.into_iter().unzip();
+            let receipts = Receipt::sign_batch(core.charter.id(), core.me, &core.key, &admissions);
+            for (reply, receipt) in replies.into_iter().zip(receipts) {
+                let _ = reply.send(Ok(receipt));
+            }
+        }
+        firms.len() == FIRMS_A_TURN
+    }
+
+    fn review_slots(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag, chores: &mut Chores) {
+        let Ok(firm) = ledger.firm(tag) else { return };
+        let erased = shelf.slots.extract_if(keys_of(tag), |&(_, id), slot| {
+            let is_needed = slot.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
+            for (summary, reply) in std::mem::take(&mut slot.waiting) {
+                match ledger.verdict(&self.core.charter, &summary) {
+                    Ok(Some(admission)) if slot.is_durable => chores.receipts.push((admission, reply)),
+                    Err(refusal) => _ = reply.send(Err(refusal)),
+                    Ok(_) if is_needed && !reply.is_closed() => slot.waiting.push((summary, reply)),
+                    Ok(_) => {}
+                }
+            }
+            !is_needed
+        });
+        let erased: Vec<_> = erased.map(|(key, _)| key).collect();
+        chores.erase.extend(erased);
+    }
+
+    fn review_missing(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag) {
+        let Ok(firm) = ledger.firm(tag) else { return };
+        shelf.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
+        for key in firm.books.iter().map(|book| book.summary.key()) {
+            if !shelf.slots.get(&key).is_some_and(|slot| slot.is_durable) && shelf.missing.insert(key) {
+                shelf.repairs.push_back((self.core.platform.now(), key));
+            }
+        }
+    }
+}

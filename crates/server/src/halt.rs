@@ -1,0 +1,47 @@
+//! Stopping the server. A server that is down costs time; one that carries on in doubt may cost more.
+
+use std::sync::Arc;
+
+use crate::store::StoreError;
+use crate::watched::Watched;
+
+/// Why a server stopped.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Halted {
+    /// A write failed, or a read that the server cannot do without.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The log readmitted another process with this server's key.
+    #[error("another process is running with this server's key; stop one of them")]
+    Superseded,
+    /// A task that must run for ever ended, which is a bug.
+    #[error("the {0} task ended unexpectedly")]
+    TaskEnded(&'static str),
+}
+
+/// A switch that any part of the server can throw.
+#[derive(Clone, Default)]
+pub struct Halt(Arc<Watched<Option<Halted>>>);
+
+impl Halt {
+    /// Stops the server. The first reason is the one reported.
+    pub fn because(&self, reason: impl Into<Halted>) {
+        self.0.update(|first| _ = first.get_or_insert(reason.into()));
+    }
+
+    /// The value, or else the server stops and this never returns.
+    pub async fn unless<T>(&self, outcome: Result<T, StoreError>) -> T {
+        match outcome {
+            Ok(value) => value,
+            Err(error) => {
+                self.because(error);
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Waits until the switch is thrown.
+    pub async fn reason(&self) -> Halted {
+        self.0.until(Clone::clone).await
+    }
+}

@@ -1,0 +1,180 @@
+//! One firm's page in the ledger: its key, its books, and which runs each of them is for.
+
+use gridlock_book::{FirmTag, Shape};
+use gridlock_charter::{BookHeader, BookId, Member, QUORUM, RunId, ServerId};
+use gridlock_runner::Servers;
+use serde::{Deserialize, Serialize};
+
+/// How many of one firm's books a server can vouch for at once. A further one displaces the oldest, so
+/// neither a firm nor a lying server can grow the ledger with books that never reach five.
+pub const PENDING_A_SERVER: usize = 2;
+
+/// Where a book is filed.
+pub type BookKey = (FirmTag, BookId);
+
+/// What the ledger needs to know of a book. Five servers must state it alike, so three honest ones have
+/// compared it with the signed header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The owner.
+    pub firm: FirmTag,
+    /// The book.
+    pub id: BookId,
+    /// The generation of the key that signed it.
+    pub generation: u32,
+    /// See [`BookHeader::sequence`].
+    pub sequence: u64,
+    /// See [`BookHeader::accounts_for`].
+    pub accounts_for: Option<RunId>,
+    /// Its padded size.
+    pub shape: Shape,
+}
+
+impl Summary {
+    /// Of a header whose signature by the key of `generation` has been checked.
+    pub fn of(header: &BookHeader, generation: u32) -> Self {
+        let BookHeader { firm, sequence, accounts_for, shape, .. } = *header;
+        Self { firm, id: header.id(), generation, sequence, accounts_for, shape }
+    }
+
+    /// Where the book is filed.
+    pub fn key(&self) -> BookKey {
+        (self.firm, self.id)
+    }
+}
+
+/// A book that the log has admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    /// The book.
+    pub summary: Summary,
+    /// The run that was open when it was admitted.
+    pub first_run: RunId,
+    /// The last run before it expires or its successor takes over.
+    pub last_run: RunId,
+}
+
+/// A firm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Firm {
+    /// As the operators enrolled it.
+    pub member: Member,
+    /// The sequence number of its newest admitted book.
+    pub sequence: u64,
+    /// Its books that a run or a kept statement still needs, oldest first.
+    pub books: Vec<Admitted>,
+    /// How many books were admitted for the first run of the newest.
+    replacements: u32,
+    /// The last run in which it had a book that is no longer kept.
+    last_erased_run: Option<RunId>,
+    /// Books that fewer than five servers have stored so far, oldest first.
+    pending: Vec<(Summary, Servers)>,
+}
+
+impl Firm {
+    pub(super) fn new(member: Member) -> Self {
+        Self {
+            member,
+            sequence: 0,
+            books: Vec::new(),
+            replacements: 0,
+            last_erased_run: None,
+            pending: Vec::new(),
+        }
+    }
+
+    /// Its book for `run`.
+    pub fn book_in(&self, run: RunId) -> Option<&Admitted> {
+        self.books.iter().rev().find(|book| (book.first_run..=book.last_run).contains(&run))
+    }
+
+    /// The book with this id, if it is admitted and kept.
+    pub fn book(&self, id: BookId) -> Option<&Admitted> {
+        self.books.iter().rev().find(|book| book.summary.id == id)
+    }
+
+    /// Whether `server`'s word that it has stored this book is still waiting for others.
+    pub fn is_pending_at(&self, server: ServerId, id: BookId) -> bool {
+        self.pending.iter().any(|(summary, holders)| summary.id == id && holders.contains(server))
+    }
+
+    /// The earlier runs whose setoffs `book` does not show, oldest first, with the book in each.
+    pub fn missed_by(&self, book: &Admitted) -> impl Iterator<Item = (RunId, &Admitted)> {
+        let runs = RunId::after(book.summary.accounts_for).0..book.first_run.0;
+        let earlier =
+            self.books.iter().flat_map(|old| (old.first_run.0..=old.last_run.0).map(move |run| (run, old)));
+        earlier.filter(move |(run, _)| runs.contains(run)).map(|(run, old)| (RunId(run), old))
+    }
+
+    /// The last run before `run` in which it had a book.
+    pub(super) fn last_run_before(&self, run: RunId) -> Option<RunId> {
+        let kept = self.books.iter().rev().find(|book| book.first_run < run);
+        kept.map(|book| book.last_run.min(RunId(run.0 - 1))).or(self.last_erased_run)
+    }
+
+    /// How many books have been admitted for `run`.
+    pub(super) fn books_sent_for(&self, run: RunId) -> u32 {
+        if self.books.last().is_some_and(|newest| newest.first_run == run) { self.replacements } else { 0 }
+    }
+
+    /// Counts one server's word that it has stored a book. True when that makes five.
+    pub(super) fn count_holder(&mut self, server: ServerId, summary: Summary) -> bool {
+        let place = self.pending.iter().position(|(pending, _)| *pending == summary).unwrap_or_else(|| {
+            self.pending.push((summary, Servers::default()));
+            self.pending.len() - 1
+        });
+        self.pending[place].1.insert(server);
+        let is_certified = self.pending[place].1.len() >= QUORUM;
+        let others = self
+            .pending
+            .iter()
+            .rev()
+            .filter(|(other, holders)| *other != summary && holders.contains(server));
+        if let Some(&(displaced, _)) = { others }.nth(PENDING_A_SERVER - 1) {
+            self.withdraw(server, |pending| *pending == displaced);
+        }
+        is_certified
+    }
+
+    /// Takes back what `server` said about the books that `which` picks.
+    pub(super) fn withdraw(&mut self, server: ServerId, which: impl Fn(&Summary) -> bool) {
+        self.pending.retain_mut(|(summary, holders)| {
+            if which(summary) {
+                *holders = holders.iter().filter(|&holder| holder != server).collect();
+            }
+            !holders.is_empty()
+        });
+    }
+
+    /// Makes a book the firm's newest, from the `open` run on.
+    pub(super) fn admit(&mut self, summary: Summary, open: RunId, expiry_runs: u32) {
+        self.replacements = self.books_sent_for(open) + 1;
+        self.books.pop_if(|newest| newest.first_run == open);
+        if let Some(earlier) = self.books.last_mut() {
+            earlier.last_run = earlier.last_run.min(RunId(open.0 - 1));
+        }
+        self.books.reserve_exact(1);
+        self.books.push(Admitted {
+            summary,
+            first_run: open,
+            last_run: RunId(open.0 + u64::from(expiry_runs) - 1),
+        });
+        self.sequence = summary.sequence;
+        self.pending.retain(|(pending, _)| pending.sequence > summary.sequence);
+        self.pending.shrink_to_fit();
+    }
+
+    /// Takes a new key or quota. What the old key still had under way is void.
+    pub(super) fn re_enrol(&mut self, member: Member) {
+        self.member = member;
+        self.pending.clear();
+    }
+
+    /// Drops the books that were in no run from `oldest_kept` on.
+    pub(super) fn erase_before(&mut self, oldest_kept: RunId) {
+        let ended = self.books.partition_point(|book| book.last_run < oldest_kept);
+        if let Some(last) = self.books.drain(..ended).next_back() {
+            self.last_erased_run = Some(last.last_run);
+        }
+    }
+}

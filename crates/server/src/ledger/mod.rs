@@ -1,0 +1,244 @@
+//! The ledger: what the log's entries add up to. It is a pure function of them, with no clock, disk or
+//! network, so all honest servers have the same one. It holds nothing secret.
+
+mod calendar;
+mod firm;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{
+    Admission, BookHeader, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Refusal, RunId,
+    ScheduleMode, ServerId,
+};
+use gridlock_runner::{RunEntry, RunState};
+use serde::{Deserialize, Serialize};
+
+pub use self::calendar::Calendar;
+pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, Summary};
+
+/// How many published runs a new book may leave out. Each adds an old book and a statement to the run.
+const MAX_BRIDGED_RUNS: u32 = 10;
+
+/// What a server can say in the log. Variants are only ever added at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Motion {
+    /// These books, and my seeds of them, are on my disk.
+    Stored(Vec<Summary>),
+    /// The operators have signed this.
+    Enrol(Endorsed<Enrolment>),
+    /// Five operators have signed this.
+    Close(Endorsed<EarlyClose>),
+    /// By my clock it is this many milliseconds after 1970.
+    Clock(i64),
+    /// My part in the run in progress.
+    Run(RunEntry),
+}
+
+/// What an entry may have changed.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Changed {
+    /// The pages of these firms.
+    Firms(Vec<FirmTag>),
+    /// Which runs are closed, or how far one has come.
+    Runs,
+    /// Anything.
+    Everything,
+}
+
+/// The cooperative's shared state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    firms: BTreeMap<FirmTag, Firm>,
+    calendar: Calendar,
+    /// The run for which books are being taken.
+    open: RunId,
+    /// How many firms have a book for it.
+    books_in_open: u64,
+    /// The runs that are closed, and waiting, in progress or still kept.
+    closed: BTreeMap<RunId, ScheduleMode>,
+    runs: RunState,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        let (firms, calendar, closed, runs) = Default::default();
+        Self { firms, calendar, open: RunId::FIRST, books_in_open: 0, closed, runs }
+    }
+}
+
+impl Ledger {
+    /// Applies what `author` said. Whatever is invalid, stale or repeated changes nothing.
+    pub fn apply(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
+        match motion {
+            Motion::Stored(books) => Changed::Firms(
+                books.iter().filter_map(|&book| self.count_stored(charter, author, book)).collect(),
+            ),
+            Motion::Enrol(batch) => {
+                let members = batch.check(charter).unwrap_or_default();
+                Changed::Firms(members.iter().filter_map(|member| self.enrol(member)).collect())
+            }
+            Motion::Close(request) => {
+                if request.message.run == self.open && request.verify(charter, QUORUM).is_ok() {
+                    self.close(request.message.mode);
+                }
+                Changed::Runs
+            }
+            Motion::Clock(now_ms) => {
+                if let Some(mode) = self.calendar.read(&charter.terms().schedule, author, now_ms) {
+                    self.close(mode);
+                }
+                Changed::Runs
+            }
+            Motion::Run(entry) => match self.runs.apply(charter, author, &entry) {
+                Some(published) => {
+                    self.erase_old_runs(charter, published);
+                    self.begin_next_run();
+                    Changed::Everything
+                }
+                None => Changed::Runs,
+            },
+        }
+    }
+
+    /// A server that has restarted may have lost its disk, so its word on pending books no longer counts.
+    pub fn readmit(&mut self, server: ServerId) {
+        self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
+    }
+
+    /// Where a book stands: admitted, `None` if five servers' word would admit it now, or refused.
+    pub fn verdict(&self, charter: &Charter, book: &Summary) -> Result<Option<Admission>, Refusal> {
+        let firm = self.firm(book.firm)?;
+        if let Some(admitted) = firm.book(book.id) {
+            let Summary { firm, id, sequence, .. } = admitted.summary;
+            return Ok(Some(Admission { firm, book: id, sequence, run: admitted.first_run }));
+        }
+        let limits = charter.limits();
+        let max_slots = firm.member.max_slots.min(limits.max_book_slots);
+        let bridged_runs = MAX_BRIDGED_RUNS.min(limits.statement_retention_runs);
+        let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(bridged_runs.into()));
+
+        if book.generation != firm.member.generation {
+            Err(Refusal::Unauthorised)
+        } else if book.sequence <= firm.sequence {
+            Err(Refusal::Superseded { newest: firm.sequence })
+        } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
+            Err(Invalid::Shape.into())
+        } else if book.shape.slots() > max_slots as usize {
+            Err(Refusal::OverQuota { max_slots })
+        } else if firm.books_sent_for(self.open) >= limits.max_books_a_run {
+            Err(Refusal::TooManyBooks)
+        } else if book.accounts_for > self.published() {
+            Err(Refusal::NotPublished)
+        } else if let Some(run) =
+            firm.last_run_before(first_bridged).filter(|&run| book.accounts_for < Some(run))
+        {
+            Err(Refusal::TooFarBehind { run })
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// Whether enrolling `member` would change anything.
+    pub fn would_enrol(&self, member: &Member) -> bool {
+        self.firms.get(&member.id.tag()).is_none_or(|firm| member.supersedes(&firm.member))
+    }
+
+    /// A firm's page.
+    pub fn firm(&self, tag: FirmTag) -> Result<&Firm, Refusal> {
+        self.firms.get(&tag).ok_or(Refusal::UnknownFirm)
+    }
+
+    /// All firms, in the order of their tags.
+    pub fn firms(&self) -> &BTreeMap<FirmTag, Firm> {
+        &self.firms
+    }
+
+    /// The run for which books are being taken.
+    pub fn open_run(&self) -> RunId {
+        self.open
+    }
+
+    /// How many books would be in it if it closed now.
+    pub fn books_in_open_run(&self) -> u64 {
+        self.books_in_open
+    }
+
+    /// The latest published run.
+    pub fn published(&self) -> Option<RunId> {
+        self.runs.published().keys().next_back().copied()
+    }
+
+    /// The run in progress, and the published ones.
+    pub fn runs(&self) -> &RunState {
+        &self.runs
+    }
+
+    /// When the open run closes.
+    pub fn calendar(&self) -> &Calendar {
+        &self.calendar
+    }
+
+    /// Five servers' word on one book is its availability certificate, and admits it.
+    fn count_stored(&mut self, charter: &Charter, author: ServerId, book: Summary) -> Option<FirmTag> {
+        if self.verdict(charter, &book) != Ok(None) {
+            return None;
+        }
+        let firm = self.firms.get_mut(&book.firm)?;
+        if !firm.count_holder(author, book) {
+            return None;
+        }
+        self.books_in_open += u64::from(firm.book_in(self.open).is_none());
+        firm.admit(book, self.open, charter.limits().book_expiry_runs);
+        Some(book.firm)
+    }
+
+    fn enrol(&mut self, member: &Member) -> Option<FirmTag> {
+        let tag = member.id.tag();
+        match self.firms.get_mut(&tag) {
+            Some(firm) if member.supersedes(&firm.member) => {
+                firm.re_enrol(member.clone());
+                return Some(tag);
+            }
+            Some(_) => {}
+            None => _ = self.firms.insert(tag, Firm::new(member.clone())),
+        }
+        None
+    }
+
+    /// From here on, admitted books are for the next run. That alone fixes this run's input.
+    fn close(&mut self, mode: ScheduleMode) {
+        self.closed.insert(self.open, mode);
+        self.open = self.open.next();
+        self.books_in_open =
+            self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
+        self.begin_next_run();
+    }
+
+    /// Each run starts from the statements of the one before, so they take turns.
+    fn begin_next_run(&mut self) {
+        let next = RunId::after(self.published());
+        if next < self.open {
+            self.runs.begin(next);
+        }
+    }
+
+    /// Ends the retention of old runs, except those that a book not yet cleared has missed.
+    fn erase_old_runs(&mut self, charter: &Charter, published: RunId) {
+        let retained =
+            RunId(published.next().0.saturating_sub(charter.limits().statement_retention_runs.into()));
+        let first_missed = self.firms.values().flat_map(|firm| {
+            let waiting = firm.books.iter().filter(|book| book.first_run > published);
+            waiting.filter_map(|book| Some(firm.missed_by(book).next()?.0))
+        });
+        let oldest_kept = first_missed.fold(retained, RunId::min);
+        let kept = self.closed.split_off(&oldest_kept);
+        for run in std::mem::replace(&mut self.closed, kept).into_keys() {
+            self.runs.forget(run);
+        }
+        self.firms.values_mut().for_each(|firm| firm.erase_before(oldest_kept));
+    }
+}

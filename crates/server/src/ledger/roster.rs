@@ -1,0 +1,35 @@
+//! What a closed run is made from.
+
+use gridlock_charter::{Charter, RunId, ScheduleMode};
+use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_runner::{Roster, Sources};
+
+use super::Ledger;
+
+impl Ledger {
+    /// The roster of the run in progress: each firm's newest book from before the close, and the
+    /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
+    pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {
+        self.runs.active().filter(|active| active.run == run)?;
+        let mode = match self.closed.get(&run)? {
+            ScheduleMode::Fixed => Mode::Fixed,
+            ScheduleMode::UntilOptimal => Mode::UNTIL_OPTIMAL,
+        };
+        let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
+            let book = firm.book_in(run)?;
+            let (history, earlier) = if book.first_run < run {
+                (History::Standing, vec![RunId(run.0 - 1)])
+            } else {
+                let (earlier, missed) =
+                    firm.missed_by(book).map(|(run, old)| (run, old.summary.shape)).unzip();
+                (History::New { missed }, earlier)
+            };
+            Some((
+                Participant { tag, shape: book.summary.shape, history },
+                Sources { book: book.summary.id, earlier },
+            ))
+        });
+        let (firms, sources) = entrants.unzip();
+        Some(Roster { job: Job { firms, mode, audited: charter.terms().auditor.is_some() }, sources })
+    }
+}

@@ -1,0 +1,23 @@
+//! One operator's server.
+//!
+//! From the bottom up: the `log` orders what the seven say, and the `ledger` is what that adds up to.
+//! `books` keeps the disk in step with the ledger, and the `api` answers firms from both. Together they
+//! are a `node`, which reaches clock, disk and network only through traits. `process` gives it real
+//! ones and a runner for the computation; the `simulation` in the tests gives it seeded, faulty ones.
+
+mod api;
+mod books;
+mod halt;
+mod ledger;
+mod log;
+mod node;
+mod peers;
+mod platform;
+mod process;
+mod replica;
+mod store;
+mod watched;
+
+pub use self::halt::Halted;
+pub use self::process::{ServerDir, ServerError, Settings, run};
+pub use self::store::StoreError;

@@ -1,0 +1,134 @@
+//! Whether this server may vote.
+//!
+//! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the
+//! log. So before anything about a view leaves a server, it writes that view to its disk: its *mark*.
+//! Peers keep the last signed vote that they saw from it. At every start it asks for those, and if it
+//! has no mark, or a vote lies beyond the mark, its disk is empty or old. It then only follows the log
+//! until that has readmitted it.
+//!
+//! That is enough. The readmission holds a fresh nonce, so the view that commits it had not ended when
+//! the server went down. All forgotten votes are for that view or earlier ones, and the server votes
+//! only in later ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use gridlock_charter::{QUORUM, ServerId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::snapshot::Manifest;
+use super::{Log, Query, Standing, simplex};
+use crate::peers;
+use crate::platform::Runtime;
+use crate::store::{Batch, Store, StoreError};
+
+const MARK_KEY: &[u8] = b"mark";
+const PROBE_LIMIT: Duration = Duration::from_secs(3);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_EVERY_WHILE_STARTING: Duration = Duration::from_millis(100);
+/// After four peers have reported, how long to wait for the other two.
+const LAST_REPORTS_GRACE: Duration = Duration::from_millis(300);
+/// How long to give the others to finish the views that we voted in.
+const JOURNAL_GRACE: Duration = Duration::from_secs(2);
+
+/// A peer's answer to [`Query::Report`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// The certificate of the newest final block that it knows.
+    pub certificate: Option<Bytes>,
+    /// The last vote that it has seen from the asker.
+    pub your_vote: Option<Bytes>,
+    /// The snapshots that it can serve.
+    pub snapshots: Vec<Manifest>,
+}
+
+/// Marks `store` as that of a server that has never voted. Only the founding may do this.
+pub fn found(store: &dyn Store) -> BoxFuture<'static, Result<(), StoreError>> {
+    store.write(Batch::put(MARK_KEY, encode(&0u64).into()))
+}
+
+impl Log {
+    /// Asks `peer` for its report, for ever.
+    pub(super) async fn probe(&self, peer: ServerId) {
+        loop {
+            let query = peers::Query::Log(Query::Report);
+            if let Some(report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
+                if let Some(certificate) = &report.certificate {
+                    self.hear_certificate(certificate);
+                }
+                self.reports.update(|reports| reports[peer.index()] = Some(report));
+            }
+            let is_settled = *self.standing.read() == Standing::Readmitted;
+            self.platform.sleep(if is_settled { PROBE_EVERY } else { PROBE_EVERY_WHILE_STARTING }).await;
+        }
+    }
+
+    /// Answers [`Query::Report`].
+    pub(super) fn report_to(&self, peer: ServerId) -> Report {
+        let certificate = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
+        let your_vote = self.witnessed.lock()[peer.index()].as_ref().map(|(_, vote)| vote.clone());
+        Report { certificate, your_vote, snapshots: self.snapshots.lock().clone() }
+    }
+
+    /// Votes, from the moment that it is safe.
+    pub(super) async fn vote(self: Arc<Self>, runtime: impl Runtime) {
+        self.reports.when(|reports| reports.iter().flatten().count() >= QUORUM - 1).await;
+        let all_six =
+            self.reports.when(|reports| reports.iter().flatten().count() == self.peers.all().count());
+        self.platform.within(LAST_REPORTS_GRACE, all_six).await;
+
+        if self.mark().is_none_or(|mark| mark < self.last_witnessed_view()) {
+            tracing::warn!("this disk is empty or old: following the log until it readmits this server");
+            // Gone for good, in case we restart among peers that have not seen the vote.
+            self.halt.unless(self.store.write(Batch::remove([MARK_KEY.into()])).await).await;
+            self.standing.update(|standing| *standing = Standing::Following);
+            self.standing.when(|standing| *standing == Standing::Readmitted).await;
+            let tip = self.position.read().tip;
+            self.halt.unless(simplex::drop_journal(&runtime).await).await;
+            self.raise_mark(tip.view).await;
+        } else {
+            self.standing.update(|standing| *standing = Standing::Voting);
+        }
+
+        // The journal of our votes matters only in views that are still open. If the others can finish
+        // those without us, we need not trust it. If they cannot, as when all restart, we must.
+        let mut may_use_journal = simplex::has_journal(&runtime).await;
+        loop {
+            let Some(mark) = self.mark() else {
+                return self.halt.because(StoreError::Damaged("the record of votes is gone".into()));
+            };
+            if !may_use_journal {
+                self.final_through(mark).await;
+            }
+            if self.platform.within(JOURNAL_GRACE, self.final_through(mark)).await.is_some() {
+                self.halt.unless(simplex::drop_journal(&runtime).await).await;
+            }
+            simplex::vote(&self, &runtime, mark).await;
+            tracing::error!("the journal of votes failed: voting again once the others have moved on");
+            may_use_journal = false;
+            self.platform.sleep(JOURNAL_GRACE).await;
+        }
+    }
+
+    fn mark(&self) -> Option<u64> {
+        decode(&self.store.get(MARK_KEY).ok()??).ok()
+    }
+
+    /// Returns once the disk says that this server may have spoken about `view`.
+    pub(super) async fn raise_mark(&self, view: u64) {
+        self.halt.unless(self.store.write(Batch::put(MARK_KEY, encode(&view).into())).await).await;
+    }
+
+    /// Only our own signature counts here, so no liar can make us sit out.
+    fn last_witnessed_view(&self) -> u64 {
+        let reports = self.reports.read();
+        let votes = reports.iter().flatten().filter_map(|report| report.your_vote.as_ref());
+        votes.filter_map(|vote| self.keys.view_of_own_vote(vote, &self.platform)).max().unwrap_or(0)
+    }
+
+    async fn final_through(&self, view: u64) {
+        self.finality.when(|newest| newest.as_ref().map_or(0, |finality| finality.block.view) >= view).await;
+    }
+}

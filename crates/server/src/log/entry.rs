@@ -1,0 +1,101 @@
+//! Entries, and the rule that applies each exactly once and in its author's order.
+//!
+//! Every start of a server begins a new *life*, named by a fresh nonce. Entry 0 of a life readmits the
+//! server, and voids whatever its earlier lives still had under way.
+
+use bytes::Bytes;
+use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId, Signable, Signature};
+use serde::{Deserialize, Serialize};
+
+/// The most that one entry can say.
+pub const MAX_PAYLOAD_BYTES: usize = 1536 << 10;
+
+/// Names one life of one server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    /// One more than the life before, so that an old readmission cannot be replayed.
+    pub number: u64,
+    /// Drawn at the start, so that a readmission proves the log to have moved since.
+    pub nonce: [u8; 16],
+}
+
+/// One server's signed contribution to the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    /// Who signed.
+    pub author: ServerId,
+    /// In which life.
+    pub life: Life,
+    /// Its place in that life.
+    pub index: u64,
+    /// What it says, which the log does not read.
+    pub payload: Bytes,
+    signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Authored(ServerId, Life, u64, Digest);
+
+impl Signable for Authored {
+    const NAMESPACE: &'static str = "gridlock v1 log entry";
+}
+
+impl Entry {
+    /// Signs an entry.
+    pub fn new(
+        charter: &Charter,
+        key: &SecretKey,
+        author: ServerId,
+        life: Life,
+        index: u64,
+        payload: Bytes,
+    ) -> Self {
+        let signature = key.sign(charter.id(), &Authored(author, life, index, Digest::of_bytes(&payload)));
+        Self { author, life, index, payload, signature }
+    }
+
+    /// Whether it is within the limit, and its author signed it.
+    pub fn is_genuine(&self, charter: &Charter) -> bool {
+        let authored = Authored(self.author, self.life, self.index, Digest::of_bytes(&self.payload));
+        self.payload.len() <= MAX_PAYLOAD_BYTES
+            && charter.operator(self.author).key.verify(charter.id(), &authored, &self.signature).is_ok()
+    }
+
+    /// An upper bound on its encoded length.
+    pub fn bytes(&self) -> usize {
+        self.payload.len() + 128
+    }
+}
+
+/// How far the log has come with one author.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Its current life.
+    pub life: Life,
+    /// The index of its next entry.
+    pub next: u64,
+}
+
+/// A [`Cursor`] for each server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursors([Cursor; SERVERS]);
+
+impl Cursors {
+    /// The cursor of `author`.
+    pub fn of(&self, author: ServerId) -> Cursor {
+        self.0[author.index()]
+    }
+
+    /// Moves past `entry` if it is its author's next. If not, the entry must be ignored.
+    pub fn advance(&mut self, entry: &Entry) -> bool {
+        let cursor = &mut self.0[entry.author.index()];
+        let is_next = match entry.index {
+            0 => entry.life.number == cursor.life.number + 1,
+            index => entry.life == cursor.life && index == cursor.next,
+        };
+        if is_next {
+            *cursor = Cursor { life: entry.life, next: entry.index + 1 };
+        }
+        is_next
+    }
+}

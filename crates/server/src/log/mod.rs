@@ -1,0 +1,294 @@
+//! The log: one order of signed entries on which all honest servers agree, whatever two others do.
+//!
+//! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
+//! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, and `amnesia`
+//! decides when a server that has just started may vote. Nothing here knows what entries mean.
+
+mod amnesia;
+mod blocks;
+mod entry;
+mod follow;
+mod queue;
+mod simplex;
+mod snapshot;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use gridlock_charter::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub use self::amnesia::found;
+use self::blocks::BlockId;
+pub use self::entry::MAX_PAYLOAD_BYTES;
+use self::entry::{Cursors, Entry};
+pub use self::queue::Ticket;
+use self::simplex::Channel;
+use crate::halt::Halt;
+use crate::peers::Peers;
+use crate::platform::{Platform, Runtime};
+use crate::store::{Store, StoreError};
+use crate::watched::Watched;
+
+const FINALITY_KEY: &[u8] = b"finality";
+const WITNESSED_KEY: &[u8] = b"witnessed";
+
+/// What the log drives. It must be deterministic, and take any payload without failing.
+pub trait Machine: Send + Sync {
+    /// `author` said `payload`.
+    fn apply(&self, author: ServerId, payload: &[u8]);
+    /// `server` has started anew, and may have lost anything.
+    fn readmit(&self, server: ServerId);
+    /// All of its state.
+    fn snapshot(&self) -> Vec<u8>;
+    /// Replaces all of its state.
+    fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError>;
+}
+
+/// What servers tell each other unasked.
+#[derive(Serialize, Deserialize)]
+pub enum Gossip {
+    /// A message of the consensus library.
+    Consensus(Channel, Bytes),
+    /// The sender's own entry, for whoever leads next.
+    Entry(Entry),
+    /// The sender's proposal.
+    Block(Bytes),
+}
+
+/// What servers ask each other about the log.
+#[derive(Serialize, Deserialize)]
+pub enum Query {
+    /// How far are you, and how far was I?
+    Report,
+    /// A block and those before it.
+    Blocks {
+        /// The first to send.
+        newest: BlockId,
+        /// Where to stop.
+        above_view: u64,
+    },
+    /// A piece of a snapshot.
+    Chunk {
+        /// The view of the snapshot's last block.
+        view: u64,
+        /// The hash of the piece.
+        digest: Digest,
+    },
+}
+
+/// How far a server has come since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is asking its peers whether its disk is current.
+    Checking,
+    /// Its disk is empty or old, so it does not vote.
+    Following,
+    /// Its disk is current, so it votes while it catches up.
+    Voting,
+    /// It has caught up, and the log takes its entries.
+    Readmitted,
+}
+
+/// How much of the log has been applied. The same on all servers after the same block.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Position {
+    tip: BlockId,
+    height: u64,
+    cursors: Cursors,
+    bytes_to_snapshot: u64,
+}
+
+/// A final block, and the five votes that prove it.
+#[derive(Clone)]
+struct Finality {
+    block: BlockId,
+    certificate: Bytes,
+}
+
+/// What a [`Log`] is made of.
+pub struct Parts {
+    pub charter: Arc<Charter>,
+    pub me: ServerId,
+    pub key: SecretKey,
+    pub platform: Platform,
+    pub peers: Arc<Peers>,
+    pub store: Arc<dyn Store>,
+    pub machine: Arc<dyn Machine>,
+    pub halt: Halt,
+    /// The least that the log grows between two snapshots. All seven must agree on it.
+    pub snapshot_every_bytes: u64,
+}
+
+/// One server's end of the log.
+pub struct Log {
+    charter: Arc<Charter>,
+    me: ServerId,
+    key: SecretKey,
+    keys: simplex::Keys,
+    platform: Platform,
+    peers: Arc<Peers>,
+    store: Arc<dyn Store>,
+    machine: Arc<dyn Machine>,
+    halt: Halt,
+    snapshot_every_bytes: u64,
+
+    standing: Watched<Standing>,
+    position: Watched<Position>,
+    moved_at: Mutex<SystemTime>,
+    finality: Watched<Option<Finality>>,
+    outbox: Mutex<queue::Outbox>,
+    mempool: Watched<queue::Mempool>,
+    recent: Watched<blocks::Recent>,
+    inboxes: simplex::Inboxes,
+    snapshots: Mutex<Vec<snapshot::Manifest>>,
+    storing_snapshot: tokio::sync::Mutex<()>,
+    reports: Watched<[Option<amnesia::Report>; SERVERS]>,
+    /// Each peer's last vote, and its view.
+    witnessed: Mutex<[Option<(u64, Bytes)>; SERVERS]>,
+}
+
+impl Log {
+    /// Restores the machine from the newest snapshot. The blocks since are applied once the tasks run.
+    pub fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
+        let Parts { charter, me, key, platform, peers, store, machine, halt, snapshot_every_bytes } = parts;
+        // Damage is best found now, while the store can still be swapped for an empty one.
+        store.keys(&[])?.iter().try_for_each(|key| store.get(key).map(drop))?;
+        let witnessed = store.get(WITNESSED_KEY)?.and_then(|bytes| decode(&bytes).ok());
+        let log = Self {
+            keys: simplex::Keys::new(&charter, &key),
+            standing: Watched::new(Standing::Checking),
+            position: Watched::new(Position {
+                tip: Self::genesis(&charter),
+                height: 0,
+                cursors: Cursors::default(),
+                bytes_to_snapshot: snapshot_every_bytes,
+            }),
+            moved_at: Mutex::new(platform.now()),
+            finality: Watched::default(),
+            outbox: Mutex::default(),
+            mempool: Watched::default(),
+            recent: Watched::default(),
+            inboxes: simplex::Inboxes::default(),
+            snapshots: Mutex::default(),
+            storing_snapshot: tokio::sync::Mutex::default(),
+            reports: Watched::default(),
+            witnessed: Mutex::new(witnessed.unwrap_or_default()),
+            charter,
+            me,
+            key,
+            platform,
+            peers,
+            store,
+            machine,
+            halt,
+            snapshot_every_bytes,
+        };
+        log.load_snapshot()?;
+        if let Some(certificate) = log.store.get(FINALITY_KEY)?.and_then(|bytes| decode(&bytes).ok()) {
+            log.hear_certificate(&certificate);
+        }
+        Ok(Arc::new(log))
+    }
+
+    /// The tasks that keep the log going, by name. None of them ends.
+    pub fn tasks(self: &Arc<Self>, runtime: impl Runtime) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
+        let (prober, author) = (self.clone(), self.clone());
+        let probe = async move {
+            join_all(prober.peers.all().map(|peer| prober.probe(peer))).await;
+        };
+        let send = async move {
+            author.standing.when(|standing| *standing != Standing::Checking).await;
+            let life = author.be_readmitted().await;
+            tracing::info!(
+                life = life.number,
+                height = author.height(),
+                "the log has readmitted this server"
+            );
+            author.standing.update(|standing| *standing = Standing::Readmitted);
+            author.keep_sending(life).await;
+        };
+        vec![
+            ("probe", probe.boxed()),
+            ("follow", self.clone().follow().boxed()),
+            ("send", send.boxed()),
+            ("vote", self.clone().vote(runtime).boxed()),
+        ]
+    }
+
+    /// Waits until this server has caught up and the log takes its entries.
+    pub async fn readmitted(&self) {
+        self.standing.when(|standing| *standing == Standing::Readmitted).await;
+    }
+
+    /// How many blocks have been applied.
+    pub fn height(&self) -> u64 {
+        self.position.read().height
+    }
+
+    /// For how long no block has been applied. Even an idle log adds two a second.
+    pub fn stalled_for(&self) -> Duration {
+        self.platform.since(*self.moved_at.lock())
+    }
+
+    /// Takes a peer's message.
+    pub fn hear(&self, from: ServerId, gossip: Gossip) {
+        match gossip {
+            Gossip::Consensus(channel, message) => {
+                if channel == Channel::Votes
+                    && let Some(view) = simplex::view_of(channel, &message)
+                {
+                    let last = &mut self.witnessed.lock()[from.index()];
+                    if last.as_ref().is_none_or(|(last_view, _)| view > *last_view) {
+                        *last = Some((view, message.clone()));
+                    }
+                }
+                self.inboxes.deliver(&self.keys, from, channel, message);
+            }
+            Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
+                self.mempool.update(|mempool| mempool.insert(entry));
+            }
+            Gossip::Entry(_) => {}
+            Gossip::Block(bytes) => self.hear_block(from, bytes),
+        }
+    }
+
+    /// Answers a peer.
+    pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
+        match query {
+            Query::Report => encode(&self.report_to(from)),
+            Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
+            Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
+        }
+    }
+
+    fn genesis(charter: &Charter) -> BlockId {
+        BlockId { view: 0, digest: Digest(charter.id().0) }
+    }
+
+    fn hear_certificate(&self, certificate: &Bytes) {
+        let known_view = self.finality.read().as_ref().map_or(0, |known| known.block.view);
+        if let Some(finality) = self.keys.finality(certificate, known_view, &self.platform) {
+            self.learn(finality);
+        }
+    }
+
+    fn learn(&self, finality: Finality) {
+        self.finality.update(|known| {
+            if known.as_ref().is_none_or(|known| known.block.view < finality.block.view) {
+                *known = Some(finality);
+            }
+        });
+    }
+
+    fn move_to(&self, position: Position) {
+        *self.moved_at.lock() = self.platform.now();
+        self.position.update(|current| *current = position);
+        self.mempool.update(|mempool| mempool.trim(&position.cursors));
+        self.recent.update(|recent| recent.trim(position.tip.view));
+    }
+}

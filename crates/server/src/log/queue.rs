@@ -1,0 +1,184 @@
+//! Entries on their way into the log. An author sends each to all, and again until it is applied, so
+//! any honest leader can include it and a leader that censors costs one turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridlock_charter::{SERVERS, ServerId};
+
+use super::entry::{Cursor, Cursors, Entry, Life};
+use super::{Gossip, Log};
+use crate::halt::Halted;
+
+/// What a server keeps of one author's entries, and so the most that an author has in flight.
+const WINDOW_BYTES: usize = 4 << 20;
+/// What an author lets pile up while the log is stalled.
+const OUTBOX_BYTES: usize = 64 << 20;
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+
+/// The entries that this server would propose.
+#[derive(Default)]
+pub struct Mempool([Waiting; SERVERS]);
+
+#[derive(Default)]
+struct Waiting {
+    life: Life,
+    entries: BTreeMap<u64, Entry>,
+    bytes: usize,
+}
+
+impl Mempool {
+    /// Adds a genuine entry that came from its author.
+    pub fn insert(&mut self, entry: Entry) {
+        let waiting = &mut self.0[entry.author.index()];
+        if waiting.life != entry.life {
+            *waiting = Waiting { life: entry.life, ..Waiting::default() };
+        }
+        waiting.bytes += entry.bytes();
+        if let Some(twin) = waiting.entries.insert(entry.index, entry) {
+            waiting.bytes -= twin.bytes();
+        }
+        while waiting.bytes > WINDOW_BYTES
+            && let Some((_, last)) = waiting.entries.pop_last()
+        {
+            waiting.bytes -= last.bytes();
+        }
+    }
+
+    /// Forgets what has been applied.
+    pub fn trim(&mut self, cursors: &Cursors) {
+        for (author, waiting) in ServerId::ALL.into_iter().zip(&mut self.0) {
+            let Cursor { life, next } = cursors.of(author);
+            while let Some(first) = waiting.entries.first_entry()
+                && waiting.life == life
+                && *first.key() < next
+            {
+                waiting.bytes -= first.remove().bytes();
+            }
+        }
+    }
+
+    /// The entries that follow `cursors`, up to `max_bytes`. Authors take turns, from `first` on.
+    pub fn select(&self, mut cursors: Cursors, first: ServerId, max_bytes: usize) -> Vec<Entry> {
+        let (mut selected, mut bytes) = (Vec::new(), 0);
+        loop {
+            let before = selected.len();
+            for author in ServerId::ALL.into_iter().cycle().skip(first.index()).take(SERVERS) {
+                let (waiting, cursor) = (&self.0[author.index()], cursors.of(author));
+                let index = if waiting.life == cursor.life { cursor.next } else { 0 };
+                if let Some(entry) = waiting.entries.get(&index)
+                    && bytes + entry.bytes() <= max_bytes
+                    && cursors.advance(entry)
+                {
+                    bytes += entry.bytes();
+                    selected.push(entry.clone());
+                }
+            }
+            if selected.len() == before {
+                return selected;
+            }
+        }
+    }
+}
+
+/// This server's own entries that have not been applied yet.
+#[derive(Default)]
+pub struct Outbox {
+    /// `None` until the log has readmitted this server.
+    life: Option<Life>,
+    next: u64,
+    entries: VecDeque<Entry>,
+    /// How many of `entries` have been sent.
+    sent: usize,
+}
+
+impl Outbox {
+    /// The entries that fit in the window and have not been sent.
+    fn take_unsent(&mut self) -> Vec<Entry> {
+        let mut bytes = 0;
+        let window = self.entries.iter().take_while(|entry| {
+            bytes += entry.bytes();
+            bytes <= WINDOW_BYTES
+        });
+        let unsent: Vec<_> = window.skip(self.sent).cloned().collect();
+        self.sent += unsent.len();
+        unsent
+    }
+}
+
+/// Stands for a submitted entry. Later entries have greater tickets, and are applied later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+impl Log {
+    /// Puts `payload` into the log, sooner or later. An equal payload that is still waiting stands for
+    /// it. Gives `None` before this server is readmitted, and when too much is waiting.
+    pub fn submit(&self, payload: Bytes) -> Option<Ticket> {
+        let mut outbox = self.outbox.lock();
+        let life = outbox.life?;
+        if let Some(twin) = outbox.entries.iter().find(|entry| entry.payload == payload) {
+            return Some(Ticket(twin.index));
+        }
+        let waiting_bytes: usize = outbox.entries.iter().map(Entry::bytes).sum();
+        if payload.len() > super::MAX_PAYLOAD_BYTES || waiting_bytes > OUTBOX_BYTES {
+            return None;
+        }
+        let index = outbox.next;
+        outbox.next += 1;
+        outbox.entries.push_back(Entry::new(&self.charter, &self.key, self.me, life, index, payload));
+        self.publish(outbox.take_unsent());
+        Some(Ticket(index))
+    }
+
+    /// Waits until this server has applied the entry.
+    pub async fn applied(&self, ticket: Ticket) {
+        self.position.when(|position| position.cursors.of(self.me).next > ticket.0).await;
+    }
+
+    /// Begins a new life, and returns once this server has applied its readmission. By then it has
+    /// applied everything that was committed before it started.
+    pub(super) async fn be_readmitted(&self) -> Life {
+        let nonce = self.platform.random();
+        loop {
+            let current = self.position.read().cursors.of(self.me).life;
+            if current.nonce == nonce {
+                *self.outbox.lock() = Outbox { life: Some(current), next: 1, ..Outbox::default() };
+                return current;
+            }
+            let life = Life { number: current.number + 1, nonce };
+            self.publish(vec![Entry::new(&self.charter, &self.key, self.me, life, 0, Bytes::new())]);
+            let moved = self.position.when(|position| position.cursors.of(self.me).life != current);
+            self.platform.within(RESEND_AFTER / 2, moved).await;
+        }
+    }
+
+    /// Slides the window as entries are applied, and sends it again when they are not.
+    pub(super) async fn keep_sending(&self, life: Life) {
+        let mut seen = Cursor { life, next: 1 };
+        loop {
+            let was_waiting = !self.outbox.lock().entries.is_empty();
+            let moved =
+                self.position.until(|position| Some(position.cursors.of(self.me)).filter(|&now| now != seen));
+            let moved = self.platform.within(RESEND_AFTER, moved).await;
+            let mut outbox = self.outbox.lock();
+            match moved {
+                Some(now) if now.life != life => return self.halt.because(Halted::Superseded),
+                Some(now) => seen = now,
+                None if was_waiting => outbox.sent = 0,
+                None => {}
+            }
+            while outbox.entries.pop_front_if(|entry| entry.index < seen.next).is_some() {
+                outbox.sent = outbox.sent.saturating_sub(1);
+            }
+            self.publish(outbox.take_unsent());
+        }
+    }
+
+    fn publish(&self, entries: Vec<Entry>) {
+        for entry in entries {
+            self.peers.tell(self.peers.all(), &Gossip::Entry(entry.clone()));
+            self.mempool.update(|mempool| mempool.insert(entry));
+        }
+    }
+}

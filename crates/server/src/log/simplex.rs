@@ -1,0 +1,355 @@
+//! All that knows which consensus library we use: commonware's Simplex (after Chan and Pass, 2023).
+//! It agrees on a chain of hashes, and calls back to have blocks made and checked.
+
+use std::convert::Infallible;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{self, Activity, Attributable};
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, Plan, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, Round, ViewDelta};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
+use commonware_cryptography::Sha256;
+use commonware_cryptography::blake3::Digest as Payload;
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Receiver, Recipients};
+use commonware_parallel::Sequential;
+use commonware_runtime::buffer::paged::CacheRef;
+use commonware_runtime::{IoBuf, IoBufs};
+use commonware_utils::channel::ring;
+use commonware_utils::ordered::Set;
+use commonware_utils::{NZDuration, NZU16, NZUsize};
+use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::blocks::BlockId;
+use super::{Finality, Gossip, Log};
+use crate::platform::{Platform, Runtime};
+use crate::store::StoreError;
+
+/// What a dead leader costs, until the others notice its silence and skip its turns.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(1200);
+const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
+const SKIP_AFTER_SILENCE: Duration = Duration::from_secs(3);
+/// Messages queued from one channel. More are dropped, and the protocol sends them again.
+const QUEUE: NonZeroUsize = NZUsize!(4096);
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+const JOURNAL: &str = "votes";
+
+type Vote = types::Vote<Scheme, Payload>;
+type Certificate = types::Certificate<Scheme, Payload>;
+type Finalization = types::Finalization<Scheme, Payload>;
+type Context = types::Context<Payload, PublicKey>;
+
+/// The library's three streams of messages.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Single votes.
+    Votes,
+    /// Five votes together.
+    Certificates,
+    /// Requests for missing certificates, and their answers.
+    Backfill,
+}
+
+/// The charter's keys, as the library wants them.
+pub struct Keys {
+    scheme: Scheme,
+    servers: [PublicKey; SERVERS],
+}
+
+impl Keys {
+    /// `key` must be one of the charter's.
+    pub fn new(charter: &Charter, key: &SecretKey) -> Self {
+        let servers = ServerId::ALL.map(|server| {
+            PublicKey::decode(charter.operator(server).key.0.to_vec()).expect("charters check keys")
+        });
+        let key = PrivateKey::decode(key.expose_bytes().to_vec()).expect("any 32 bytes are a key");
+        let namespace = [&b"gridlock v1 log "[..], &charter.id().0].concat();
+        let scheme = Scheme::signer(&namespace, Set::from_iter_dedup(servers.clone()), key);
+        Self { scheme: scheme.expect("the key is an operator's"), servers }
+    }
+
+    /// The view of a vote that this server really signed.
+    pub fn view_of_own_vote(&self, vote: &Bytes, platform: &Platform) -> Option<u64> {
+        let vote = Vote::decode(vote.clone()).ok()?;
+        let rng = &mut ChaCha20Rng::from_seed(platform.random());
+        let (signer, is_signed) = match &vote {
+            Vote::Notarize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
+            Vote::Nullify(vote) => (vote.signer(), vote.verify::<_, Payload>(rng, &self.scheme, &Sequential)),
+            Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
+        };
+        (is_signed && self.scheme.me().is_some_and(|me| me.index() == signer)).then(|| vote.view().get())
+    }
+
+    /// What a certificate makes final, if that is after `above_view` and five have signed.
+    pub fn finality(&self, certificate: &Bytes, above_view: u64, platform: &Platform) -> Option<Finality> {
+        let finalization = Finalization::decode_cfg(certificate.clone(), &SERVERS).ok()?;
+        let rng = &mut ChaCha20Rng::from_seed(platform.random());
+        (finalization.view().get() > above_view && finalization.verify(rng, &self.scheme, &Sequential))
+            .then(|| finality(&finalization))
+    }
+}
+
+fn finality(finalization: &Finalization) -> Finality {
+    let block = block_id(finalization.view().get(), finalization.proposal.payload);
+    Finality { block, certificate: finalization.encode() }
+}
+
+fn block_id(view: u64, payload: Payload) -> BlockId {
+    BlockId { view, digest: Digest(payload.0) }
+}
+
+/// The view that a vote or a certificate is about. Nothing is verified.
+pub fn view_of(channel: Channel, message: &Bytes) -> Option<u64> {
+    match channel {
+        Channel::Votes => Some(Vote::decode(message.clone()).ok()?.view().get()),
+        Channel::Certificates => Some(Certificate::decode_cfg(message.clone(), &SERVERS).ok()?.view().get()),
+        Channel::Backfill => None,
+    }
+}
+
+/// Whether there is a journal of this server's votes.
+pub async fn has_journal(runtime: &impl Runtime) -> bool {
+    runtime.scan(JOURNAL).await.is_ok_and(|files| !files.is_empty())
+}
+
+/// Erases the journal of this server's votes.
+pub async fn drop_journal(runtime: &impl Runtime) -> Result<(), StoreError> {
+    match runtime.remove(JOURNAL, None).await {
+        Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
+        Err(error) => Err(StoreError::Failed(error.to_string())),
+    }
+}
+
+/// Votes in the views after the newest final block. Returns only if the library gives up.
+pub async fn vote(log: &Arc<Log>, runtime: &impl Runtime, mark: u64) {
+    let newest = log.finality.read().clone();
+    let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
+        Some(finalization) => Floor::Finalized(finalization),
+        None => Floor::Genesis(Payload(Log::genesis(&log.charter).digest.0)),
+    };
+    let config = simplex::Config {
+        scheme: log.keys.scheme.clone(),
+        elector: RoundRobin::<Sha256>::default(),
+        blocker: Callbacks(log.clone()),
+        automaton: Callbacks(log.clone()),
+        relay: Callbacks(log.clone()),
+        reporter: Callbacks(log.clone()),
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: JOURNAL.into(),
+        mailbox_size: QUEUE,
+        epoch: Epoch::zero(),
+        floor,
+        replay_buffer: NZUsize!(1 << 16),
+        write_buffer: NZUsize!(1 << 16),
+        page_cache: CacheRef::new(NZU16!(1024), NZUsize!(64)),
+        leader_timeout: LEADER_TIMEOUT,
+        certification_timeout: VIEW_TIMEOUT,
+        timeout_retry: Duration::from_secs(1),
+        view_retention: ViewDelta::new(16),
+        skip: SkipPolicy::Enabled { timeout: SKIP_AFTER_SILENCE, budget: SkipBudget::Participants },
+        fetch_timeout: NZDuration!(Duration::from_secs(1)),
+        fetch_retry_delay: Duration::from_millis(100),
+        forward: ForwardPolicy::Disabled,
+    };
+    let (outgoing, to_send) = mpsc::channel(QUEUE.get());
+    let mut inboxes = Vec::new();
+    let [votes, certificates, backfill] =
+        [Channel::Votes, Channel::Certificates, Channel::Backfill].map(|channel| {
+            let (inbox, incoming) = mpsc::channel(QUEUE.get());
+            inboxes.push(inbox);
+            (
+                Outgoing { log: log.clone(), channel, queue: outgoing.clone(), to: Vec::new() },
+                Incoming(incoming),
+            )
+        });
+    *log.inboxes.0.lock() = inboxes;
+    let engine = simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
+    tokio::select! {
+        biased;
+        _ = engine => {}
+        () = send_behind_mark(log, to_send, mark) => {}
+    }
+}
+
+/// Lets nothing out about a view until the mark on disk has reached it. See [`super::amnesia`].
+async fn send_behind_mark(
+    log: &Log,
+    mut to_send: mpsc::Receiver<(Channel, Vec<ServerId>, Bytes)>,
+    mut mark: u64,
+) {
+    while let Some((channel, to, message)) = to_send.recv().await {
+        if let Some(view) = view_of(channel, &message).filter(|&view| view > mark) {
+            log.raise_mark(view).await;
+            mark = view;
+        }
+        log.peers.tell(to, &Gossip::Consensus(channel, message));
+    }
+}
+
+/// Where peers' messages go while this server votes.
+#[derive(Default)]
+pub struct Inboxes(parking_lot::Mutex<Vec<mpsc::Sender<(PublicKey, IoBuf)>>>);
+
+impl Inboxes {
+    /// Hands a message to the library, or drops it.
+    pub fn deliver(&self, keys: &Keys, from: ServerId, channel: Channel, message: Bytes) {
+        if let Some(inbox) = self.0.lock().get(channel as usize)
+            && message.len() <= MAX_MESSAGE_BYTES
+        {
+            let _ = inbox.try_send((keys.servers[from.index()].clone(), message.into()));
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Callbacks(Arc<Log>);
+
+impl Callbacks {
+    /// Works out an answer in the background, until the library no longer wants it.
+    fn answer<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (mut reply, answer) = oneshot::channel();
+        drop(self.0.platform.spawn(async move {
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                value = work => drop(reply.send(value)),
+            }
+        }));
+        answer
+    }
+}
+
+impl Automaton for Callbacks {
+    type Context = Context;
+    type Digest = Payload;
+
+    async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
+        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(async move { Payload(log.propose(context.view().get(), parent).await.0) })
+    }
+
+    async fn verify(&mut self, context: Context, payload: Payload) -> oneshot::Receiver<bool> {
+        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(async move { log.approve(block_id(context.view().get(), payload), parent).await })
+    }
+}
+
+impl CertifiableAutomaton for Callbacks {
+    async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
+        let log = self.0.clone();
+        self.answer(async move {
+            log.secure(block_id(round.view().get(), payload)).await;
+            true
+        })
+    }
+}
+
+impl Relay for Callbacks {
+    type Digest = Payload;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A block is sent as it is made, and whoever misses it asks.
+    fn broadcast(&mut self, _: Payload, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Callbacks {
+    type Activity = Activity<Scheme, Payload>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        if let Activity::Finalization(finalization) = activity {
+            self.0.learn(finality(&finalization));
+        }
+        Feedback::Ok
+    }
+}
+
+/// Nobody is ever shut out: there are only seven, and a faulty one may be mended.
+impl Blocker for Callbacks {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        let server = ServerId::ALL.into_iter().find(|server| self.0.keys.servers[server.index()] == peer);
+        tracing::warn!(server = server.map(ServerId::get), "a server broke the rules of the log");
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NZUsize!(1)).1
+    }
+}
+
+#[derive(Clone)]
+struct Outgoing {
+    log: Arc<Log>,
+    channel: Channel,
+    queue: mpsc::Sender<(Channel, Vec<ServerId>, Bytes)>,
+    to: Vec<ServerId>,
+}
+
+impl LimitedSender for Outgoing {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self, SystemTime> {
+        let is_named = |peer: &ServerId| match &recipients {
+            Recipients::All => true,
+            Recipients::Some(keys) => keys.contains(&self.log.keys.servers[peer.index()]),
+            Recipients::One(key) => *key == self.log.keys.servers[peer.index()],
+        };
+        Ok(Self { to: self.log.peers.all().filter(is_named).collect(), ..self.clone() })
+    }
+}
+
+impl CheckedSender for Outgoing {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.to.iter().map(|peer| self.log.keys.servers[peer.index()].clone()).collect()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let message = Bytes::copy_from_slice(message.into().coalesce().as_ref());
+        match self.queue.try_send((self.channel, self.to, message)) {
+            Ok(()) => Unreliable::new(Feedback::Ok),
+            Err(_) => Unreliable::rejected(),
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Incoming(mpsc::Receiver<(PublicKey, IoBuf)>);
+
+impl Receiver for Incoming {
+    type Error = Infallible;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Infallible> {
+        match self.0.recv().await {
+            Some(message) => Ok(message),
+            None => std::future::pending().await,
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        QUEUE
+    }
+}

@@ -1,0 +1,146 @@
+//! One server, apart from its sockets, its files and its part in a run's computation.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_all;
+use gridlock_charter::{Charter, SecretKey, ServerId, decode, encode};
+
+use crate::books::Books;
+use crate::halt::{Halt, Halted};
+use crate::ledger::Motion;
+use crate::log::{self, Log, Ticket};
+use crate::peers::{Peers, Query, Transport};
+use crate::platform::{Platform, Runtime};
+use crate::replica::Replica;
+use crate::store::{Store, StoreError};
+
+const CLOCK_POLL: Duration = Duration::from_millis(100);
+
+/// What a [`Node`] is made of.
+pub struct Parts {
+    /// The cooperative.
+    pub charter: Arc<Charter>,
+    /// Which of the seven this is.
+    pub me: ServerId,
+    /// The key that the charter lists for it.
+    pub key: SecretKey,
+    /// Time, tasks and randomness.
+    pub platform: Platform,
+    /// The way to the other six.
+    pub transport: Arc<dyn Transport>,
+    /// For the log. It is apart from the books, so that votes do not queue behind those.
+    pub log_store: Arc<dyn Store>,
+    /// For the books.
+    pub book_store: Arc<dyn Store>,
+    /// The least that the log grows between two snapshots. All seven must agree on it.
+    pub snapshot_every_bytes: u64,
+}
+
+/// What all parts of a server share.
+pub struct Core {
+    pub charter: Arc<Charter>,
+    pub me: ServerId,
+    pub key: SecretKey,
+    pub platform: Platform,
+    pub peers: Arc<Peers>,
+    pub replica: Arc<Replica>,
+    pub log: Arc<Log>,
+    pub halt: Halt,
+}
+
+impl Core {
+    /// Puts a motion into the log, sooner or later. See [`Log::submit`].
+    pub fn submit(&self, motion: &Motion) -> Option<Ticket> {
+        self.log.submit(encode(motion).into())
+    }
+
+    /// Tells the log when the cutoff has passed by this machine's clock.
+    async fn keep_time(self: Arc<Self>) {
+        let schedule = &self.charter.terms().schedule;
+        loop {
+            self.platform.sleep(CLOCK_POLL).await;
+            let now_ms = self.platform.unix_ms();
+            let is_wanted = self.replica.ledger.read().calendar().wants(schedule, self.me, now_ms);
+            if is_wanted && let Some(ticket) = self.submit(&Motion::Clock(now_ms)) {
+                self.log.applied(ticket).await;
+            }
+        }
+    }
+}
+
+/// Which store could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The log's.
+    #[error("the log: {0}")]
+    Log(StoreError),
+    /// The books'.
+    #[error("the books: {0}")]
+    Books(StoreError),
+}
+
+/// A server.
+#[derive(Clone)]
+pub struct Node {
+    pub core: Arc<Core>,
+    pub books: Arc<Books>,
+}
+
+impl Node {
+    /// Reads the disk. Nothing is sent before [`Self::run`].
+    pub fn open(parts: Parts) -> Result<Self, OpenError> {
+        let Parts { charter, me, key, platform, transport, log_store, book_store, snapshot_every_bytes } =
+            parts;
+        let peers = Arc::new(Peers::new(me, transport, platform.clone()));
+        let replica = Arc::new(Replica::new(charter.clone()));
+        let halt = Halt::default();
+        let log = Log::open(log::Parts {
+            charter: charter.clone(),
+            me,
+            key: key.clone(),
+            platform: platform.clone(),
+            peers: peers.clone(),
+            store: log_store,
+            machine: replica.clone(),
+            halt: halt.clone(),
+            snapshot_every_bytes,
+        });
+        let log = log.map_err(OpenError::Log)?;
+        let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt });
+        let books = Books::open(core.clone(), book_store).map_err(OpenError::Books)?;
+        Ok(Self { core, books })
+    }
+
+    /// Runs the server until it cannot go on.
+    pub async fn run(&self, runtime: impl Runtime) -> Halted {
+        let mut tasks = self.core.log.tasks(runtime);
+        tasks.extend(self.books.tasks());
+        tasks.push(("clock", self.core.clone().keep_time().boxed()));
+        let running =
+            tasks.into_iter().map(|(name, task)| self.core.platform.spawn(task).map(move |()| name));
+        tokio::select! {
+            biased;
+            reason = self.core.halt.reason() => reason,
+            (name, ..) = select_all(running) => Halted::TaskEnded(name),
+        }
+    }
+
+    /// Takes what [`Transport::tell`] sent from an authenticated peer.
+    pub fn hear(&self, from: ServerId, message: &[u8]) {
+        if let Ok(gossip) = decode(message) {
+            self.core.log.hear(from, gossip);
+        }
+    }
+
+    /// Answers what [`Transport::ask`] sent from an authenticated peer. A server does so even while it
+    /// catches up: its peers check all that they get, and when all restart somebody has to go first.
+    pub fn answer(&self, from: ServerId, query: &[u8]) -> Vec<u8> {
+        match decode(query) {
+            Ok(Query::Log(query)) => self.core.log.answer(from, query),
+            Ok(Query::Books { keys, contents }) => encode(&self.books.copies_for(from, &keys, contents)),
+            Err(_) => Vec::new(),
+        }
+    }
+}

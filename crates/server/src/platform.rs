@@ -1,0 +1,108 @@
+//! Time, tasks and randomness. A server gets them from here alone, so that the same code runs for
+//! real and under the seeded simulator.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand_chacha::rand_core::CryptoRng;
+
+/// What a server runs on: commonware's tokio runtime, or its deterministic one.
+pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
+
+impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
+
+/// A handle to the runtime that hides which one it is.
+#[derive(Clone)]
+pub struct Platform {
+    runtime: Arc<dyn Erased>,
+    skew_s: i64,
+}
+
+impl Platform {
+    /// Tasks spawned through this handle end when the task that owns `runtime` does.
+    pub fn new(runtime: impl Runtime) -> Self {
+        let random = Mutex::new(runtime.child("random"));
+        Self { runtime: Arc::new(Wrapped { runtime, random }), skew_s: 0 }
+    }
+
+    /// The same platform with a calendar that is wrong by `skew_s`, as a real machine's may be.
+    #[cfg(test)]
+    pub fn with_skew(self, skew_s: i64) -> Self {
+        Self { skew_s, ..self }
+    }
+
+    /// For measuring intervals.
+    pub fn now(&self) -> SystemTime {
+        self.runtime.now()
+    }
+
+    /// The time since `then`, or zero if the clock was set back.
+    pub fn since(&self, then: SystemTime) -> Duration {
+        self.now().duration_since(then).unwrap_or_default()
+    }
+
+    /// What this machine believes the date to be, in milliseconds since 1970.
+    pub fn unix_ms(&self) -> i64 {
+        self.since(SystemTime::UNIX_EPOCH).as_millis() as i64 + 1000 * self.skew_s
+    }
+
+    /// Resolves after `duration`.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.runtime.sleep(duration)
+    }
+
+    /// Gives up on `future` after `limit`.
+    pub async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.sleep(limit) => None,
+        }
+    }
+
+    /// Starts `task`. The returned future resolves when it ends or panics, and may be dropped.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> BoxFuture<'static, ()> {
+        self.runtime.spawn(task.boxed())
+    }
+
+    /// Unpredictable bytes.
+    pub fn random<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.runtime.fill(&mut bytes);
+        bytes
+    }
+}
+
+trait Erased: Send + Sync {
+    fn now(&self) -> SystemTime;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
+    fn fill(&self, bytes: &mut [u8]);
+}
+
+struct Wrapped<R> {
+    runtime: R,
+    random: Mutex<R>,
+}
+
+impl<R: Runtime> Erased for Wrapped<R> {
+    fn now(&self) -> SystemTime {
+        self.runtime.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.runtime.sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        self.runtime.child("task").spawn(|_| task).map(drop).boxed()
+    }
+
+    fn fill(&self, bytes: &mut [u8]) {
+        self.random.lock().fill_bytes(bytes);
+    }
+}

@@ -1,0 +1,206 @@
+//! A server's directory.
+//!
+//! ```text
+//! identity.key    its secret key; apart from data/, so that it outlives a lost disk
+//! operator.toml   its public entry, from which the charter is assembled
+//! charter.toml    the cooperative's charter
+//! server.toml     this operator's own settings, if any
+//! pid             the process id, locked while the server runs
+//! data/           all that it stores, and can fetch again from its peers
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use gridlock_charter::{Charter, Operator, SecretKey};
+
+use super::{ServerError, Settings};
+use crate::log;
+use crate::store::FjallStore;
+
+/// The parts of `data/`.
+#[derive(Clone, Copy)]
+pub(super) enum Data {
+    /// Blocks and snapshots.
+    Log,
+    /// The consensus library's journal.
+    Votes,
+    /// Deposits.
+    Books,
+    /// Checkpoints and results.
+    Runs,
+}
+
+impl Data {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Votes => "votes",
+            Self::Books => "books",
+            Self::Runs => "runs",
+        }
+    }
+}
+
+/// Where one server lives.
+#[derive(Clone, Debug)]
+pub struct ServerDir(PathBuf);
+
+impl ServerDir {
+    /// Nothing is read or written yet.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The secret key's file.
+    pub fn key_path(&self) -> PathBuf {
+        self.0.join("identity.key")
+    }
+
+    /// The file that holds this operator's entry for the charter.
+    pub fn operator_path(&self) -> PathBuf {
+        self.0.join("operator.toml")
+    }
+
+    /// Where the charter must be put.
+    pub fn charter_path(&self) -> PathBuf {
+        self.0.join("charter.toml")
+    }
+
+    /// The settings' file.
+    pub fn settings_path(&self) -> PathBuf {
+        self.0.join("server.toml")
+    }
+
+    /// The file that holds the process id.
+    pub fn pid_path(&self) -> PathBuf {
+        self.0.join("pid")
+    }
+
+    /// The directory of all that the server stores.
+    pub fn data_path(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// Founds a server: a new key, and data that says it has never voted. The addresses are those for
+    /// firms, for peers and for runs.
+    pub fn init(&self, name: &str, addresses: [String; 3]) -> Result<Operator, ServerError> {
+        if self.key_path().exists() {
+            return Err(ServerError::AlreadyFounded(self.0.clone()));
+        }
+        self.make_data_dir()?;
+        let store = FjallStore::open(&self.data(Data::Log))?;
+        futures::executor::block_on(log::found(&store))?;
+
+        let key = SecretKey::generate();
+        let [address, peer_address, run_address] = addresses;
+        let operator = Operator { name: name.into(), key: key.public(), address, peer_address, run_address };
+        write_toml(&self.operator_path(), &operator)?;
+        key.save(&self.key_path()).map_err(at(&self.key_path()))?;
+        File::open(&self.0).and_then(|dir| dir.sync_all()).map_err(at(&self.0))?;
+        Ok(operator)
+    }
+
+    /// Prepares an empty `data/`, from which the server will catch up before it votes or answers.
+    /// Whatever is left of the old one is kept aside until then.
+    pub fn recover(&self) -> Result<(), ServerError> {
+        self.key()?;
+        let _lock = self.lock()?;
+        self.make_data_dir()?;
+        [Data::Log, Data::Votes, Data::Books, Data::Runs]
+            .into_iter()
+            .try_for_each(|part| self.set_aside(part))
+    }
+
+    /// The server's secret key.
+    pub fn key(&self) -> Result<SecretKey, ServerError> {
+        SecretKey::load(&self.key_path()).map_err(|source| ServerError::Key { path: self.key_path(), source })
+    }
+
+    /// The charter.
+    pub fn charter(&self) -> Result<Charter, ServerError> {
+        let path = self.charter_path();
+        Charter::load(&path).map_err(|source| ServerError::Charter { path, source: Box::new(source) })
+    }
+
+    /// The settings, or the defaults if there is no such file.
+    pub fn settings(&self) -> Result<Settings, ServerError> {
+        let path = self.settings_path();
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Settings::default()),
+            text => toml::from_str(&text.map_err(at(&path))?).map_err(io::Error::other).map_err(at(&path)),
+        }
+    }
+
+    /// Replaces the settings.
+    pub fn write_settings(&self, settings: &Settings) -> Result<(), ServerError> {
+        write_toml(&self.settings_path(), settings)
+    }
+
+    /// Makes this process the directory's only user for as long as the file is open, and says so in it.
+    pub(super) fn claim(&self) -> Result<File, ServerError> {
+        let mut file = self.lock()?;
+        let pid = format!("{}\n", std::process::id());
+        let written = file.write_all(pid.as_bytes()).and_then(|()| file.set_len(pid.len() as u64));
+        written.map_err(at(&self.pid_path()))?;
+        Ok(file)
+    }
+
+    fn lock(&self) -> Result<File, ServerError> {
+        let path = self.pid_path();
+        let file = File::options().write(true).create(true).truncate(false).open(&path).map_err(at(&path))?;
+        // A process that has just been killed may take a moment to let go.
+        for _ in 0..100 {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(std::time::Duration::from_millis(50)),
+                Err(TryLockError::Error(error)) => return Err(at(&path)(error)),
+            }
+        }
+        Err(ServerError::AlreadyRunning(self.0.clone()))
+    }
+
+    pub(super) fn data(&self, part: Data) -> PathBuf {
+        self.data_path().join(part.name())
+    }
+
+    fn make_data_dir(&self) -> Result<(), ServerError> {
+        fs::create_dir_all(self.data_path()).map_err(at(&self.data_path()))?;
+        // It holds seeds.
+        let only_owner = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        fs::set_permissions(self.data_path(), only_owner).map_err(at(&self.data_path()))
+    }
+
+    fn aside_path(&self) -> PathBuf {
+        self.data_path().join("set-aside")
+    }
+
+    /// Moves a part out of the way. It is not erased yet, in case the peers turn out to be no better off.
+    pub(super) fn set_aside(&self, part: Data) -> Result<(), ServerError> {
+        let (from, aside) = (self.data(part), self.aside_path());
+        if from.exists() {
+            fs::create_dir_all(&aside).map_err(at(&aside))?;
+            let place = fs::read_dir(&aside).map_err(at(&aside))?.count();
+            fs::rename(&from, aside.join(format!("{place}-{}", part.name()))).map_err(at(&from))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn erase_set_aside(&self) {
+        if let Err(error) = fs::remove_dir_all(self.aside_path())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, path = %self.aside_path().display(), "cannot erase old data");
+        }
+    }
+}
+
+fn write_toml(path: &Path, value: &impl serde::Serialize) -> Result<(), ServerError> {
+    toml::to_string(value).map_err(io::Error::other).and_then(|text| fs::write(path, text)).map_err(at(path))
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> ServerError + use<> {
+    let path = path.to_owned();
+    |source| ServerError::File { path, source }
+}

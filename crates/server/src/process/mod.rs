@@ -1,0 +1,226 @@
+//! A server as an operator runs it: a [`Node`] on real sockets and disks, with a runner beside it.
+
+mod dir;
+mod links;
+mod monitor;
+mod settings;
+mod worker;
+
+use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::{Runner as _, Supervisor};
+use gridlock_charter::{Charter, CharterError, SecretKey, ServerId};
+use gridlock_net::ListenerLimits;
+use gridlock_runner::Runner;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+
+use self::dir::Data;
+pub use self::dir::ServerDir;
+pub use self::settings::Settings;
+use crate::api::Api;
+use crate::halt::Halted;
+use crate::node::{Node, OpenError, Parts};
+use crate::platform::Platform;
+use crate::store::{FjallStore, StoreError};
+
+const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
+/// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
+const LOG_THREADS: usize = 8;
+const MAX_API_THREADS: usize = 8;
+
+/// Why a server could not be set up, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// `init` would overwrite a key.
+    #[error("{} already holds a server; if its data is lost, use `gridlock server recover`", .0.display())]
+    AlreadyFounded(PathBuf),
+    /// The directory is in use.
+    #[error("a server is already running in {}; stop it first", .0.display())]
+    AlreadyRunning(PathBuf),
+    /// The key cannot be read.
+    #[error("cannot read the key {}; restore it, or found a new server with `gridlock server init`", path.display())]
+    Key {
+        /// Its file.
+        path: PathBuf,
+        /// Why not.
+        source: io::Error,
+    },
+    /// The charter cannot be read.
+    #[error("cannot use {}; put the cooperative's charter there", path.display())]
+    Charter {
+        /// Its file.
+        path: PathBuf,
+        /// Why not.
+        source: Box<CharterError>,
+    },
+    /// The charter is another cooperative's.
+    #[error("{} does not list this server's key", .0.display())]
+    NotInCharter(PathBuf),
+    /// There is no data directory.
+    #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
+    NoData(PathBuf),
+    /// A file cannot be read or written.
+    #[error("cannot use {}", path.display())]
+    File {
+        /// Which.
+        path: PathBuf,
+        /// Why not.
+        source: io::Error,
+    },
+    /// An address is taken, or is not this machine's.
+    #[error("cannot listen on {address}; free it, or set another in server.toml")]
+    Listen {
+        /// Which.
+        address: String,
+        /// Why not.
+        source: io::Error,
+    },
+    /// The system would not start a thread.
+    #[error("cannot start the server's threads")]
+    Threads(#[source] io::Error),
+    /// The store cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The server ran, and had to stop.
+    #[error("the server has stopped: {0}")]
+    Halted(Halted),
+}
+
+/// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
+pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
+    let (key, charter, settings) = (dir.key()?, Arc::new(dir.charter()?), dir.settings()?);
+    let me =
+        charter.server_with(&key.public()).ok_or_else(|| ServerError::NotInCharter(dir.charter_path()))?;
+    if !dir.data_path().is_dir() {
+        return Err(ServerError::NoData(dir.data_path()));
+    }
+    let _claim = dir.claim()?;
+    allow_many_connections();
+    tracing::info!(server = me.get(), cooperative = charter.terms().name, "starting");
+
+    let cores = std::thread::available_parallelism().map_or(2, usize::from);
+    let threads = settings.threads.unwrap_or(cores);
+    // It is too late for this only if the caller has made a pool of its own, which is then used.
+    let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).build_global();
+    let for_firms = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.clamp(2, MAX_API_THREADS))
+        .max_blocking_threads(4 * MAX_API_THREADS)
+        .enable_all()
+        .build()
+        .map_err(ServerError::Threads)?;
+    // The library panics when its journal fails. We would rather carry on without the journal.
+    let for_log = commonware_runtime::tokio::Config::new()
+        .with_worker_threads(LOG_THREADS)
+        .with_catch_panics(true)
+        .with_storage_directory(dir.data(Data::Votes));
+
+    let stopped = commonware_runtime::tokio::Runner::new(for_log).start(async |runtime| {
+        let operator = charter.operator(me);
+        let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
+        let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
+        let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
+        let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
+
+        let node = open_node(dir, &charter, me, &key, &Platform::new(runtime.child("node")))?;
+        let config = gridlock_runner::Config {
+            charter: charter.clone(),
+            key: key.clone(),
+            listener: for_runs,
+            dir: dir.data(Data::Runs),
+            segment: settings.segment_ms.map(Duration::from_millis),
+        };
+        let runner = Runner::start(config, Arc::new(node.clone()));
+        let runner = runner.map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
+        let api = Api { node: node.clone(), worker: Arc::new(worker::Blocking(Arc::new(runner))) };
+
+        tokio::spawn(links::serve_peers(register(private)?, node.clone()));
+        {
+            let _entered = for_firms.enter();
+            tokio::spawn(serve_firms(register(public)?, api.clone()));
+            if let Some(socket) = monitor {
+                tokio::spawn(monitor::serve(register(socket)?, api));
+            }
+        }
+        let (books, dir) = (node.books.clone(), dir.clone());
+        tokio::spawn(async move {
+            books.complete().await;
+            dir.erase_set_aside();
+        });
+        Err(ServerError::Halted(node.run(runtime.child("log")).await))
+    });
+    for_firms.shutdown_background();
+    stopped
+}
+
+/// Opens the stores. A damaged one is swapped for an empty one, which the peers will fill.
+fn open_node(
+    dir: &ServerDir,
+    charter: &Arc<Charter>,
+    me: ServerId,
+    key: &SecretKey,
+    platform: &Platform,
+) -> Result<Node, ServerError> {
+    let try_open = || {
+        Node::open(Parts {
+            charter: charter.clone(),
+            me,
+            key: key.clone(),
+            platform: platform.clone(),
+            transport: Arc::new(links::Links::new(charter, key)),
+            log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
+            book_store: Arc::new(FjallStore::open(&dir.data(Data::Books)).map_err(OpenError::Books)?),
+            snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
+        })
+    };
+    let mut swaps = 0;
+    loop {
+        let (part, error) = match try_open() {
+            Ok(node) => return Ok(node),
+            Err(OpenError::Log(error)) => (Data::Log, error),
+            Err(OpenError::Books(error)) => (Data::Books, error),
+        };
+        swaps += 1;
+        if swaps > 2 || !matches!(error, StoreError::Damaged(_)) {
+            return Err(error.into());
+        }
+        tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
+        dir.set_aside(part)?;
+    }
+}
+
+async fn serve_firms(socket: TcpListener, api: Api) {
+    let (charter, key) = ((*api.node.core.charter).clone(), api.node.core.key.clone());
+    let handler = move |caller: gridlock_net::Caller, request| {
+        let api = api.clone();
+        async move { api.handle(caller.session, request).await }
+    };
+    gridlock_net::serve_api(socket, charter, key, ListenerLimits::default(), handler).await;
+}
+
+/// Binds with a backlog long enough for the rush before a cutoff.
+fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {
+    let bind = || {
+        let socket = std::net::TcpListener::bind(address)?;
+        rustix::net::listen(&socket, 4096)?;
+        socket.set_nonblocking(true)?;
+        Ok(socket)
+    };
+    bind().map_err(|source| ServerError::Listen { address: address.into(), source })
+}
+
+fn register(socket: std::net::TcpListener) -> Result<TcpListener, ServerError> {
+    TcpListener::from_std(socket).map_err(ServerError::Threads)
+}
+
+/// The usual limit of 1,024 open files is far below what the listener allows itself.
+fn allow_many_connections() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

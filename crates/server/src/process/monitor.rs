@@ -1,0 +1,106 @@
+//! For the operator on call: a status page, Prometheus metrics and a health check. They are made from
+//! the public [`Status`] alone, so they can hold nothing secret.
+
+use std::fmt::Write;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Html;
+use axum::routing::get;
+use gridlock_charter::{Health, RunStatus, ServerId, Status};
+use jiff::Timestamp;
+use tokio::net::TcpListener;
+
+use crate::api::Api;
+
+/// Serves `/`, `/metrics` and `/health`.
+pub async fn serve(socket: TcpListener, api: Api) {
+    let page = async |State(api): State<Api>| Html(page(api.node.core.me, &api.status(), Timestamp::now()));
+    let routes = Router::new()
+        .route("/", get(page))
+        .route("/metrics", get(async |State(api): State<Api>| metrics(&api.status())))
+        .route("/health", get(async |State(api): State<Api>| health(&api.status())));
+    if let Err(error) = axum::serve(socket, routes.with_state(api)).await {
+        tracing::error!(%error, "the status page has stopped");
+    }
+}
+
+fn health(status: &Status) -> (StatusCode, String) {
+    match &status.health {
+        Health::Serving => (StatusCode::OK, "serving".into()),
+        Health::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up".into()),
+        Health::Paused(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("paused: {reason}")),
+    }
+}
+
+fn metrics(status: &Status) -> String {
+    let of_run = |figure: fn(&RunStatus) -> f64| status.run.as_ref().map_or(0.0, figure);
+    let gauges = [
+        ("serving", "1 while this server votes and answers", f64::from(status.health == Health::Serving)),
+        ("peers", "Other servers that answered lately", status.peers.len() as f64),
+        ("log_height", "Blocks applied", status.log_height as f64),
+        ("firms", "Firms enrolled", status.firms as f64),
+        ("books", "Books for the open run", status.books as f64),
+        ("books_missing", "Admitted books still to be fetched from peers", status.books_missing as f64),
+        ("open_run", "The run for which books are taken", status.open_run.map_or(0.0, |run| run.0 as f64)),
+        ("published_run", "The latest published run", status.published.map_or(0.0, |run| run.0 as f64)),
+        ("run_progress", "The latest run's progress, from 0 to 1", of_run(|run| run.progress)),
+        (
+            "run_segments_redone",
+            "Segments that the latest run dropped",
+            of_run(|run| run.segments_redone as f64),
+        ),
+        ("run_sent_bytes", "What this server sent for the latest run", of_run(|run| run.bytes_sent as f64)),
+        ("peak_rss_bytes", "The most memory that this process has used", status.peak_rss_bytes as f64),
+    ];
+    gauges.iter().fold(String::new(), |mut text, (name, help, value)| {
+        let _ = writeln!(
+            text,
+            "# HELP gridlock_{name} {help}\n# TYPE gridlock_{name} gauge\ngridlock_{name} {value}"
+        );
+        text
+    })
+}
+
+fn page(me: ServerId, status: &Status, now: Timestamp) -> String {
+    let or_none = |text: Option<String>| text.filter(|text| !text.is_empty()).unwrap_or("none".into());
+    let list = |servers: &[ServerId]| {
+        or_none(Some(servers.iter().map(|server| server.get().to_string()).collect::<Vec<_>>().join(", ")))
+    };
+    let mut rows = vec![
+        ("Health", health(status).1),
+        ("Peers reachable", list(&status.peers)),
+        ("Log height", status.log_height.to_string()),
+        ("Firms", status.firms.to_string()),
+        ("Open run", or_none(status.open_run.map(|run| run.to_string()))),
+        ("Books saved for it", status.books.to_string()),
+        ("Next cutoff", or_none(status.next_cutoff.map(|cutoff| cutoff.at.to_string()))),
+        ("Books to recover", status.books_missing.to_string()),
+        ("Latest published run", or_none(status.published.map(|run| run.to_string()))),
+    ];
+    if let Some(run) = &status.run {
+        rows.extend([
+            ("Latest closed run", format!("{}: {}, {:.0}%", run.run, run.phase, 100.0 * run.progress)),
+            ("Time left", or_none(seconds_left(run, now).map(|left| format!("about {left:.0} s")))),
+            ("Committee", list(&run.committee)),
+            ("Segments redone", run.segments_redone.to_string()),
+        ]);
+        rows.extend(run.strikes.iter().map(|strike| ("Strike", strike.clone())));
+    }
+    let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;");
+    let rows: String =
+        rows.iter().map(|(name, value)| format!("<tr><th>{name}<td>{}", escape(value))).collect();
+    let title = format!("Gridlock server {}", me.get());
+    format!(
+        "<!doctype html><html lang=en><meta charset=utf-8><meta http-equiv=refresh content=2><title>{title}</title>\
+         <style>body{{font:16px system-ui;margin:3em}}th{{text-align:left;padding:.3em 2em .3em 0}}</style>\
+         <h1>{title}</h1><table>{rows}</table>"
+    )
+}
+
+/// At the pace of the run so far.
+fn seconds_left(run: &RunStatus, now: Timestamp) -> Option<f64> {
+    let elapsed = now.duration_since(run.closed_at?).as_secs_f64();
+    (run.published_at.is_none() && run.progress > 0.0).then(|| elapsed * (1.0 - run.progress) / run.progress)
+}

@@ -1,0 +1,23 @@
+//! What each operator chooses alone, in `server.toml`. All that the seven must agree on is in the charter.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// One server's settings. Each may be left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Settings {
+    /// Where to listen for firms, if not at the charter's `address`: behind NAT, say.
+    pub listen: Option<String>,
+    /// The same for its `peer_address`.
+    pub listen_peers: Option<String>,
+    /// The same for its `run_address`.
+    pub listen_runs: Option<String>,
+    /// Where to serve the status page, the metrics and the health check, over plain HTTP. Off by default.
+    pub monitor: Option<SocketAddr>,
+    /// How many threads compute. By default, one for each core.
+    pub threads: Option<usize>,
+    /// How long this server would like a segment of a run to take.
+    pub segment_ms: Option<u64>,
+}

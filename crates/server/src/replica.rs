@@ -1,0 +1,77 @@
+//! This server's copy of the ledger, as the log drives it and the rest of the server watches it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{Charter, DecodeError, ServerId, decode, encode};
+use gridlock_runner::RunState;
+
+use crate::ledger::{Changed, Ledger};
+use crate::log::Machine;
+use crate::watched::Watched;
+
+/// The firms whose books this server should look at again.
+#[derive(Default)]
+pub struct Touched {
+    /// These.
+    pub firms: BTreeSet<FirmTag>,
+    /// All.
+    pub everyone: bool,
+}
+
+/// The ledger, and notice of what has changed in it.
+pub struct Replica {
+    charter: Arc<Charter>,
+    /// The ledger.
+    pub ledger: Watched<Ledger>,
+    /// A copy of its runs, for those who need not wake at every book.
+    pub runs: Watched<Arc<RunState>>,
+    /// Work for [`crate::books`].
+    pub touched: Watched<Touched>,
+}
+
+impl Replica {
+    /// With an empty ledger.
+    pub fn new(charter: Arc<Charter>) -> Self {
+        Self { charter, ledger: Watched::default(), runs: Watched::default(), touched: Watched::default() }
+    }
+
+    /// Has these firms looked at again.
+    pub fn touch(&self, firms: impl IntoIterator<Item = FirmTag>) {
+        self.touched.update(|touched| touched.firms.extend(firms));
+    }
+
+    fn announce(&self, changed: Changed) {
+        match changed {
+            Changed::Firms(firms) => return self.touch(firms),
+            Changed::Everything => self.touched.update(|touched| touched.everyone = true),
+            Changed::Runs => {}
+        }
+        let now = Arc::new(self.ledger.read().runs().clone());
+        self.runs.update(|runs| *runs = now);
+    }
+}
+
+impl Machine for Replica {
+    fn apply(&self, author: ServerId, payload: &[u8]) {
+        if let Ok(motion) = decode(payload) {
+            self.announce(self.ledger.update(|ledger| ledger.apply(&self.charter, author, motion)));
+        }
+    }
+
+    fn readmit(&self, server: ServerId) {
+        self.ledger.update(|ledger| ledger.readmit(server));
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        encode(&*self.ledger.read())
+    }
+
+    fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError> {
+        let restored = decode(snapshot)?;
+        self.ledger.update(|ledger| *ledger = restored);
+        self.announce(Changed::Everything);
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! The real store: fjall, behind one thread that commits whatever has queued up with a single fsync.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+
+use super::{Batch, Store, StoreError};
+
+/// A group stops growing at this size, so that small writes do not wait long behind large ones.
+const GROUP_BYTES: usize = 16 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+
+type Queued = (Batch, oneshot::Sender<Result<(), StoreError>>);
+
+/// A [`Store`] in a directory.
+pub struct FjallStore {
+    keyspace: Keyspace,
+    queue: mpsc::Sender<Queued>,
+    /// After `queue`, so that dropping the store ends the thread and then waits for it.
+    _writer: Joined,
+}
+
+struct Joined(Option<JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        self.0.take().map(JoinHandle::join);
+    }
+}
+
+impl FjallStore {
+    /// Opens the store in `dir`, or makes an empty one.
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        // On some kinds of damage fjall panics.
+        std::panic::catch_unwind(|| Self::try_open(dir))
+            .unwrap_or_else(|_| Err(StoreError::Damaged("the store cannot be opened".into())))
+    }
+
+    fn try_open(dir: &Path) -> Result<Self, StoreError> {
+        let database = Database::builder(dir)
+            .cache_size(CACHE_BYTES)
+            .worker_threads(2)
+            .journal_compression(CompressionType::None)
+            .open()?;
+        // Values are mostly ciphertext. They go uncompressed into flat files that compaction leaves alone.
+        let flat_files = KvSeparationOptions::default().compression(CompressionType::None);
+        let keyspace = database
+            .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))?;
+        let (queue, queued) = mpsc::channel();
+        let written = keyspace.clone();
+        let writer = std::thread::Builder::new()
+            .name("store".into())
+            .spawn(move || commit_groups(&database, &written, &queued))
+            .map_err(|error| StoreError::Failed(error.to_string()))?;
+        Ok(Self { keyspace, queue, _writer: Joined(Some(writer)) })
+    }
+}
+
+fn commit_groups(database: &Database, keyspace: &Keyspace, queued: &mpsc::Receiver<Queued>) {
+    let mut outcome = Ok(());
+    while let Ok(first) = queued.recv() {
+        // Within one of fjall's batches all changes are simultaneous, so keep the last for each key.
+        let mut changes = std::collections::BTreeMap::new();
+        let mut waiting = Vec::new();
+        let mut bytes = 0;
+        for (batch, done) in std::iter::once(first).chain(queued.try_iter()) {
+            bytes += batch.0.iter().flat_map(|(_, value)| value).map(Bytes::len).sum::<usize>();
+            changes.extend(batch.0);
+            waiting.push(done);
+            if bytes >= GROUP_BYTES {
+                break;
+            }
+        }
+        outcome = outcome.and_then(|()| {
+            let mut group = database.batch().durability(Some(PersistMode::SyncData));
+            for (key, value) in changes {
+                match value {
+                    Some(value) => group.insert(keyspace, key, &value[..]),
+                    None => group.remove(keyspace, key),
+                }
+            }
+            group.commit().map_err(|error| StoreError::Failed(error.to_string()))
+        });
+        for done in waiting {
+            let _ = done.send(outcome.clone());
+        }
+    }
+}
+
+impl Store for FjallStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.keyspace.get(key)?.map(Bytes::from_owner))
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        self.keyspace.prefix(prefix).map(|item| Ok(item.key()?.to_vec())).collect()
+    }
+
+    fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.queue.send((batch, done));
+        outcome.map(|sent| sent.unwrap_or(Err(StoreError::Failed("the writer has stopped".into())))).boxed()
+    }
+}
+
+impl From<fjall::Error> for StoreError {
+    /// Damage leads to a rebuild from the peers, so a full or forbidden disk must not pass for it.
+    fn from(error: fjall::Error) -> Self {
+        let io = match &error {
+            fjall::Error::Io(io) | fjall::Error::Storage(fjall::LsmError::Io(io)) => io,
+            fjall::Error::Locked | fjall::Error::Poisoned => return Self::Failed(error.to_string()),
+            _ => return Self::Damaged(error.to_string()),
+        };
+        match io.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+                Self::Damaged(error.to_string())
+            }
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
