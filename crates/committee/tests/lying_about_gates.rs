@@ -1,0 +1,434 @@
+//! One or two members tamper with the messages of set-up, gates, coins, openings and seals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use gridlock_circuit::{Backend, Column};
+use gridlock_committee::testing::{Fate, Harness, Message, Secret};
+use gridlock_committee::{Committee, Fault, LinkError, PLANES, Step, Tag, Tuning};
+use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+const NARROW: usize = 100;
+const WIDE: usize = 64 * 600;
+/// The channel of the first lane's gates. It fills one batch and starts another.
+const LANE: usize = 1;
+
+/// Which message: channel, sender, receiver and index.
+type Address = (usize, ServerId, ServerId, usize);
+
+fn address(message: &Message) -> Address {
+    (message.channel, message.from, message.to, message.index)
+}
+
+/// How a run with liars went.
+struct Outcome {
+    /// For each honest member, its fault if it had one. Whatever it was given before was right.
+    honest: Vec<Option<Fault>>,
+    /// Every message as it was before tampering.
+    sent: Vec<Message>,
+}
+
+impl Outcome {
+    fn aborted(&self) -> bool {
+        self.honest.iter().any(Option::is_some)
+    }
+
+    fn reached(&self, step: Step) -> bool {
+        self.sent.iter().any(|message| message.tag.step == step)
+    }
+
+    fn opened_anything(&self) -> bool {
+        self.reached(Step::OpenShares) || self.reached(Step::OpenWide)
+    }
+
+    fn showed(&self, wanted: impl Fn(&Fault) -> bool) -> bool {
+        self.honest.iter().flatten().any(wanted)
+    }
+}
+
+/// Runs a circuit that takes every step, with every input word equal to `word`. `lie` gets each of
+/// the liars' messages, and all that were sent before. Panics if an honest member is misled.
+fn run(
+    word: u64,
+    liars: &[ServerId],
+    lie: impl Fn(&mut Message, &[Message]) -> Fate + Send + Sync + 'static,
+) -> Outcome {
+    let log = Arc::new(Mutex::new(Vec::new()));
+    let (sink, lying) = (log.clone(), liars.to_vec());
+    let mut harness = Harness::new(2).tap(move |message| {
+        let (mut log, original) = (sink.lock().unwrap(), message.clone());
+        let fate = if lying.contains(&message.from) { lie(message, &log) } else { Fate::Deliver };
+        log.push(original);
+        fate
+    });
+    harness.tuning =
+        Tuning { workers: 1, batch_words: 512, direct_words: 16, chunk_words: 120, ..harness.tuning };
+
+    let [narrow, wide] = [NARROW, WIDE].map(|len| Secret::new(len, &[word; WIDE / 64]));
+    let (seeds, label) = (Seeds::deal(), Label::new("checkpoint", &[]));
+    let coins = Mutex::new(BTreeSet::new());
+    let faults = harness.run(|me, member| {
+        let (narrow, wide, honest) = (narrow.share(me), wide.share(me), !liars.contains(&me));
+        let coin = member.coin()?;
+        coins.lock().unwrap().extend(honest.then_some(coin));
+
+        let mut product = narrow.clone();
+        for lane in [0, 0, 0, 0, 0, 1] {
+            product = member.lanes()[lane].and(&[(&product, &narrow)])?.remove(0);
+        }
+        let wide_product = member.lanes()[0].and(&[(&wide, &wide)])?.remove(0);
+        let opened = member.open(&product)?;
+        assert!(!honest || opened == Column::from_words(1, NARROW, vec![word; 2]).words(), "a wrong opening");
+
+        let mut mask = Column::zeros(PLANES, WIDE);
+        seeds.held_by(me).add_mask(&label, 0, planes_of(mask.words_mut(), 0..WIDE / 8));
+        let mut blob = member.seal(&wide_product, mask)?;
+        seeds.unseal(&label, &mut blob);
+        assert!(!honest || blob == word.to_le_bytes().repeat(WIDE / 64), "a wrong seal");
+        Ok(())
+    });
+    assert!(coins.into_inner().unwrap().len() <= 1, "the honest members have different coins");
+    let honest = members().into_iter().zip(faults).filter(|(server, _)| !liars.contains(server));
+    Outcome { honest: honest.map(|(_, fault)| fault.err()).collect(), sent: log.lock().unwrap().clone() }
+}
+
+fn members() -> [ServerId; Committee::SIZE] {
+    Harness::new(1).committee.members()
+}
+
+/// Every message of an honest run, in a fixed order.
+fn honest_messages() -> Vec<Message> {
+    let mut outcome = run(0, &[], |_, _| Fate::Deliver);
+    assert!(!outcome.aborted());
+    outcome.sent.sort_by_key(address);
+    outcome.sent
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Lie {
+    FlipFirstBit,
+    FlipLastBit,
+    FlipEverything,
+    Zeros,
+    /// Sends again what it last sent with that length, to anyone.
+    Replay,
+    /// Passes off what somebody else last sent with that length.
+    Copycat,
+    Repeat,
+    Shorten,
+    Lengthen,
+    Mislabel,
+    Silence,
+}
+
+impl Lie {
+    const ALL: [Self; 11] = {
+        use Lie::*;
+        [
+            FlipFirstBit,
+            FlipLastBit,
+            FlipEverything,
+            Zeros,
+            Replay,
+            Copycat,
+            Repeat,
+            Shorten,
+            Lengthen,
+            Mislabel,
+            Silence,
+        ]
+    };
+
+    fn tell(self, message: &mut Message, earlier: &[Message]) -> Fate {
+        let (from, payload) = (message.from, &mut message.payload);
+        match self {
+            Self::FlipFirstBit => payload[0] ^= 1,
+            Self::FlipLastBit => *payload.last_mut().unwrap() ^= 0x80,
+            Self::FlipEverything => payload.iter_mut().for_each(|byte| *byte = !*byte),
+            Self::Zeros => payload.fill(0),
+            Self::Replay | Self::Copycat => {
+                let fits = |old: &&Message| old.payload.len() == payload.len() && old.payload != *payload;
+                let old = earlier
+                    .iter()
+                    .rev()
+                    .filter(fits)
+                    .find(|old| (old.from == from) == (self == Self::Replay));
+                *payload = old.map_or(vec![0; payload.len()], |old| old.payload.clone());
+            }
+            Self::Repeat => return Fate::Repeat,
+            Self::Shorten => payload.truncate(payload.len() - 8),
+            Self::Lengthen => payload.push(0),
+            Self::Mislabel => message.tag.from_king ^= true,
+            Self::Silence => return Fate::Withhold,
+        }
+        Fate::Deliver
+    }
+}
+
+/// Tells one lie in each of `targets`, for two opposite secrets, and judges the outcomes.
+fn attack(targets: &[&Message], lie: Lie) {
+    let liars: Vec<ServerId> = targets.iter().map(|target| target.from).collect();
+    let addresses: Vec<Address> = targets.iter().map(|target| address(target)).collect();
+    let what = format!("{lie:?} at {}, {addresses:?}", targets[0].tag);
+    let outcomes = [0, u64::MAX].map(|word| {
+        let addresses = addresses.clone();
+        run(word, &liars, move |message, earlier| {
+            if addresses.contains(&address(message)) { lie.tell(message, earlier) } else { Fate::Deliver }
+        })
+    });
+    assert_eq!(outcomes[0].aborted(), outcomes[1].aborted(), "the abort depends on the secrets: {what}");
+
+    // A repeated message spoils the step after its own. Two equal flips may cancel. A single flip
+    // may hit the diagonal of a Gram matrix, which is never used.
+    let step = targets[0].tag.step;
+    let is_flip = matches!(lie, Lie::FlipFirstBit | Lie::FlipLastBit | Lie::FlipEverything);
+    let may_pass = lie == Lie::Repeat
+        || is_flip && (targets.len() > 1 || matches!(step, Step::BatchGram | Step::ShrinkGram))
+        // What two liars say to each other is their own affair.
+        || targets.iter().all(|target| liars.contains(&target.to));
+    for outcome in outcomes {
+        assert!(outcome.aborted() || may_pass, "unnoticed: {what}");
+        let before_the_verdict = step < Step::ClaimOpening || step == Step::Coin && lie != Lie::Repeat;
+        assert!(!(before_the_verdict && outcome.aborted() && outcome.opened_anything()), "opened: {what}");
+    }
+}
+
+fn in_parallel<T: Sync>(cases: &[T], test: impl Fn(&T) + Sync) {
+    thread::scope(|scope| {
+        for cases in cases.chunks(cases.len().div_ceil(4)) {
+            scope.spawn(|| cases.iter().for_each(&test));
+        }
+    });
+}
+
+/// The messages of an honest run, by what they are and whether they went through a king.
+fn kinds(messages: &[Message]) -> BTreeMap<(Tag, bool), Vec<&Message>> {
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    for message in messages {
+        let is_wide_layer = message.tag.step == Step::And && message.payload.len() > 16 * 8;
+        kinds.entry((message.tag, is_wide_layer)).or_default().push(message);
+    }
+    kinds
+}
+
+#[test]
+fn every_lie_at_every_step_is_caught_or_harmless() {
+    let (messages, mut dice) = (honest_messages(), Prg::new(&[1; 32]));
+    let kinds = kinds(&messages);
+    let steps: BTreeSet<u8> = kinds.keys().map(|(tag, _)| tag.step as u8).collect();
+    assert!(steps.into_iter().eq(0..=Step::Coin as u8), "the circuit must take every step");
+
+    let mut cases = Vec::new();
+    for (messages, lie) in kinds.values().flat_map(|messages| Lie::ALL.map(|lie| (messages, lie))) {
+        let mut pick = || messages[dice.words(1)[0] as usize % messages.len()];
+        let (alone, first) = (pick(), pick());
+        let second = std::iter::repeat_with(pick).find(|second| second.from != first.from).unwrap();
+        cases.extend([(vec![alone], lie), (vec![first, second], lie)]);
+    }
+    in_parallel(&cases, |(targets, lie)| attack(targets, *lie));
+}
+
+#[test]
+#[ignore = "tells every lie in every single message, which takes minutes"]
+fn every_lie_in_every_message_is_caught_or_harmless() {
+    in_parallel(&honest_messages(), |message| Lie::ALL.into_iter().for_each(|lie| attack(&[message], lie)));
+}
+
+/// Adds `errors` (word, bits) to what `liar` sends to the king of the first chunk of the wide
+/// layer that it is not king of. All five then hold a consistent sharing of a wrong product.
+fn add_errors(word: u64, liar: ServerId, errors: &[(usize, u64)]) -> Outcome {
+    let (errors, is_wide) =
+        (errors.to_vec(), |m: &Message| m.tag == Step::And.into() && m.payload.len() > 16 * 8);
+    run(word, &[liar], move |message, earlier| {
+        if is_wide(message) && !earlier.iter().any(|old| old.from == liar && is_wide(old)) {
+            for &(word, bits) in &errors {
+                let bytes = &mut message.payload.as_chunks_mut().0[word];
+                *bytes = (u64::from_le_bytes(*bytes) ^ bits).to_le_bytes();
+            }
+        }
+        Fate::Deliver
+    })
+}
+
+#[test]
+fn errors_built_to_cancel_do_not() {
+    // A tile has rows of eight words, so words 8 apart share a weight and words 1 apart share a row.
+    let patterns: [&[(usize, u64)]; 7] = [
+        &[(16, 1)],
+        &[(16, 0b11)],
+        &[(16, 8), (17, 8)],
+        &[(16, 8), (24, 8)],
+        &[(16, 8), (17, 8), (24, 8), (25, 8)],
+        // X⁶³ + X + 1 would vanish in GF(2⁶³), and X·X⁶³ equals X⁴ + X³ + X + 1 here.
+        &[(16, 1 << 63 | 0b11)],
+        &[(16, 1 << 63), (17, 0b11011)],
+    ];
+    for (errors, liar) in patterns.into_iter().flat_map(|errors| members().map(|liar| (errors, liar))) {
+        for outcome in [0, u64::MAX].map(|word| add_errors(word, liar, errors)) {
+            assert!(outcome.honest.iter().all(|fault| *fault == Some(Fault::WrongProduct)), "{errors:?}");
+            assert!(!outcome.opened_anything());
+        }
+    }
+}
+
+/// The classic leak: spoil a product that is later multiplied by a secret, and see if it matters.
+/// With inputs of zero this error is gone one layer later, and the abort must come all the same.
+#[test]
+fn an_error_that_the_secrets_would_wipe_out_still_aborts() {
+    // The first layer's trio is seats 1 to 3. Seat 0 is outside it, so it never sees its own lie.
+    let [liar, .., outsider] = members();
+    for word in [0, u64::MAX] {
+        let outcome = run(word, &[liar], move |message, _| {
+            message.payload[0] ^=
+                u8::from(message.channel == LANE && message.index == 0 && message.to != outsider);
+            Fate::Deliver
+        });
+        assert!(
+            outcome.honest.iter().all(|fault| *fault == Some(Fault::WrongProduct)),
+            "{:?}",
+            outcome.honest
+        );
+    }
+}
+
+#[test]
+fn two_liars_whose_errors_cancel_change_nothing() {
+    let [a, b, king, ..] = members();
+    let outcome = run(1, &[a, b], move |message, _| {
+        let to_the_king =
+            message.tag == Step::And.into() && message.to == king && message.payload.len() > 16 * 8;
+        message.payload[3] ^= u8::from(to_the_king);
+        Fate::Deliver
+    });
+    assert!(!outcome.aborted());
+}
+
+/// Inconsistent shares would make the verdict depend on the secrets, so it must never be opened.
+#[test]
+fn a_two_faced_king_is_caught_before_any_verdict() {
+    for answer in honest_messages().iter().filter(|message| message.tag.from_king) {
+        let (target, step) = (address(answer), answer.tag.step);
+        let outcome = run(1, &[answer.from], move |message, _| {
+            message.payload[7] ^= u8::from(address(message) == target);
+            Fate::Deliver
+        });
+        assert!(outcome.honest.iter().all(Option::is_some), "{target:?}");
+        assert!(!outcome.reached(if step == Step::OpenWide { Step::OpenError } else { Step::ClaimOpening }));
+    }
+}
+
+/// The liars' own copies of the protocol would notice too, and hang up. So this checks that the
+/// two honest members who were told different things find out from each other.
+#[test]
+fn honest_members_catch_a_two_faced_king_by_themselves() {
+    let [king, first, second, ..] = members();
+    let outcome = run(1, &[king], move |message, _| {
+        message.payload[0] ^=
+            u8::from(message.tag == Tag { step: Step::And, from_king: true } && message.to == second);
+        Fate::Deliver
+    });
+    let batch_digests = |from, to| -> Vec<&[u8]> {
+        let between = |m: &&Message| (m.from, m.to, m.channel) == (from, to, LANE + 1);
+        let digests = outcome.sent.iter().filter(between).filter(|m| m.tag.step == Step::BatchTranscript);
+        digests.map(|m| &m.payload[..]).collect()
+    };
+    assert_ne!(batch_digests(first, second)[0], batch_digests(second, first)[0]);
+    assert!(!outcome.sent.iter().any(|m| m.from == second && m.tag.step == Step::BatchWeights));
+}
+
+/// Two members hear nothing of a gate. If they let their shares of the coin go, a king that had
+/// kept its answer back could fit its error to the coin.
+#[test]
+fn no_coin_is_tossed_while_a_king_keeps_its_answer_back() {
+    for king in members() {
+        let outcome = run(1, &[king], |message, _| {
+            if message.tag == (Tag { step: Step::And, from_king: true }) {
+                Fate::Withhold
+            } else {
+                Fate::Deliver
+            }
+        });
+        assert!(outcome.showed(|fault| matches!(fault, Fault::Link { error: LinkError::Silent, .. })));
+        assert!(!outcome.reached(Step::BatchWeights));
+    }
+}
+
+#[test]
+fn inconsistent_key_contributions_only_cause_an_abort() {
+    for contribution in honest_messages().iter().filter(|m| m.tag.step == Step::KeyContribution) {
+        let target = address(contribution);
+        let outcome = run(1, &[contribution.from], move |message, _| {
+            message.payload[31] ^= u8::from(address(message) == target);
+            Fate::Deliver
+        });
+        assert!(outcome.showed(|fault| matches!(fault, Fault::KeysDiffer(_))), "{target:?}");
+        assert!(outcome.honest.iter().all(Option::is_some) && !outcome.reached(Step::And));
+    }
+}
+
+/// The last to speak can make an XOR sharing add up to anything, and tell everybody so.
+#[test]
+fn a_wrong_announcement_that_everybody_agrees_on_is_caught() {
+    for (liar, words) in members().into_iter().flat_map(|liar| [(liar, 1), (liar, 2)]) {
+        let outcome = run(1, &[liar], move |message, _| {
+            if message.tag == Step::OpenWide.into() {
+                (0..words).for_each(|word| message.payload[8 * word] ^= 1);
+            }
+            Fate::Deliver
+        });
+        assert!(outcome.honest.iter().all(|fault| *fault == Some(Fault::WrongOpening)));
+    }
+}
+
+/// Two liars can move their shares to another polynomial through any two honest ones, but not three.
+#[test]
+fn two_liars_cannot_steer_an_opening() {
+    let [_, a, _, b, _] = members();
+    for errors in 1..64u8 {
+        let outcome = run(1, &[a, b], move |message, _| {
+            if message.tag.step == Step::Coin {
+                let error = if message.from == a { errors } else { errors >> 3 };
+                (0..PLANES).for_each(|plane| message.payload[32 * plane] ^= error >> plane & 1);
+            }
+            Fate::Deliver
+        });
+        assert!(outcome.honest.iter().all(|fault| *fault == Some(Fault::InconsistentShares(Step::Coin))));
+    }
+}
+
+#[test]
+fn a_member_that_has_failed_stays_failed() {
+    let harness = Harness::new(2)
+        .tap(|message| if message.tag.step == Step::Coin { Fate::Withhold } else { Fate::Deliver });
+    harness.run_honestly(|_, member| {
+        let (empty, first) = (Column::zeros(PLANES, 0), member.coin().unwrap_err().to_string());
+        assert_eq!(member.lanes()[1].and(&[]).unwrap_err().to_string(), first);
+        assert_eq!(member.open(&empty).unwrap_err().to_string(), first);
+        assert_eq!(member.seal(&empty, empty.clone()).unwrap_err().to_string(), first);
+        assert_eq!(member.coin().unwrap_err().to_string(), first);
+        Ok(())
+    });
+}
+
+#[test]
+fn arbitrary_bytes_from_two_liars_never_panic_or_mislead() {
+    let messages = honest_messages();
+    let edit = (any::<Index>(), any::<Index>(), prop::collection::vec(any::<u8>(), 0..40), any::<bool>());
+    proptest!(ProptestConfig::with_cases(128), |(liars: [Index; 2], edits in prop::collection::vec(edit, 1..4), word: u64)| {
+        let liars = liars.map(|liar| *liar.get(&members()));
+        let theirs: Vec<Address> = messages.iter().filter(|m| liars.contains(&m.from)).map(address).collect();
+        run(word, &liars, move |message, _| {
+            for (target, start, bytes, keep_length) in &edits {
+                if *target.get(&theirs) == address(message) {
+                    let (len, start) = (message.payload.len(), start.index(message.payload.len() + 1));
+                    message.payload.splice(start..start, bytes.iter().copied());
+                    message.payload.truncate(if *keep_length { len } else { start + bytes.len() });
+                }
+            }
+            Fate::Deliver
+        });
+    });
+}

@@ -1,0 +1,121 @@
+//! Sealed values against the definition of a Shamir sharing.
+
+use gridlock_sharing::{Commitments, Gf8, HeldSeeds, Label, Pair, Prg, Seed, Seeds, ServerId};
+use proptest::prelude::*;
+
+fn label() -> Label {
+    Label::new("test", &[b"one"])
+}
+
+fn share_of(held: &HeldSeeds, offset: usize, part: &[u8]) -> [Vec<u8>; 3] {
+    let mut planes = [(); 3].map(|()| vec![0; part.len()]);
+    held.add_share_at(&label(), offset as u64, part, planes.each_mut().map(Vec::as_mut_slice));
+    planes
+}
+
+fn element(share: &[Vec<u8>; 3], bit: usize) -> Gf8 {
+    Gf8::new((0..3).fold(0, |bits, plane| bits | (share[plane][bit / 8] >> (bit % 8) & 1) << plane))
+}
+
+#[test]
+fn any_three_shares_give_the_secret() {
+    let (seeds, secret) = (Seeds::deal(), *b"nineteen bytes long");
+    let mut blob = secret;
+    seeds.seal(&label(), &mut blob);
+    let shares = ServerId::ALL.map(|server| share_of(&seeds.held_by(server), 0, &blob));
+
+    for pair in Pair::all() {
+        for third in pair.holders() {
+            let trio = [pair.members()[0], pair.members()[1], third];
+            for bit in 0..8 * secret.len() {
+                let value = trio.iter().fold(Gf8::ZERO, |sum, server| {
+                    let others = trio.iter().filter(|&other| other != server).map(|other| other.point());
+                    sum + Gf8::lagrange(server.point(), others, Gf8::ZERO)
+                        * element(&shares[server.index()], bit)
+                });
+                assert_eq!(value, Gf8::new(secret[bit / 8] >> (bit % 8) & 1));
+            }
+        }
+    }
+}
+
+#[test]
+fn two_servers_lack_exactly_one_seed_and_the_blob_depends_on_it() {
+    let seeds = Seeds::deal();
+    for (index, pair) in Pair::all().enumerate() {
+        assert_eq!(pair.index(), index);
+        let held = pair.members().map(|server| seeds.held_by(server));
+        let pooled = |wanted| held.iter().find_map(|held| held.get(wanted).cloned());
+        assert!(Pair::all().all(|wanted| pooled(wanted).is_none() == (wanted == pair)));
+
+        let guessed = Seeds::collect(|wanted| pooled(wanted).or_else(|| Some(Seed::random()))).unwrap();
+        let mut blob = [0; 32];
+        seeds.seal(&label(), &mut blob);
+        guessed.unseal(&label(), &mut blob);
+        assert_ne!(blob, [0; 32]);
+    }
+}
+
+#[test]
+fn commitments_bind_seed_owner_object_and_pair() {
+    let (seeds, server) = (Seeds::deal(), ServerId::ALL[2]);
+    let (commitments, held) = (seeds.commit(b"firm", b"book"), seeds.held_by(server));
+    assert!(held.matches(b"firm", b"book", &commitments));
+    assert!(!held.matches(b"other", b"book", &commitments));
+    assert!(!held.matches(b"firm", b"other", &commitments));
+    assert!(!held.matches(b"firmb", b"ook", &commitments));
+    for wrong in server.held_pairs() {
+        let seed_of = |pair| Some(if pair == wrong { Seed::random() } else { seeds.get(pair).clone() });
+        assert!(!HeldSeeds::collect(server, seed_of).unwrap().matches(b"firm", b"book", &commitments));
+    }
+    let (seed, pairs) = (Seed::random(), Pair::all().collect::<Vec<_>>());
+    assert_ne!(seed.commit(b"", b"", pairs[0]), seed.commit(b"", b"", pairs[1]));
+}
+
+/// Stored blobs must stay readable, so the derivation may never change by accident.
+#[test]
+fn the_encoding_is_pinned() {
+    // AES-128 of the zero block under the zero key, from the GCM specification.
+    let mut block = [0; 16];
+    Prg::new(&[0; 32]).fill_bytes(&mut block);
+    assert_eq!(u128::from_be_bytes(block), 0x66e94bd4_ef8a2c3b_884cfa59_ca342b2e);
+
+    let (seeds, mut blob) = (Seeds::derive(&Seed::from_bytes([7; 32]), &label()), [0; 24]);
+    seeds.seal(&label(), &mut blob);
+    let stored = (blob, seeds.commit(b"firm", b"book"), seeds.held_by(ServerId::ALL[0]));
+    assert_eq!(
+        blake3::hash(&postcard::to_stdvec(&stored).unwrap()).to_hex().as_str(),
+        "bda92587b15310e8ec46149ba24a784e761c7c726f364f14b608a183c36c3979"
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn any_part_can_be_handled_alone(len in 0..150_000usize, cuts: (prop::sample::Index, prop::sample::Index)) {
+        let (a, b) = (cuts.0.index(len + 1), cuts.1.index(len + 1));
+        let part = a.min(b)..a.max(b);
+        let (seeds, mut blob) = (Seeds::deal(), vec![0x5a; len]);
+        seeds.seal(&label(), &mut blob);
+
+        let held = seeds.held_by(ServerId::ALL[len % 7]);
+        let whole = share_of(&held, 0, &blob).map(|plane| plane[part.clone()].to_vec());
+        prop_assert_eq!(share_of(&held, part.start, &blob[part.clone()]), whole);
+        seeds.unseal_at(&label(), part.start as u64, &mut blob[part.clone()]);
+        prop_assert!(blob[part].iter().all(|&byte| byte == 0x5a));
+    }
+}
+
+proptest! {
+    #[test]
+    fn decoders_take_any_bytes(first in 0..30u8, rest in prop::collection::vec(any::<u8>(), 0..700)) {
+        let bytes = [&[first], &rest[..]].concat();
+        prop_assert_eq!(postcard::from_bytes::<ServerId>(&bytes).is_ok(), (1..=7).contains(&first));
+        prop_assert_eq!(postcard::from_bytes::<Pair>(&bytes).is_ok(), first < 21);
+        prop_assert_eq!(postcard::from_bytes::<Commitments>(&bytes).is_ok(), bytes.len() >= 21 * 32);
+        if let Ok(held) = postcard::from_bytes::<HeldSeeds>(&bytes) {
+            prop_assert_eq!(held.iter().count(), HeldSeeds::COUNT);
+        }
+    }
+}
