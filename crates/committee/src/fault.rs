@@ -43,6 +43,13 @@ pub enum Fault {
     /// Some AND gate was wrong, or somebody lied during the check.
     #[error("the check of the AND gates failed")]
     WrongProduct,
+    /// Some shuffle or exchange was tampered with, or somebody lied during the check.
+    #[error("the check of the exchanges failed")]
+    WrongExchange,
+    /// The circuit asked for a route that sends two rows to one place, or a row to none. That is a
+    /// bug in the circuit: no member can cause it.
+    #[error("the destinations of a route are not a permutation")]
+    NotAPermutation,
     /// The bits announced for a wide column are not the ones that were shared.
     #[error("the check of an opened column failed")]
     WrongOpening,

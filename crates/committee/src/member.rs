@@ -82,20 +82,22 @@ impl Backend for Member {
         self.lanes.iter_mut().map(|lane| lane as _).collect()
     }
 
-    fn shuffle(&mut self, _table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        todo!()
+    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        Ok(self.exchanges.shuffle(table)?)
     }
 
-    fn route(&mut self, _destination: Vec<Column>) -> Result<RouteId, Abort> {
-        todo!()
+    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+        let (half, shuffled) = self.exchanges.start_route(destination)?;
+        let opened = self.open(&shuffled)?;
+        Ok(self.exchanges.finish_route(half, &opened)?)
     }
 
-    fn forget(&mut self, _route: RouteId) {
-        todo!()
+    fn forget(&mut self, route: RouteId) {
+        self.exchanges.forget(route);
     }
 
-    fn exchange(&mut self, _parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        todo!()
+    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+        Ok(self.exchanges.exchange(parcels)?)
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

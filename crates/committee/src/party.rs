@@ -253,6 +253,11 @@ impl Party {
         Ok(())
     }
 
+    /// Notes what all of `trio` should have been told, for the next comparison.
+    pub fn record(&mut self, trio: Trio, words: &[u64]) {
+        self.trio_transcripts[trio.index()].update(bytemuck::cast_slice(words));
+    }
+
     /// Hands over what the trios have been told so far, for another party to compare.
     pub fn pass_transcripts(&self) -> Transcripts {
         Transcripts(self.trio_transcripts.iter().map(blake3::Hasher::finalize).collect())

@@ -88,6 +88,20 @@ pub enum Step {
     ClaimTranscript,
     /// AND check: shares of the last claim of every lane.
     ClaimOpening,
+    /// Exchange: an XOR share that changes hands between two hops.
+    ExchangeHop,
+    /// Exchange: the last trio's return to Shamir shares.
+    ExchangeReturn,
+    /// Exchange: word that more may be sent. Its contents mean nothing.
+    ExchangeProgress,
+    /// Exchange check: hashes of what the kings answered.
+    ExchangeTranscript,
+    /// Exchange check: the coin that weighs the claims.
+    ExchangeWeights,
+    /// Exchange check: the weighted sum of the claims.
+    ExchangeClaim,
+    /// Exchange check: shares of that sum.
+    ExchangeVerdict,
     /// Opening a narrow column: its shares.
     OpenShares,
     /// Opening a wide column: its XOR sharing.

@@ -21,7 +21,7 @@ impl Tuning {
         // A batch takes three and a half round trips to check, so few lanes need large batches
         // to keep a link full.
         let batch_words = ((1 << 22) / lanes.max(1)).clamp(1 << 18, 1 << 20);
-        Self { lanes, workers: lanes.clamp(1, 8), batch_words, direct_words: 2048, chunk_words: 8192 }
+        Self { lanes, workers: 4, batch_words, direct_words: 2048, chunk_words: 8192 }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then

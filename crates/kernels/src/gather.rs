@@ -1,5 +1,8 @@
 //! Reordering bits or bytes within a window that fits in cache.
 
+#[cfg(target_arch = "x86_64")]
+use crate::simd::Level;
+
 /// The words of a plane that a 16-bit index can reach.
 pub const WINDOW_WORDS: usize = 1 << 10;
 
@@ -7,10 +10,10 @@ pub const WINDOW_WORDS: usize = 1 << 10;
 pub fn bits(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
     assert_eq!(gathered.len(), indices.len().div_ceil(64));
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512f") {
+    if Level::current() == Level::Avx512 {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::bits_avx512(window, indices, gathered) };
-    } else if is_x86_feature_detected!("avx2") {
+    } else if Level::current() == Level::Avx2 {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::bits_avx2(window, indices, gathered) };
     }
@@ -24,7 +27,7 @@ pub const WINDOW_BYTES: usize = (1 << 16) + 3;
 pub fn bytes(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
     assert_eq!(gathered.len(), indices.len());
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512f") {
+    if Level::current() == Level::Avx512 {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::bytes_avx512(window, indices, gathered) };
     }

@@ -162,13 +162,14 @@ mod x86 {
     use std::mem::transmute;
 
     use super::{Row, to_planes_with, to_rows_with};
+    use crate::simd::Level;
 
     pub fn has_avx512() -> bool {
-        is_x86_feature_detected!("avx512bw")
+        Level::current() == Level::Avx512 && is_x86_feature_detected!("avx512bw")
     }
 
     pub fn has_avx2() -> bool {
-        is_x86_feature_detected!("avx2")
+        Level::current() >= Level::Avx2
     }
 
     /// A word of a plane is exactly a mask over 64 bytes.

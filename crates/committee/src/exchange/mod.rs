@@ -1,23 +1,175 @@
-//! Secret permutations and their check.
+//! Secret permutations, and the check that nobody tampered with what they moved.
+//!
+//! A table is permuted ten times, once by each trio, so that any two members miss one permutation
+//! (Laur, Willemson and Zhang, ISC 2011). `docs/exchange.md` has the protocol and its argument.
+//!
+//! - [`path`] says who holds the data when, and [`hops`] what each trio does to it.
+//! - [`pass`] takes up to eight columns along, with [`pads`] and a [`courier`].
+//! - [`pipeline`] runs many passes at once, and [`check`] holds them to account.
+//! - [`sheet`] and [`permutation`] are the local work.
 
+mod check;
+mod courier;
+mod hops;
+mod pads;
+mod pass;
+mod path;
+mod permutation;
+mod pipeline;
+mod sheet;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::Fault;
+use gridlock_circuit::{Column, Parcel, RouteId};
+use gridlock_kernels::gf64::dot;
+use gridlock_kernels::transpose::to_rows;
+
+use self::check::{BATCH_COLUMNS, Ends, Ledger, TAG_COLUMNS, Tags};
+use self::courier::Courier;
+use self::hops::Hops;
+use self::pads::Pads;
+use self::pipeline::{Load, carry};
 use crate::keys::Keys;
 use crate::party::Party;
+use crate::{Fault, PLANES};
 
+/// One member's routes, and all that it has moved but not yet verified.
 pub(crate) struct Exchanges {
-    _keys: Arc<Keys>,
-    _workers: Vec<Party>,
+    keys: Arc<Keys>,
+    couriers: Vec<Courier>,
+    routes: BTreeMap<RouteId, Route>,
+    /// How many sets of hop keys have been made.
+    serial: u32,
+    /// My XOR shares of values that must be zero, beside those still in the routes' ledgers.
+    claims: Vec<u64>,
+}
+
+struct Route {
+    hops: Hops,
+    ledger: Ledger,
+}
+
+/// A route whose destinations have been shuffled. Finishing it uses it up, so that its keys cannot
+/// serve to open a second permutation.
+pub(crate) struct HalfRoute {
+    id: RouteId,
+    route: Route,
+    width: usize,
 }
 
 impl Exchanges {
     pub fn new(keys: Arc<Keys>, workers: Vec<Party>) -> Self {
-        Self { _keys: keys, _workers: workers }
+        let couriers = workers.into_iter().map(Courier::new).collect();
+        Self { keys, couriers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
     }
 
-    /// Checks every exchange since the last call.
-    pub fn verify(&mut self, _party: &mut Party) -> Result<(), Fault> {
-        Ok(())
+    pub fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
+        self.shuffle_and_keep(table).map(|(_, _, table)| table)
+    }
+
+    /// Shuffles the destinations, and returns them end to end to be opened.
+    pub fn start_route(&mut self, destination: Vec<Column>) -> Result<(HalfRoute, Column), Fault> {
+        let (id, route, shuffled) = self.shuffle_and_keep(destination)?;
+        let planes = (0..PLANES).flat_map(|plane| shuffled.iter().map(move |column| column.plane(plane)));
+        let words = planes.collect::<Vec<_>>().concat();
+        let joined = Column::from_words(PLANES, 64 * words.len() / PLANES, words);
+        Ok((HalfRoute { id, route, width: shuffled.len() }, joined))
+    }
+
+    /// Each shuffled row now says where it wants to go, and the last hop is made to take it there.
+    pub fn finish_route(&mut self, half: HalfRoute, opened: &[u64]) -> Result<RouteId, Fault> {
+        let HalfRoute { id, mut route, width } = half;
+        let words = route.hops.rows.div_ceil(64);
+        let planes: Vec<&[u64]> = (0..width).map(|bit| &opened[bit * words..][..words]).collect();
+        let (low, high) = planes.split_at(width.min(32));
+        let mut destinations = vec![0; route.hops.rows];
+        to_rows(low, &mut destinations);
+        if high.iter().copied().flatten().any(|&word| word != 0)
+            || !permutation::is_permutation(&destinations)
+        {
+            return Err(self.party().wire.fail(Fault::NotAPermutation));
+        }
+        let ends = route.ledger.ends.as_mut().expect("a route has tags");
+        rayon::join(|| route.hops.append(&destinations), || ends.output.permute(&destinations));
+        self.routes.insert(id, route);
+        Ok(id)
+    }
+
+    /// Frees a route. What it moved is still checked.
+    pub fn forget(&mut self, id: RouteId) {
+        if let Some(mut route) = self.routes.remove(&id) {
+            self.claims.extend(route.ledger.take_claims(&route.hops));
+        }
+    }
+
+    pub fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Fault> {
+        self.party().wire.check()?;
+        let (known, mut ledgers): (Vec<_>, Vec<_>) =
+            self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.ledger)).unzip();
+        let load = |Parcel { route, table }| {
+            let ledger =
+                known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
+            Load { hops: known[ledger].1, ledger, table, with_offsets: false }
+        };
+        carry(&mut self.couriers, parcels.into_iter().map(load).collect(), &mut ledgers)
+    }
+
+    /// Checks every shuffle and exchange since the last call.
+    pub fn verify(&mut self, party: &mut Party) -> Result<(), Fault> {
+        let mut claims = std::mem::take(&mut self.claims);
+        claims.extend(self.routes.values_mut().flat_map(|route| route.ledger.take_claims(&route.hops)));
+        if claims.is_empty() {
+            return Ok(());
+        }
+        self.couriers.iter().for_each(|courier| party.adopt_transcripts(&courier.party.pass_transcripts()));
+        check::test(party, &claims)
+    }
+
+    fn shuffle_and_keep(&mut self, table: Vec<Column>) -> Result<(RouteId, Route, Vec<Column>), Fault> {
+        self.party().wire.check()?;
+        let id = RouteId(self.serial);
+        self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
+        let mut hops = Hops::derive(&self.keys, id.0, table.first().map_or(0, Column::len));
+        let mut ledger = self.make_tags(&mut hops)?;
+        let table = self.carry_one(&hops, &mut ledger, table, false)?;
+        self.claims.extend(ledger.take_claims(&hops));
+        Ok((id, Route { hops, ledger }, table))
+    }
+
+    /// Runs random tags backward, and then a random probe forward to check them: wrong tags would
+    /// make the claims about real data depend on that data.
+    fn make_tags(&mut self, hops: &mut Hops) -> Result<Ledger, Fault> {
+        let form = self.party().seating().product_form();
+        let mut ledger = Ledger::new(None);
+        let tags = Pads::draw(self.party()).into_random_table(TAG_COLUMNS, hops.rows);
+        let output = Tags::new(&tags, form);
+        hops.reverse();
+        let input = Tags::new(&self.carry_one(hops, &mut ledger, tags, true)?, form);
+        let backward = ledger.take_claims(hops);
+        hops.reverse();
+
+        ledger.ends = Some(Ends { input, output });
+        let probe = Pads::draw(self.party()).into_random_table(TAG_COLUMNS, hops.rows);
+        self.carry_one(hops, &mut ledger, probe, true)?;
+        // Both went as two batches: the low and the high half of each field element.
+        let halves = [1, 1 << BATCH_COLUMNS];
+        self.claims.push(dot(&halves, &backward) ^ dot(&halves, &ledger.take_claims(hops)));
+        Ok(ledger)
+    }
+
+    fn carry_one(
+        &mut self,
+        hops: &Hops,
+        ledger: &mut Ledger,
+        table: Vec<Column>,
+        with_offsets: bool,
+    ) -> Result<Vec<Column>, Fault> {
+        let load = Load { hops, ledger: 0, table, with_offsets };
+        Ok(carry(&mut self.couriers, vec![load], &mut [ledger])?.remove(0))
+    }
+
+    fn party(&mut self) -> &mut Party {
+        &mut self.couriers[0].party
     }
 }

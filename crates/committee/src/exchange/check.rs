@@ -1,0 +1,154 @@
+//! Reduces passes to claims that are zero unless somebody lied, and tests those claims.
+//!
+//! A row of up to 64 bits is read as an element of GF(2⁶⁴). For input `x`, output `y`, and `v`
+//! entering each hop, the claim is `⟨w₀,x⟩ + ⟨w₁₀,y⟩ + Σ ⟨ρ,v⟩`. The terms in ρ are what makes it
+//! safe to abort: an error that enters the honest hop spoils the claim even if it is taken out
+//! again afterwards, so a liar cannot test a guess about the permutation. See `docs/exchange.md`.
+
+use gridlock_circuit::Column;
+use gridlock_kernels::gf64::dot;
+use gridlock_kernels::planes::{Matrix, map};
+use gridlock_kernels::transpose::to_rows;
+use rayon::prelude::*;
+
+use super::hops::Hops;
+use super::pass::Trace;
+use super::path::HOPS;
+use super::sheet::{BLOCK_ROWS, block_of};
+use crate::party::Party;
+use crate::{Fault, PLANES, Step};
+
+/// The columns that one claim covers at most. Its cost hardly depends on their number, but until it
+/// is computed each of them takes up 12 bits a row.
+pub const BATCH_COLUMNS: usize = 32;
+/// The bits of a tag.
+pub const TAG_COLUMNS: usize = 64;
+/// Rows handled at a time, so that they and their weights stay in cache.
+const TILE_ROWS: usize = 2048;
+
+/// My share of a vector of tags, in the form in which a plane-by-plane inner product with a share of
+/// a table gives my XOR share of their inner product.
+pub struct Tags([Vec<u64>; PLANES]);
+
+impl Tags {
+    pub fn new(table: &[Column], product_form: Matrix) -> Self {
+        let mut tags = [(); PLANES].map(|()| vec![0; table[0].len()]);
+        let [a, b, c] = tags.each_mut().map(|plane| plane.par_chunks_mut(TILE_ROWS));
+        (a, b, c).into_par_iter().enumerate().for_each(|(tile, (a, b, c))| {
+            let shares: [Vec<u64>; PLANES] = std::array::from_fn(|plane| {
+                let planes: Vec<_> =
+                    table.iter().map(|column| &column.plane(plane)[tile * TILE_ROWS / 64..]).collect();
+                let mut rows = vec![0; a.len()];
+                to_rows(&planes, &mut rows);
+                rows
+            });
+            map([a, b, c], product_form, shares.each_ref().map(Vec::as_slice));
+        });
+        Self(tags)
+    }
+
+    /// Moves the tag of row `i` to row `destinations[i]`.
+    pub fn permute(&mut self, destinations: &[u32]) {
+        self.0.par_iter_mut().for_each(|plane| {
+            let mut moved = vec![0; plane.len()];
+            plane.iter().zip(destinations).for_each(|(&tag, &row)| moved[row as usize] = tag);
+            *plane = moved;
+        });
+    }
+}
+
+/// The tags at both ends of the hops.
+pub struct Ends {
+    pub input: Tags,
+    pub output: Tags,
+}
+
+/// The passes along one set of hops that have not been verified yet.
+///
+/// Where a batch ends depends only on the widths of passes, so all members cut alike.
+pub struct Ledger {
+    /// `None` while the tags themselves are on their way.
+    pub ends: Option<Ends>,
+    batch: Vec<Trace>,
+    claims: Vec<u64>,
+}
+
+impl Ledger {
+    pub fn new(ends: Option<Ends>) -> Self {
+        Self { ends, batch: Vec::new(), claims: Vec::new() }
+    }
+
+    /// Closes the batch if it cannot take `columns` more.
+    pub fn make_room(&mut self, hops: &Hops, columns: usize) {
+        if self.batch.iter().map(|trace| trace.input.len()).sum::<usize>() + columns > BATCH_COLUMNS {
+            self.close_batch(hops);
+        }
+    }
+
+    pub fn record(&mut self, trace: Trace) {
+        self.batch.push(trace);
+    }
+
+    /// My XOR share of the claim of every batch since the last call.
+    pub fn take_claims(&mut self, hops: &Hops) -> Vec<u64> {
+        self.close_batch(hops);
+        std::mem::take(&mut self.claims)
+    }
+
+    fn close_batch(&mut self, hops: &Hops) {
+        if !self.batch.is_empty() {
+            let blocks = (0..hops.rows.div_ceil(BLOCK_ROWS)).into_par_iter();
+            self.claims.push(blocks.map(|block| self.claim_of_block(hops, block)).reduce(|| 0, |a, b| a ^ b));
+            self.batch.clear();
+        }
+    }
+
+    fn claim_of_block(&self, hops: &Hops, block: usize) -> u64 {
+        let (first, len) = (block * BLOCK_ROWS, BLOCK_ROWS.min(hops.rows - block * BLOCK_ROWS));
+        let (mut claim, mut weights) = (0, vec![0; TILE_ROWS]);
+        for hop in (0..HOPS).filter(|&hop| self.batch[0].entering[hop].is_some()) {
+            let sheets = self.batch.iter().flat_map(|trace| &trace.entering[hop]);
+            let mut offsets = hops.offsets(hop, hops.direction.opposite(), block);
+            for_each_tile(sheets.flat_map(|sheet| sheet.planes(block)), len, |_, rows| {
+                offsets.fill(&mut weights[..rows.len()]);
+                claim ^= dot(rows, &weights);
+            });
+        }
+        let Some(ends) = &self.ends else { return claim };
+        let inputs: Vec<&Column> = self.batch.iter().flat_map(|trace| &trace.input).collect();
+        let outputs: Vec<&Column> = self.batch.iter().flat_map(|trace| &trace.output).collect();
+        for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
+            for (plane, tags) in tags.0.iter().enumerate() {
+                let planes = table.iter().map(|column| block_of(column.plane(plane), block));
+                for_each_tile(planes, len, |start, rows| claim ^= dot(rows, &tags[first + start..]));
+            }
+        }
+        claim
+    }
+}
+
+/// Shows `visit` the first `len` rows of some planes, a tile at a time, with where the tile starts.
+fn for_each_tile<'a>(
+    planes: impl Iterator<Item = &'a [u64]>,
+    len: usize,
+    mut visit: impl FnMut(usize, &[u64]),
+) {
+    let (mut planes, mut rows): (Vec<_>, _) = (planes.collect(), vec![0; TILE_ROWS.min(len)]);
+    for start in (0..len).step_by(TILE_ROWS) {
+        let rows = &mut rows[..TILE_ROWS.min(len - start)];
+        to_rows(&planes, rows);
+        visit(start, rows);
+        planes.iter_mut().for_each(|plane| *plane = &plane[rows.len() / 64..]);
+    }
+}
+
+/// Fails unless every claim is zero. `party` must have adopted the couriers' transcripts.
+pub fn test(party: &mut Party, claims: &[u64]) -> Result<(), Fault> {
+    party.compare_transcripts(Step::ExchangeTranscript)?;
+    let weights = party.toss(Step::ExchangeWeights, claims.len())?;
+    let sum = party.reshare(Step::ExchangeClaim, vec![dot(&weights, claims)])?;
+    if party.open_checked(Step::ExchangeVerdict, &sum)? != [0] {
+        return Err(party.wire.fail(Fault::WrongExchange));
+    }
+    Ok(())
+}

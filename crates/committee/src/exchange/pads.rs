@@ -1,0 +1,65 @@
+//! Fresh randomness for one pass, in a form that all cores can draw from at once.
+
+use gridlock_circuit::Column;
+use gridlock_sharing::{Gf8, Prg, Seed};
+use rayon::prelude::*;
+
+use super::sheet::{BLOCK_WORDS, blocks_of};
+use crate::party::Party;
+use crate::seating::{Seat, Trio, add_weighted};
+use crate::{Committee, PLANES};
+
+/// A seed for each pair and each trio that I am in. No stream of it may be used twice.
+pub struct Pads {
+    pairs: [Option<Seed>; Committee::SIZE],
+    /// With my weight in each trio.
+    trios: Vec<(Seed, Gf8)>,
+}
+
+impl Pads {
+    /// All five members must call this, whether or not they need the result.
+    pub fn draw(party: &mut Party) -> Self {
+        let (me, seating) = (party.me(), *party.seating());
+        let pairs = Seat::ALL.map(|peer| (peer != me).then(|| next_seed(party.pair_pad(peer))));
+        let trios = Trio::all().filter(|trio| trio.contains(me));
+        Self {
+            pairs,
+            trios: trios.map(|trio| (next_seed(party.trio_pad(trio)), seating.weight(trio))).collect(),
+        }
+    }
+
+    /// The pad that `peer` and I add to one block after `hop`.
+    pub fn pair(&self, peer: Seat, hop: usize, block: usize) -> Prg {
+        keystream(self.pairs[peer.index()].as_ref().expect("another member"), hop, block)
+    }
+
+    /// Shamir shares of a table that no two members know.
+    pub fn into_random_table(self, width: usize, rows: usize) -> Vec<Column> {
+        let random_column = |column| {
+            let mut shares = Column::zeros(PLANES, rows);
+            blocks_of(&mut shares).enumerate().for_each(|(block, mut planes)| {
+                let bits = &mut [0; BLOCK_WORDS][..planes[0].len()];
+                for (seed, weight) in &self.trios {
+                    keystream(seed, column, block).fill(bits);
+                    add_weighted(&mut planes, 0, *weight, bits);
+                }
+            });
+            shares.clear_tail();
+            shares
+        };
+        (0..width).map(random_column).collect()
+    }
+}
+
+/// A megabyte of keystream for each block of rows of each stream, none of which overlap.
+pub fn keystream(seed: &Seed, stream: usize, block: usize) -> Prg {
+    let mut prg = Prg::new(seed.expose());
+    prg.skip_blocks((stream as u64) << 32 | (block as u64) << 16);
+    prg
+}
+
+fn next_seed(prg: &mut Prg) -> Seed {
+    let mut bytes = [0; 32];
+    prg.fill_bytes(&mut bytes);
+    Seed::from_bytes(bytes)
+}

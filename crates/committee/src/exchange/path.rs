@@ -1,0 +1,148 @@
+//! Who holds which share at each hop.
+
+use std::ops::Range;
+
+use crate::seating::{Seat, Trio};
+
+/// One hop for each trio.
+pub const HOPS: usize = Trio::COUNT;
+/// Each of the three shares has four holders in turn.
+pub const LEGS: usize = 4;
+
+/// The seats that hold the three XOR shares, hop by hop.
+///
+/// Neighbouring trios differ in one seat. Among all such paths this one was picked, by exhaustive
+/// search, for its use of the links: each share changes hands only three times, and nobody sends
+/// or receives more than one share at a time, or more than three sheets in all.
+const HOLDERS: [[usize; 3]; HOPS] = [
+    [0, 1, 2],
+    [4, 1, 2],
+    [4, 3, 2],
+    [4, 3, 1],
+    [2, 3, 1],
+    [0, 3, 1],
+    [0, 3, 4],
+    [0, 1, 4],
+    [0, 2, 4],
+    [0, 2, 3],
+];
+
+/// Data goes forward. Only tags go backward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+impl Direction {
+    pub fn opposite(self) -> Self {
+        if self == Self::Forward { Self::Backward } else { Self::Forward }
+    }
+}
+
+/// The holders of the shares, in the order in which they are visited.
+#[derive(Clone, Copy)]
+pub struct Path {
+    holders: [[Seat; 3]; HOPS],
+}
+
+/// The hops for which one member holds one share without a break.
+pub struct Leg {
+    pub hops: Range<usize>,
+    pub from: Option<Seat>,
+    pub to: Option<Seat>,
+}
+
+impl Path {
+    /// Paths that are turned by different amounts keep different links busy.
+    pub fn new(turn: usize) -> Self {
+        Self { holders: HOLDERS.map(|seats| seats.map(|seat| Seat::ALL[seat].after(turn))) }
+    }
+
+    pub fn reverse(&mut self) {
+        self.holders.reverse();
+    }
+
+    /// The first of them is the king, if the path ends there.
+    pub fn holders(&self, hop: usize) -> [Seat; 3] {
+        self.holders[hop]
+    }
+
+    pub fn trio(&self, hop: usize) -> Trio {
+        Trio::new(self.holders[hop])
+    }
+
+    /// What `me` does as the first holder of a share, as the second, and so on.
+    pub fn legs(&self, me: Seat) -> [Option<Leg>; LEGS] {
+        let mut legs = [const { None }; LEGS];
+        for share in 0..3 {
+            let seats = self.holders.map(|seats| seats[share]);
+            let mut start = 0;
+            for (leg, stay) in legs.iter_mut().zip(seats.chunk_by(|a, b| a == b)) {
+                let hops = start..start + stay.len();
+                if stay[0] == me {
+                    let (from, to) = (seats[..start].last().copied(), seats.get(hops.end).copied());
+                    *leg = Some(Leg { hops: hops.clone(), from, to });
+                }
+                start = hops.end;
+            }
+        }
+        legs
+    }
+
+    /// With whom `me` shares a pad after `hop`. Whoever is about to send has one with each member
+    /// who is not, and before the king the two senders have one with each other.
+    pub fn pad_partners(&self, hop: usize, me: Seat) -> Vec<Seat> {
+        let holders = self.holders[hop];
+        let Some(next) = self.holders.get(hop + 1) else {
+            return holders[1..].iter().copied().filter(|&seat| me != holders[0] && seat != me).collect();
+        };
+        holders.into_iter().filter(|seat| next.contains(seat) != next.contains(&me)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_trio_has_a_hop_and_every_hop_has_three_holders() {
+        let mut path = Path::new(3);
+        for _both_directions in 0..2 {
+            assert!(Trio::all().all(|trio| (0..HOPS).any(|hop| path.trio(hop) == trio)));
+            for me in Seat::ALL {
+                let mut held: Vec<usize> =
+                    path.legs(me).into_iter().flatten().flat_map(|leg| leg.hops).collect();
+                held.sort();
+                assert!(held.into_iter().eq((0..HOPS).filter(|&hop| path.trio(hop).contains(me))));
+            }
+            path.reverse();
+        }
+    }
+
+    /// `relay` counts on this: acknowledgements and data would share a stream otherwise.
+    #[test]
+    fn no_two_members_swap_shares_in_one_round() {
+        for me in Seat::ALL {
+            for legs in Path::new(0).legs(me).windows(2) {
+                if let [Some(ending), Some(starting)] = legs {
+                    assert_ne!(ending.to, starting.from);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_sender_has_a_pad_with_everyone_who_stays() {
+        let path = Path::new(0);
+        for hop in 0..HOPS - 1 {
+            let (stayers, leavers): (Vec<Seat>, Vec<Seat>) =
+                path.holders(hop).into_iter().partition(|&seat| path.trio(hop + 1).contains(seat));
+            assert_eq!((leavers.len(), path.pad_partners(hop, leavers[0])), (1, stayers.clone()));
+            assert!(stayers.into_iter().all(|stayer| path.pad_partners(hop, stayer) == leavers));
+        }
+        let [king, second, third] = path.holders(HOPS - 1);
+        let partners = [king, second, third].map(|me| path.pad_partners(HOPS - 1, me));
+        assert_eq!(partners, [vec![], vec![third], vec![second]]);
+    }
+}
