@@ -1,0 +1,156 @@
+//! What the backend is asked to do depends on the public shape alone, and the result does not depend
+//! on the backend.
+
+mod common;
+
+use std::collections::BTreeMap;
+
+use common::*;
+use gridlock_book::{Book, Padding};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, RouteId};
+use gridlock_clearing::{Job, Mode, Run, rehearse};
+use gridlock_testbed::generate::{Kind, Recipe};
+
+const FIRMS: usize = 24;
+
+/// A clear backend with one lane that writes down every call and its lengths.
+struct Recorder {
+    clear: Clear,
+    calls: Vec<(&'static str, Vec<usize>)>,
+    opened: Vec<Vec<u64>>,
+}
+
+impl Recorder {
+    fn note<'a>(&mut self, call: &'static str, columns: impl IntoIterator<Item = &'a Column>) {
+        self.calls.push((call, columns.into_iter().map(Column::len).collect()));
+    }
+}
+
+impl Lane for Recorder {
+    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
+        self.note("and", pairs.iter().map(|pair| pair.0));
+        self.clear.lanes()[0].and(pairs)
+    }
+}
+
+impl Backend for Recorder {
+    fn planes(&self) -> usize {
+        1
+    }
+    fn lanes(&mut self) -> Vec<&mut dyn Lane> {
+        vec![self]
+    }
+    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        self.note("shuffle", &table);
+        self.clear.shuffle(table)
+    }
+    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+        self.note("route", &destination);
+        self.clear.route(destination)
+    }
+    fn forget(&mut self, route: RouteId) {
+        self.calls.push(("forget", vec![route.0 as usize]));
+    }
+    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+        self.calls.push(("routes", parcels.iter().map(|parcel| parcel.route.0 as usize).collect()));
+        self.note("exchange", parcels.iter().flat_map(|parcel| &parcel.table));
+        self.clear.exchange(parcels)
+    }
+    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
+        self.note("open", [column]);
+        self.opened.push(column.words().to_vec());
+        self.clear.open(column)
+    }
+    fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        self.note("coin", []);
+        self.clear.coin()
+    }
+}
+
+/// Very different economies of one shape: no invoices, a ring, one pair many times over, a market.
+fn economies() -> Vec<(Job, Vec<u8>)> {
+    let firms = FIRMS as u64;
+    let market = Recipe::plain(Kind::Wild, FIRMS as u32, 100, 1).generate();
+    let invoices: [Vec<(u64, u64, u64)>; 4] = [
+        Vec::new(),
+        (0..firms).map(|firm| (firm, (firm + 1) % firms, 1 << 39)).collect(),
+        (0..60).map(|i| (i % 2, 1 - i % 2, 5)).collect(),
+        market.rows().iter().map(|row| (row.debtor.into(), row.creditor.into(), row.amount_cents)).collect(),
+    ];
+    let padding = Padding { min_slots_a_side: 48, hide_partners: true };
+    let books = |invoices: &Vec<_>| {
+        agreed(FIRMS, invoices)
+            .iter()
+            .map(|entries| Book::lay_out(entries, padding).unwrap())
+            .collect::<Vec<_>>()
+    };
+    invoices.iter().map(|invoices| first_night(&books(invoices), Mode::Fixed)).collect()
+}
+
+#[test]
+fn economies_of_one_shape_make_the_same_calls() {
+    let record = |(job, input): &(Job, Vec<u8>)| {
+        let mut recorder = Recorder { clear: Clear::new(1), calls: Vec::new(), opened: Vec::new() };
+        let (mut run, mut steps) = (Run::start(job, Column::from_bytes(input)).unwrap(), Vec::new());
+        while !run.is_done() {
+            let phase = run.phase();
+            run.step(&mut recorder).unwrap();
+            let calls = std::mem::take(&mut recorder.calls);
+            // A level of the sort is gates and then one opening. Nothing else may open anything.
+            match calls
+                .iter()
+                .position(|call| call.0 != "and")
+                .map(|first| (calls[first].0, calls.len() - first))
+            {
+                Some(("open", 1)) => assert_eq!(phase, "join"),
+                _ => steps.push(calls),
+            }
+        }
+        assert!(steps.iter().flatten().all(|call| call.0 != "open"));
+        (job.clone(), steps)
+    };
+    let records: Vec<_> = economies().iter().map(record).collect();
+    assert!(records[0].1.iter().map(Vec::len).sum::<usize>() > 5_000);
+    assert!(records.iter().all(|record| *record == records[0]));
+}
+
+/// With equal keys a sort would show its ties. Here each of the 24 orders of four records must be
+/// as likely for a pair of twins among padding as for anything else.
+#[test]
+fn the_sorts_outcomes_are_those_of_a_random_order() {
+    for invoices in [vec![], vec![(0, 1, 5), (1, 0, 5)]] {
+        let (job, input) = first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed);
+        let mut seen = BTreeMap::new();
+        for seed in 0..720 {
+            let mut recorder =
+                Recorder { clear: Clear::with_seed(1, seed), calls: Vec::new(), opened: Vec::new() };
+            let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+            while recorder.opened.is_empty() {
+                run.step(&mut recorder).unwrap();
+            }
+            *seen.entry(recorder.opened[0][0] & 0b11_1111).or_insert(0.0) += 1.0;
+        }
+        let chi_squared: f64 = seen.values().map(|count: &f64| (count - 30.0).powi(2) / 30.0).sum();
+        assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
+    }
+}
+
+#[test]
+fn a_new_backend_after_every_step_gives_the_same_result() {
+    let (mut job, input) = economies().remove(3);
+    job.mode = Mode::UNTIL_OPTIMAL;
+    let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+    let mut sealed = BTreeMap::new();
+    for step in 0.. {
+        let parts = run
+            .parts()
+            .into_iter()
+            .map(|id| (id.clone(), sealed.entry(id.clone()).or_insert_with(|| run.part(&id)).clone()));
+        run = Run::resume(&job, &run.cursor(), parts.collect()).unwrap();
+        if run.is_done() {
+            break;
+        }
+        run.step(&mut Clear::with_seed([1, 3, 30, 2][step % 4], 1 + step as u64)).unwrap();
+    }
+    assert_eq!(run.finish().statements.to_bytes(), rehearse(&job, &input, |_| {}).unwrap().statements);
+}

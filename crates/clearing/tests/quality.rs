@@ -1,0 +1,59 @@
+//! How much is cleared. `tools/quality.py` does the same at full size, against OR-Tools.
+
+mod common;
+
+use common::*;
+use gridlock_clearing::Mode;
+use gridlock_testbed::generate::{Kind, Recipe};
+use gridlock_testbed::{Economy, Row};
+
+fn economy(kind: Kind, firms: u32, seed: u64) -> Economy {
+    Recipe::plain(kind, firms, 30 * firms as usize, seed).generate()
+}
+
+/// The economy, and beside it a ring of new firms with large, uneven debts.
+fn with_ring(economy: &Economy, len: u32) -> Economy {
+    let first = economy.firms().len() as u32;
+    let link = |i: u32| {
+        Row::new(first + i, first + (i + 1) % len, 1_000_000_000 + u64::from(i * 7919 % 1009) * 1_000_000)
+    };
+    Economy::numbered(economy.rows().iter().copied().chain((0..len).map(link)).collect())
+}
+
+#[test]
+fn the_fixed_schedule_comes_within_a_ten_thousandth() {
+    for (seed, kind) in (0..).zip([Kind::Market, Kind::Tiers, Kind::Regions, Kind::Nightly]) {
+        for firms in [12, 100, 1000] {
+            let economy = economy(kind, firms, seed);
+            let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
+            assert!(
+                !audit.fell_back && audit.total_cents >= best - best / 10_000,
+                "{kind:?}, {firms} firms: {audit:?} of {best}"
+            );
+        }
+    }
+}
+
+#[test]
+fn until_optimal_is_exact_and_proves_it() {
+    let hard = [Kind::Deep, Kind::Wild, Kind::Nightly].map(|kind| economy(kind, 300, 1));
+    for economy in hard.iter().chain([&with_ring(&economy(Kind::Market, 100, 1), 60)]) {
+        let (cleared, best) = (clear(economy, Mode::UNTIL_OPTIMAL), best_total(economy.rows()));
+        assert_eq!(
+            (cleared.certified, cleared.audit.total_cents, cleared.audit.upper_bound_cents),
+            (Some(true), best, best)
+        );
+    }
+}
+
+#[test]
+fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
+    let rest = economy(Kind::Market, 300, 2);
+    let best = best_total(rest.rows());
+    for (mode, certified) in [(Mode::Fixed, None), (Mode::UntilOptimal { max_blocks: 1 }, Some(false))] {
+        let cleared = clear(&with_ring(&rest, 3000), mode);
+        let kept: u128 = cleared.setoffs[..rest.rows().len()].iter().copied().map(u128::from).sum();
+        assert!(kept >= best - best / 10_000);
+        assert!(cleared.audit.fell_back && cleared.certified == certified);
+    }
+}

@@ -1,0 +1,112 @@
+//! The result is valid for every input.
+
+mod common;
+
+use common::*;
+use gridlock_book::{Book, MAX_AMOUNT_CENTS, Side};
+use gridlock_clearing::{Mode, rehearse};
+use gridlock_testbed::{Economy, Row};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn clear_books(books: &[Book], mode: Mode) -> (u128, u128) {
+    let (job, input) = first_night(books, mode);
+    let rehearsal = rehearse(&job, &input, |_| {}).unwrap();
+    let (total, best) = check_statements(books, &lines(&job, &rehearsal.statements));
+    assert_eq!(total, rehearsal.audit.total_cents);
+    assert!(best <= rehearsal.audit.upper_bound_cents);
+    assert!(rehearsal.certified != Some(true) || total == best);
+    (total, best)
+}
+
+/// From one cent to the limit, with every magnitude equally likely.
+fn amount() -> impl Strategy<Value = u64> {
+    prop_oneof![
+        Just(1),
+        Just(MAX_AMOUNT_CENTS),
+        Just(1_000_000_000_000),
+        (1..=MAX_AMOUNT_CENTS, 0..40u32).prop_map(|(a, shift)| (a >> shift).max(1))
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(40))]
+
+    #[test]
+    fn forged_duplicate_and_self_billed_invoices(
+        invoices in vec((0..7u64, 0..7u64, amount()), 0..40),
+        forgeries in vec((0..8usize, 0..2usize, 0..9u64, 0..12u64, amount()), 0..12),
+        copies in vec((0..8usize, 0..8usize, any::<prop::sample::Index>()), 0..6),
+    ) {
+        let mut entries = agreed(8, &invoices);
+        for (owner, side, counterparty, reference, amount) in forgeries {
+            entries[owner].push(entry(Side::BOTH[side], counterparty, reference, amount));
+        }
+        // A firm repeats an entry of its own, or poses as the firm whose entry it copies.
+        for (from, to, which) in copies {
+            let copy = (!entries[from].is_empty()).then(|| *which.get(&entries[from]));
+            entries[to].extend(copy);
+        }
+        let (total, best) = clear_books(&lay_out(&entries), Mode::UNTIL_OPTIMAL);
+        prop_assert_eq!(total, best);
+    }
+
+    #[test]
+    fn any_bits_in_a_book(
+        invoices in vec((0..5u64, 0..5u64, amount()), 0..40),
+        damage in vec((0..5usize, any::<prop::sample::Index>(), any::<u8>()), 0..30),
+        swaps in vec((0..5usize, any::<prop::sample::Index>(), any::<prop::sample::Index>()), 0..3),
+        all_ones in 0..10usize,
+    ) {
+        let mut books = lay_out(&agreed(5, &invoices));
+        for (firm, at, byte) in damage {
+            *at.get_mut(&mut books[firm].bytes) = byte;
+        }
+        for (firm, one, other) in swaps {
+            let slots = books[firm].bytes.as_chunks_mut::<24>().0;
+            slots.swap(one.index(slots.len()), other.index(slots.len()));
+        }
+        books.get_mut(all_ones).into_iter().for_each(|book| book.bytes.fill(0xFF));
+        clear_books(&books, Mode::Fixed);
+    }
+
+    #[test]
+    fn without_a_cycle_nothing_is_cleared(invoices in vec((0..30u32, 1..30u32, amount()), 1..150)) {
+        let rows = invoices.into_iter().map(|(debtor, ahead, amount)| Row::new(debtor, debtor + ahead, amount));
+        prop_assert_eq!(clear(&Economy::numbered(rows.collect()), Mode::Fixed).audit.total_cents, 0);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(6))]
+
+    #[test]
+    fn one_firm_on_a_third_of_all_invoices(invoices in vec((0..60u32, 0..60u32, 0..6u8, amount()), 900)) {
+        let row = |(debtor, creditor, hub, amount)| Row::new(if hub == 0 { 0 } else { debtor }, if hub == 1 { 0 } else { creditor }, amount);
+        clear(&Economy::numbered(invoices.into_iter().map(row).collect()), Mode::Fixed);
+    }
+
+    #[test]
+    fn long_chains_and_rings(amounts in vec(amount(), 100..900), is_ring: bool, shortcuts in vec((0..100u32, 0..100u32, amount()), 0..5)) {
+        let firms = amounts.len() as u32 + u32::from(!is_ring);
+        let links = (0..).zip(amounts).map(|(firm, amount)| (firm, (firm + 1) % firms, amount));
+        let rows = links.chain(shortcuts).map(|(debtor, creditor, amount)| Row::new(debtor, creditor, amount));
+        clear(&Economy::numbered(rows.collect()), Mode::Fixed);
+    }
+}
+
+#[test]
+fn no_firms_and_empty_books() {
+    for firms in 0..3 {
+        for mode in [Mode::Fixed, Mode::UNTIL_OPTIMAL] {
+            assert_eq!(clear_books(&lay_out(&agreed(firms, &[])), mode), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn sums_of_the_largest_amounts_do_not_overflow() {
+    let invoices: Vec<_> = (0..6000).map(|i| (i % 2, 1 - i % 2, MAX_AMOUNT_CENTS)).collect();
+    let all = 6000 * u128::from(MAX_AMOUNT_CENTS);
+    assert_eq!(clear_books(&lay_out(&agreed(2, &invoices)), Mode::Fixed), (all, all));
+}
