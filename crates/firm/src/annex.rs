@@ -27,10 +27,15 @@ pub struct Row {
     pub slot: u32,
 }
 
+/// How long the annex of a book of this shape is, unless its names are very long.
+pub fn usual_annex_bytes(shape: Shape) -> usize {
+    BYTES_A_SLOT * shape.slots() + SPARE_BYTES
+}
+
 /// Packs and pads. If the rows do not fit, the length is doubled until they do.
 pub fn pack(shape: Shape, rows: &[Row]) -> Result<Vec<u8>, Error> {
     let mut annex = compress_to_vec(&encode(&rows), 4);
-    let usual = BYTES_A_SLOT * shape.slots() + SPARE_BYTES;
+    let usual = usual_annex_bytes(shape);
     let padded = usual * annex.len().div_ceil(usual).next_power_of_two();
     if padded as u64 > BookHeader::MAX_ANNEX_BYTES_A_SLOT * shape.slots() as u64 {
         return Err(Error::Annex);

@@ -37,6 +37,7 @@ mod history;
 mod sealed;
 
 pub use self::{
+    annex::usual_annex_bytes,
     client::{Client, Options, Survey},
     error::{Error, Trouble, Troubles},
     firm::{Fetched, Firm, Statement, Verified},

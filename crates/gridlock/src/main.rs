@@ -1,12 +1,25 @@
 //! The `gridlock` command. Each subcommand has a module with its `Args` and its `run`.
 
 mod charter;
+mod demo;
 mod generate;
+mod local;
+mod outcome;
+mod progress;
+mod rehearse;
+mod runtime;
 mod server;
+mod simulate;
+mod status;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+
+/// A run allocates and frees vectors of hundreds of megabytes. The system's allocator gives each back
+/// to the kernel, and faulting them in again costs more than the work done on them.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Cancels circles of debt among firms while nobody sees anyone else's invoices.
 #[derive(Parser)]
@@ -21,8 +34,18 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Play a whole night on this machine: seven servers, firms that send and fetch, and every check.
+    Demo(demo::Args),
+    /// Run the same circuit in the clear, in one process, and count its gates.
+    Rehearse(rehearse::Args),
     /// Write a synthetic economy.
     Generate(generate::Args),
+    /// Start a cooperative of seven servers on this machine, and leave it running.
+    Local(local::Args),
+    /// Play a share of an economy's firms against a running cooperative.
+    Simulate(simulate::Args),
+    /// Show each server's health, and the run's progress.
+    Status(status::Args),
     /// Assemble a charter, enrol firms, replace a key, close a run early, or audit one.
     Charter(charter::Args),
     /// Set up, run or recover one operator's server.
@@ -32,7 +55,12 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let outcome = match command {
+        Command::Demo(args) => demo::run(args, json),
+        Command::Rehearse(args) => rehearse::run(args, json),
         Command::Generate(args) => generate::run(args, json),
+        Command::Local(args) => local::run(args, json),
+        Command::Simulate(args) => simulate::run(args, json),
+        Command::Status(args) => status::run(args, json),
         Command::Charter(args) => charter::run(args, json),
         Command::Server(args) => server::run(args, json),
     };

@@ -75,7 +75,7 @@ impl<'a> Books<'a> {
     }
 
     /// The book that the firm's client makes of its [`Self::invoices`].
-    fn book(&self, firm: usize) -> Result<Book, BookError> {
+    pub fn book(&self, firm: usize) -> Result<Book, BookError> {
         let entry = |(row, side)| {
             let (counterparty, number, amount_cents) = self.as_seen(row, side);
             let (counterparty, reference) = (self.tags[counterparty], ReferenceTag::of(&number));

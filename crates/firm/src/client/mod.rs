@@ -101,6 +101,11 @@ impl Client {
         Self { shared: self.shared.clone(), options: Options { patience, ..self.options } }
     }
 
+    /// A client with the same patience and connections of its own.
+    pub fn on_new_connections(&self) -> Self {
+        Self::with_options(self.charter().clone(), Options { connections: 1, ..self.options })
+    }
+
     /// The cooperative.
     pub fn charter(&self) -> &Charter {
         &self.shared.charter

@@ -1,0 +1,311 @@
+//! `gridlock demo`: a whole night on one machine, with real servers and real clients.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use gridlock_book::Side;
+use gridlock_charter::{RunId, ScheduleMode, ServerId};
+use gridlock_firm::Client;
+use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
+use gridlock_testbed::generate::{Kind, Recipe, Twists};
+use gridlock_testbed::{Books, Crowd, Economy, RunCosts, Told, Visit, Watch, check, optimum};
+use serde::Serialize;
+
+use crate::outcome::{Circuit, Options, Outcome, grouped, money};
+use crate::progress::Progress;
+
+const RUN: RunId = RunId::FIRST;
+/// Somebody may be killing servers on purpose, and the demo waits for them to come back.
+const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+/// The optimum is worked out in the clear where that takes about a second.
+const MAX_ROWS_TO_SOLVE: usize = 1_500_000;
+/// Marks a folder as a demo's own, and so safe to clear for the next.
+const PROGRESS: &str = "progress";
+
+/// What to demonstrate.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The economy, as CSV: invoice,debtor,creditor,amount_cents. Without it, a small one is made up.
+    #[arg(long, value_name = "FILE")]
+    invoices: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+    /// Keep the servers' folders here, and not in a temporary folder.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    outcome: Outcome,
+    /// By the plaintext solver, for small economies.
+    optimum_cents: Option<u128>,
+    send_seconds: f64,
+    run_seconds: f64,
+    fetch_seconds: f64,
+    bytes_sent_max: u64,
+    peak_rss_bytes_max: u64,
+    #[serde(flatten)]
+    costs: RunCosts,
+}
+
+pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Result<()> {
+    options.check()?;
+    options.audit |= invoices.is_none();
+    let economy = invoices.as_deref().map_or_else(|| Ok(small_economy()), Economy::read)?;
+    let books = Books::of(&economy);
+    let scratch;
+    let dir = match &dir {
+        Some(dir) => dir,
+        None => {
+            scratch = tempfile::Builder::new().prefix("gridlock-demo-").tempdir()?;
+            scratch.path()
+        }
+    };
+
+    clear_earlier_demo(dir)?;
+    Cluster::found(dir, &Founding { audited: options.audit, ..Founding::default() })?;
+    write_progress(dir, 0.0)?;
+    let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;
+    let night = Night { cluster: &cluster, dir, books: &books, options: &options, narrate: !json };
+    let (setoffs, report) = crate::runtime::until_interrupted(night.play())?;
+    drop(cluster);
+
+    let text = options.write(&economy, &setoffs, &report)?;
+    if json {
+        print!("{text}");
+    } else {
+        print_summary(&report);
+        print_a_statement(&books, &setoffs);
+    }
+    report.outcome.warn();
+    Ok(())
+}
+
+/// Small enough for two cores, and untidy enough to show that unconfirmed invoices are left out.
+fn small_economy() -> Economy {
+    let twists = Twists { no_shows: 0.03, disagree: 0.01, ..Twists::default() };
+    Recipe { twists, ..Recipe::plain(Kind::Market, 100, 1_500, 1) }.generate()
+}
+
+fn clear_earlier_demo(dir: &Path) -> anyhow::Result<()> {
+    if !Cluster::exists(dir) {
+        return Ok(());
+    }
+    let earlier = Cluster::open(&std::env::current_exe()?, dir, Lifetime::Detached)?;
+    ensure!(
+        dir.join(PROGRESS).exists() && !ServerId::ALL.into_iter().any(|server| earlier.is_running(server)),
+        "{} holds a cooperative that is in use. Give --dir a new folder",
+        dir.display()
+    );
+    Ok(earlier.erase()?)
+}
+
+/// Replaces the file whole, so that a reader never finds half a number.
+fn write_progress(dir: &Path, progress: f64) -> anyhow::Result<()> {
+    let (partial, path) = (dir.join("progress.partial"), dir.join(PROGRESS));
+    fs::write(&partial, format!("{progress:.4}\n"))
+        .and_then(|()| fs::rename(&partial, &path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+struct Night<'a> {
+    cluster: &'a Cluster,
+    dir: &'a Path,
+    books: &'a Books<'a>,
+    options: &'a Options,
+    narrate: bool,
+}
+
+impl Night<'_> {
+    async fn play(&self) -> anyhow::Result<(Vec<u64>, Report)> {
+        let (economy, operators) = (self.books.economy(), self.cluster.operators());
+        let options = gridlock_firm::Options { patience: PATIENCE, connections: 4 };
+        let client = Client::with_options(operators.charter().clone(), options);
+        let crowd = Crowd::everyone(self.books);
+        let (firms, invoices) = (grouped(crowd.firms.len() as u128), grouped(economy.rows().len() as u128));
+
+        crate::local::start(self.cluster).await?;
+        self.say("Started 7 servers, each with its own keys, disk and sockets.");
+        self.enrol(&client, &crowd).await?;
+        let began = Instant::now();
+        self.send(&client, &crowd).await?;
+        let send_seconds = began.elapsed().as_secs_f64();
+        self.say(&format!(
+            "{firms} firms split their books of {invoices} invoices and sent them: {send_seconds:.1} s."
+        ));
+
+        let began = Instant::now();
+        let costs = self.clear(&client).await?;
+        let run_seconds = (costs.published_at - began).as_secs_f64();
+        self.say(&format!("The servers cleared them on shares and published the run: {run_seconds:.1} s."));
+
+        let began = Instant::now();
+        let told = self.fetch(&client, &crowd).await?;
+        let fetch_seconds = began.elapsed().as_secs_f64();
+        self.say(&format!("Each firm fetched its own statement: {fetch_seconds:.1} s."));
+
+        ensure!(
+            told.iter().all(|other| other.publication == told[0].publication),
+            "run {RUN} has two results"
+        );
+        let circuit = Circuit {
+            audit: operators.audit(&client, RUN).await?,
+            is_bounded: true,
+            certified: told.first().and_then(|told| told.certified),
+            blocks: told.first().map_or(0, |told| told.blocks),
+            and_gates: costs.and_gates,
+            layers: costs.layers,
+        };
+        let setoffs = self.books.reconcile(&told.into_iter().map(|told| told.setoffs).collect::<Vec<_>>())?;
+        let totals = check(economy, &setoffs).context("the result is wrong. Please report this bug")?;
+        let solve = || optimum::setoffs(economy.rows()).into_iter().map(u128::from).sum();
+        let report = Report {
+            outcome: Outcome::new(economy, totals, circuit)?,
+            optimum_cents: (economy.rows().len() <= MAX_ROWS_TO_SOLVE).then(solve),
+            send_seconds,
+            run_seconds,
+            fetch_seconds,
+            bytes_sent_max: costs.bytes_sent.into_iter().fold(0, u64::max),
+            peak_rss_bytes_max: costs.peak_rss_bytes.into_iter().fold(0, u64::max),
+            costs,
+        };
+        Ok((setoffs, report))
+    }
+
+    async fn enrol(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
+        let _progress = Progress::start("Enrolling firms");
+        let turned_down = self.cluster.operators().enrol(client, &crowd.members(client.charter())?).await?;
+        match turned_down.first() {
+            Some(member) => bail!("the servers would not enrol firm {}", member.id),
+            None => Ok(()),
+        }
+    }
+
+    async fn send(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
+        let mut gathering = Gathering::new("Sending books", crowd);
+        crowd.send(client, |visit| gathering.note(visit.map(|saved| saved.admission.run))).await?;
+        ensure!(gathering.finish()?.iter().all(|&run| run == RUN), "a receipt names the wrong run");
+        client.linger(Duration::from_secs(5)).await;
+        Ok(())
+    }
+
+    async fn clear(&self, client: &Client) -> anyhow::Result<RunCosts> {
+        let mode = if self.options.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+        let (progress, mut written, mut watch) =
+            (Progress::start("Clearing on shares"), 0.0, Watch::start(client));
+        let report = |done: f64, doing: &str| {
+            progress.set(done);
+            progress.describe(doing);
+            // A write that fails is tried again with the next news.
+            if done > written && write_progress(self.dir, done).is_ok() {
+                written = done;
+            }
+        };
+        let published = async { Ok(watch.until_published(RUN, report).await) };
+        Ok(tokio::try_join!(self.cluster.operators().close(client, RUN, mode), published)?.1)
+    }
+
+    async fn fetch(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<Vec<Told>> {
+        let mut gathering = Gathering::new("Fetching statements", crowd);
+        crowd.fetch(client, RUN, |visit| gathering.note(visit)).await?;
+        gathering.finish()?.into_iter().collect::<Option<_>>().context("a saved book was left out of the run")
+    }
+
+    fn say(&self, news: &str) {
+        if self.narrate {
+            println!("{news}");
+        }
+    }
+}
+
+/// Collects one outcome from every firm, and shows how many are in.
+struct Gathering<'a, T> {
+    firms: &'a [String],
+    visits: Vec<Visit<T>>,
+    progress: Progress,
+}
+
+impl<'a, T> Gathering<'a, T> {
+    fn new(stage: &'static str, crowd: &Crowd<'a>) -> Self {
+        Self { firms: crowd.books.economy().firms(), visits: Vec::new(), progress: Progress::start(stage) }
+    }
+
+    fn note(&mut self, visit: Visit<T>) {
+        self.visits.push(visit);
+        self.progress.set(self.visits.len() as f64 / self.firms.len() as f64);
+    }
+
+    /// The outcomes in the firms' order.
+    fn finish(mut self) -> anyhow::Result<Vec<T>> {
+        self.visits.sort_by_key(|visit| visit.firm);
+        let outcome =
+            |visit: Visit<T>| visit.outcome.with_context(|| format!("firm {}", self.firms[visit.firm]));
+        self.visits.into_iter().map(outcome).collect()
+    }
+}
+
+fn print_summary(report: &Report) {
+    println!();
+    report.outcome.print();
+    if let Some(best) = report.optimum_cents {
+        match best.saturating_sub(report.outcome.cleared_cents()) {
+            0 => println!("A solver that sees every invoice clears exactly as much."),
+            more => println!("A solver that sees every invoice clears {} more.", money(more)),
+        }
+    }
+    println!(
+        "The busiest server sent {} MB, and none used more than {} MB of memory.",
+        grouped(report.bytes_sent_max.div_ceil(1_000_000).into()),
+        grouped(report.peak_rss_bytes_max.div_ceil(1_000_000).into()),
+    );
+    println!(
+        "\nChecked:\n  \
+         every firm got receipts from 5 of the 7 servers;\n  \
+         every statement is part of the same result, signed by 5 servers;\n  \
+         the debtor and the creditor of each invoice were told the same setoff;\n  \
+         no setoff exceeds its invoice, and none touches an invoice that only one side confirmed;\n  \
+         every firm's net position is unchanged, to the cent."
+    );
+}
+
+/// Shows the firm with the most setoffs among those whose statement fits on a screen.
+fn print_a_statement(books: &Books, setoffs: &[u64]) {
+    const MAX_LINES: usize = 14;
+    let (firms, rows) = (books.economy().firms(), books.economy().rows());
+    let interest = |&firm: &usize| match books.rows_of(firm).len() {
+        ..=MAX_LINES => (books.rows_of(firm).filter(|&(row, _)| setoffs[row] > 0).count() + 1, 0),
+        lines => (0, usize::MAX - lines),
+    };
+    let Some(firm) = (0..firms.len()).max_by_key(interest) else { return };
+
+    println!("\nAll that firm {} learns:", firms[firm]);
+    let print =
+        |[what, open, setoff, left]: [&str; 4]| println!("  {what:<36} {open:>14} {setoff:>14} {left:>14}");
+    let print_amounts = |what: &str, open: u128, setoff: u128| {
+        print([what, &money(open), &money(setoff), &money(open - setoff)]);
+    };
+    for (side, heading) in [(Side::Payable, "It owes"), (Side::Receivable, "It is owed")] {
+        print([heading, "Open", "Set off", "Left"]);
+        let (mut open_total, mut setoff_total) = (0, 0);
+        for (line, (place, _)) in books.rows_of(firm).filter(|&(_, its_side)| its_side == side).enumerate() {
+            let (other, open) = match (side, rows[place]) {
+                (Side::Payable, row) => (row.creditor, row.amount_cents),
+                (Side::Receivable, row) => (row.debtor, row.creditor_amount_cents),
+            };
+            let (open, setoff) = (u128::from(open), u128::from(setoffs[place].min(open)));
+            let what =
+                format!("  firm {}, invoice {}", firms[other as usize], books.economy().invoice_id(place));
+            match line {
+                ..MAX_LINES => print_amounts(&what, open, setoff),
+                MAX_LINES => println!("    and more"),
+                _ => {}
+            }
+            (open_total, setoff_total) = (open_total + open, setoff_total + setoff);
+        }
+        print_amounts("  in all", open_total, setoff_total);
+    }
+}

@@ -1,0 +1,26 @@
+//! Free ports on this machine.
+
+use std::io;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+/// Below the ports that systems lend to outgoing connections. Port 0 would give one of those, and
+/// any client could then take it while its server is down for a restart.
+const PORTS: Range<u16> = 10_000..32_000;
+
+/// The first of `count` ports in a row that are free on loopback.
+pub(super) fn free_block(count: u16) -> io::Result<u16> {
+    let mut failure = io::ErrorKind::AddrInUse.into();
+    for _ in 0..100 {
+        let blocks = (PORTS.end - PORTS.start) / count;
+        let first =
+            PORTS.start + count * (getrandom::u32().map_err(io::Error::other)? % u32::from(blocks)) as u16;
+        match (first..first + count)
+            .try_for_each(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(drop))
+        {
+            Ok(()) => return Ok(first),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}

@@ -1,0 +1,65 @@
+//! One server's process, whoever started it.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use gridlock_server::ServerDir;
+use rustix::process::{Pid, Signal, kill_process};
+
+const POLL: Duration = Duration::from_millis(2);
+
+/// How long a server that we start goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// Until this process ends, however it ends.
+    WithUs,
+    /// Until somebody stops it.
+    Detached,
+}
+
+/// Starts `gridlock server run`, with its output appended to the file `log` in its folder.
+pub(super) fn start(binary: &Path, dir: &Path, lifetime: Lifetime) -> io::Result<()> {
+    let log = File::options().create(true).append(true).open(dir.join("log"))?;
+    let mut command = Command::new(binary);
+    command.args(["server", "run", "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log);
+    match lifetime {
+        // Only we hold the pipe's other end, and the system closes it even if we are killed.
+        Lifetime::WithUs => command.arg("--exit-with-stdin").stdin(Stdio::piped()),
+        Lifetime::Detached => command.stdin(Stdio::null()).process_group(0),
+    };
+    let mut child = command.spawn()?;
+    while find(dir) != Some(Pid::from_child(&child)) && child.try_wait()?.is_none() {
+        thread::sleep(POLL);
+    }
+    // Reap it at once, so that whoever kills it from outside sees it go.
+    thread::spawn(move || {
+        let _held_open = child.stdin.take();
+        child.wait()
+    });
+    Ok(())
+}
+
+/// The server that runs in `dir` now, if any. The file `pid` outlives its process, and the number may
+/// since have gone to another, but the lock on it does not.
+pub(super) fn find(dir: &Path) -> Option<Pid> {
+    let file = File::open(ServerDir::new(dir).pid_path()).ok()?;
+    let Err(TryLockError::WouldBlock) = file.try_lock_shared() else { return None };
+    Pid::from_raw(io::read_to_string(file).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?)
+}
+
+/// Signals the server in `dir`. One that is not running needs no signal.
+pub(super) fn signal(dir: &Path, signal: Signal) -> Option<Pid> {
+    find(dir).filter(|&pid| kill_process(pid, signal).is_ok())
+}
+
+/// Waits until a killed server has let go of its files.
+pub(super) fn wait_for_end(dir: &Path, pid: Pid) {
+    while find(dir) == Some(pid) {
+        thread::sleep(POLL);
+    }
+}
