@@ -15,6 +15,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     str::FromStr,
+    time::SystemTime,
 };
 
 use gridlock_book::Padding;
@@ -154,6 +155,12 @@ impl Directory {
         let bundle: StatementBundle = self.read(&name)?;
         let checked = if bundle.run() == run { bundle.verify(charter) } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| bundle).map_err(damaged))
+    }
+
+    /// When the statement was written here.
+    pub fn statement_time(&self, run: RunId) -> Result<SystemTime, Error> {
+        let path = self.0.join(format!("{STATEMENTS}/{run}.statement"));
+        at(&path, fs::metadata(&path).and_then(|file| file.modified()))
     }
 
     pub fn write_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {

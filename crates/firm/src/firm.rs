@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     path::Path,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use gridlock_book::{Book, Entry, Invoice, Line, Padding};
@@ -106,6 +106,11 @@ impl Firm {
         &self.client
     }
 
+    /// How much of its size the firm hides.
+    pub fn padding(&self) -> Result<Padding, Error> {
+        Ok(self.directory.profile()?.padding)
+    }
+
     /// Sets how much of its size the firm hides, from the next book on.
     pub fn set_padding(&self, padding: Padding) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
@@ -205,6 +210,11 @@ impl Firm {
         let lines = self.lines_of(&book, &rows, &bundle)?;
         let lines = rows.into_iter().map(|row| row.listed.invoice).zip(lines).collect();
         Ok(Statement { run, book: book.id(), certified: bundle.certificate.message.certified, lines })
+    }
+
+    /// When a statement arrived here, by this machine's clock. The servers certify no time.
+    pub fn received_at(&self, run: RunId) -> Result<SystemTime, Error> {
+        self.directory.statement_time(run)
     }
 
     /// Verifies every receipt and statement here against the charter. It needs no network.

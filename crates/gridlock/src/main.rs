@@ -2,6 +2,7 @@
 
 mod charter;
 mod demo;
+mod firm;
 mod generate;
 mod local;
 mod outcome;
@@ -48,6 +49,8 @@ enum Command {
     Status(status::Args),
     /// Assemble a charter, enrol firms, replace a key, close a run early, or audit one.
     Charter(charter::Args),
+    /// A firm's own tool: its key, its book, its statements and its web page.
+    Firm(firm::Args),
     /// Set up, run or recover one operator's server.
     Server(server::Args),
 }
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Demo(args) => demo::run(args, json),
         Command::Rehearse(args) => rehearse::run(args, json),
+        Command::Firm(args) => firm::run(args, json),
         Command::Generate(args) => generate::run(args, json),
         Command::Local(args) => local::run(args, json),
         Command::Simulate(args) => simulate::run(args, json),

@@ -77,7 +77,7 @@ pub enum Problem {
     NotOurs { seller: String, buyer: String },
     #[error("the other firm has your own id")]
     OwnId,
-    #[error("invoice {number} is also at {other} with another amount, so neither is used")]
+    #[error("invoice {number} is also at {other} with another amount or date, so neither is used")]
     Conflict { number: String, other: Place },
 
     #[error(

@@ -14,7 +14,7 @@
 //! let firm = Firm { id: "DE800000000", currency: "EUR" };
 //! let import = import(&[Source::new("open.csv", file.into())], firm, &Settings::default());
 //!
-//! assert_eq!(import.invoices[0].amount_cents, 125_000);
+//! assert_eq!(import.items[0].invoice.amount_cents, 125_000);
 //! assert!(import.findings[0].to_string().starts_with("open.csv:3: "));
 //! ```
 
@@ -32,7 +32,7 @@ mod table;
 pub use date::DateOrder;
 pub use finding::{Finding, Place, Problem, Severity};
 pub use money::{DecimalMark, Money};
-pub use review::{FileSummary, Firm, Import, Total, import};
+pub use review::{FileSummary, Firm, Import, Item, Total, import};
 pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
 pub use statement::{Heading, Row, Statement, StatementError, Sums};

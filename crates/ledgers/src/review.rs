@@ -24,13 +24,22 @@ pub struct Firm<'a> {
 /// What a set of files holds.
 pub struct Import {
     /// The invoices for the book, oldest first. No two have the same side, firm and number.
-    pub invoices: Vec<Invoice>,
+    pub items: Vec<Item>,
     /// Everything else, the most pressing first, and then by file and line.
     pub findings: Vec<Finding>,
     /// One for each source, in order.
     pub files: Vec<FileSummary>,
     /// The names that need a firm id, and how many documents wait for each.
     pub unknown_contacts: BTreeMap<String, usize>,
+}
+
+/// An invoice for the book.
+#[derive(Clone)]
+pub struct Item {
+    /// The invoice.
+    pub invoice: Invoice,
+    /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
+    pub is_as_issued: bool,
 }
 
 /// How one file was understood.
@@ -45,6 +54,7 @@ pub struct FileSummary {
     /// The lines taken for titles, headings, totals or the further items of an invoice.
     pub other_lines: Vec<usize>,
     /// The top of the table, if it is one.
+    #[serde(skip)]
     pub preview: Option<Preview>,
 }
 
@@ -57,17 +67,16 @@ pub struct Total {
     pub amount_cents: u64,
 }
 
-impl Total {
+impl Import {
     /// Sums the invoices on one side.
-    pub fn of(invoices: &[Invoice], side: Side) -> Self {
-        invoices.iter().filter(|invoice| invoice.side == side).fold(Self::default(), |total, invoice| Self {
+    pub fn total(&self, side: Side) -> Total {
+        let on_side = self.items.iter().filter(|item| item.invoice.side == side);
+        on_side.fold(Total::default(), |total, item| Total {
             count: total.count + 1,
-            amount_cents: total.amount_cents.saturating_add(invoice.amount_cents),
+            amount_cents: total.amount_cents.saturating_add(item.invoice.amount_cents),
         })
     }
-}
 
-impl Import {
     /// How many findings have this severity.
     pub fn count(&self, severity: Severity) -> usize {
         self.findings.iter().filter(|finding| finding.problem.severity() == severity).count()
@@ -125,7 +134,10 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     }
     review.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
     Import {
-        invoices: accepted.into_iter().map(|candidate| candidate.invoice).collect(),
+        items: accepted
+            .into_iter()
+            .map(|Candidate { invoice, is_as_issued, .. }| Item { invoice, is_as_issued })
+            .collect(),
         findings: review.findings,
         files,
         unknown_contacts: review.unknown_contacts.into_values().collect(),
@@ -139,6 +151,7 @@ type Identity = (Side, String, String);
 struct Candidate {
     identity: Identity,
     invoice: Invoice,
+    is_as_issued: bool,
     file: usize,
     place: Place,
 }
@@ -210,7 +223,8 @@ impl Review<'_> {
         let iso = |date: Option<Date>| date.map(|date| date.to_string()).unwrap_or_default();
         let (name, issued, due) = (other.name.clone(), iso(record.issued), iso(record.due));
         let invoice = Invoice { side, counterparty, number, amount_cents, name, issued, due };
-        self.candidates.push(Candidate { identity, invoice, file, place: place.clone() });
+        let is_as_issued = matches!(record.parties, Parties::Document { .. });
+        self.candidates.push(Candidate { identity, invoice, is_as_issued, file, place: place.clone() });
         Ok(())
     }
 
@@ -277,7 +291,10 @@ impl Review<'_> {
         candidates.sort_by(|a, b| a.identity.cmp(&b.identity));
         let mut is_kept = Vec::with_capacity(candidates.len());
         for group in candidates.chunk_by(|a, b| a.identity == b.identity) {
-            let differs = |a: &Candidate, b: &Candidate| a.invoice.amount_cents != b.invoice.amount_cents;
+            // One ledger with one number on two dates holds two invoices. Two files may just disagree.
+            let differs = |a: &Candidate, b: &Candidate| {
+                a.invoice.amount_cents != b.invoice.amount_cents || (a.file == b.file && a.age() != b.age())
+            };
             let first = &group[0];
             let rival = group.iter().find(|candidate| differs(candidate, first));
             for (i, candidate) in group.iter().enumerate() {

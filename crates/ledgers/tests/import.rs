@@ -38,7 +38,7 @@ fn invoices(import: &Import) -> Vec<String> {
     let show = |i: &gridlock_book::Invoice| {
         format!("{:?} {} {} {} {}", i.side, i.counterparty, i.number, i.amount_cents, i.issued)
     };
-    import.invoices.iter().map(|invoice| show(invoice).trim().to_owned()).collect()
+    import.items.iter().map(|item| show(&item.invoice).trim().to_owned()).collect()
 }
 
 fn findings(import: &Import) -> String {
@@ -179,9 +179,10 @@ fn a_folder_of_einvoices() {
 #[test]
 fn one_firms_einvoice_matches_the_others_ledger() {
     let seller = Firm { id: "DE855555555", ..FIRM };
-    let sent = import(&fixture("einvoices/ubl.xml"), seller, &settings()).invoices[0].entry();
-    let booked =
-        read("side;counterparty;number;amount\npayable;de 855.555.555;p 2026/118;647,90").invoices[0].entry();
+    let sent = import(&fixture("einvoices/ubl.xml"), seller, &settings()).items[0].invoice.entry();
+    let booked = read("side;counterparty;number;amount\npayable;de 855.555.555;p 2026/118;647,90").items[0]
+        .invoice
+        .entry();
     assert!(sent.side != booked.side && sent.reference == booked.reference);
     assert_eq!(sent.amount_cents, booked.amount_cents);
     assert_eq!(booked.counterparty, gridlock_book::FirmTag::of(seller.id));
@@ -192,7 +193,7 @@ fn einvoices_that_are_not_simply_owed() {
     let sources: Vec<_> = ["einvoices/ubl.xml", "credit-note.xml"].into_iter().flat_map(fixture).collect();
     let credited = import(&sources, FIRM, &settings());
     assert_eq!(findings(&credited), "6 amended, 6 credit_note, 6 payments_unknown");
-    assert!(credited.invoices.is_empty());
+    assert!(credited.items.is_empty());
 
     let ubl = text("einvoices/ubl.xml");
     let payee = "<cac:PayeeParty><cac:PartyName><cbc:Name>A Bank</cbc:Name></cac:PartyName></cac:PayeeParty></Invoice>";
@@ -204,7 +205,7 @@ fn einvoices_that_are_not_simply_owed() {
         ("647.9", "647,90", "bad_amount"),
     ] {
         let import = read(&ubl.replace(old, new));
-        assert!(import.invoices.is_empty() && findings(&import).contains(code), "{code}");
+        assert!(import.items.is_empty() && findings(&import).contains(code), "{code}");
     }
 }
 
@@ -241,7 +242,7 @@ proptest! {
         let is_about_a_row = |code| !["bad_date", "wrong_total", "no_country"].contains(&code);
         let reported = import.findings.iter().filter(|finding| is_about_a_row(finding.problem.code())).count();
         let filled = file.split(['\r', '\n']).filter(|line| !line.trim_matches([',', ' ']).is_empty()).count();
-        let accounted = import.invoices.len() + reported + import.files[0].other_lines.len();
+        let accounted = import.items.len() + reported + import.files[0].other_lines.len();
         // These two are reported once for the whole file.
         let is_refused = ["unknown_side", "unknown_columns"].iter().any(|code| findings(&import).contains(code));
         prop_assert!(accounted == filled || is_refused, "{file}");

@@ -17,7 +17,7 @@ pub struct Heading {
     pub currency: String,
     /// The run's number.
     pub run: u64,
-    /// The day on which the run closed, as `YYYY-MM-DD`: the date to book the setoffs on.
+    /// The day on which the firm received it, as `YYYY-MM-DD`.
     pub date: String,
 }
 

@@ -268,6 +268,8 @@ pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
     const NAMES: [&str; 6] = ["CONTACTNAME", "NAME", "VENDOR", "SUPPLIER", "CUSTOMER", "COMPANYNAME"];
     const IDS: [&str; 7] =
         ["FIRMID", "TAXNUMBER", "VATNUMBER", "VATID", "VATREGISTRATIONNO", "TAXID", "TAXREGISTRATIONNUMBER"];
+    const LEDGER_HEADERS: [&str; 8] =
+        ["AMOUNT", "INVOICE", "INVOICENUMBER", "INVOICENO", "NUMBER", "NUM", "DATE", "INVOICEDATE"];
     let text = source.text();
     DELIMITERS.into_iter().find_map(|delimiter| {
         let mut rows = rows(&text, delimiter);
@@ -275,7 +277,9 @@ pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
             let column = |names: &[&str]| {
                 names.iter().find_map(|name| header.cells.iter().position(|cell| key(cell) == *name))
             };
-            column(&NAMES).zip(column(&IDS))
+            // A ledger may have these two columns as well.
+            let is_ledger = column(&LEDGER_HEADERS).is_some();
+            column(&NAMES).zip(column(&IDS)).filter(|_| !is_ledger)
         })?;
         let cell = |row: &Row, column| row.cells.get(column).unwrap_or_default().to_owned();
         Some(

@@ -1,0 +1,180 @@
+//! What the firm holds: statements and receipts.
+
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use gridlock_book::Side;
+use gridlock_charter::{RunId, Saved};
+use gridlock_ledgers::{Heading, Money, Statement, Sums};
+use serde_json::{Value, json};
+
+use super::desk::Desk;
+use super::outlook::Outlook;
+use super::{Output, count, printable};
+
+#[derive(clap::Args)]
+pub struct Show {
+    /// Which run's. The latest, if not given.
+    #[arg(long)]
+    run: Option<u64>,
+    /// Write it to a file instead: `.html` to print, `.csv` to book as payments, or `.json`.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Do not ask the servers for new statements.
+    #[arg(long)]
+    offline: bool,
+}
+
+/// The forms of a statement, named as their files' extensions are.
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Html,
+    Csv,
+    Json,
+}
+
+impl Format {
+    pub fn render(self, statement: &Statement) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Html => bytes = statement.to_html().into_bytes(),
+            Self::Csv => statement.write_csv(&mut bytes)?,
+            Self::Json => serde_json::to_writer_pretty(&mut bytes, statement)?,
+        }
+        Ok(bytes)
+    }
+}
+
+pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
+    let wanted = args.run.map(RunId);
+    let is_here = desk.firm.runs()?.into_iter().any(|run| Some(run) == wanted);
+    if !args.offline && !is_here {
+        let fetched =
+            desk.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
+        if !fetched.complete {
+            eprintln!("Fewer than five servers agree, so there may be a newer statement.");
+        }
+        if let [first, .., last] = fetched.new.as_slice() {
+            eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
+        }
+    }
+    let run = wanted
+        .or(desk.firm.runs()?.pop())
+        .context("there is no statement yet: see `gridlock firm status`")?;
+    let statement = desk.statement(run)?;
+    let Some(path) = args.out else {
+        return out.print(&statement, as_text(&statement)?);
+    };
+    let format = match path.extension().and_then(|extension| extension.to_str()) {
+        Some("html") => Format::Html,
+        Some("csv") => Format::Csv,
+        Some("json") => Format::Json,
+        _ => bail!("{} should end in .html, .csv or .json", path.display()),
+    };
+    let bytes = format.render(&statement)?;
+    let written = std::fs::File::create(&path).and_then(|mut file| file.write_all(&bytes));
+    written.with_context(|| format!("cannot write {}", path.display()))?;
+    out.print(
+        json!({"run": run, "file": path}),
+        format!("Wrote the statement of run {run} to {}.", path.display()),
+    )
+}
+
+fn as_text(statement: &Statement) -> Result<String> {
+    let Heading { firm, currency, run, .. } = statement.heading();
+    let mut text = format!("Statement of run {run} for {firm}, in {currency}\n");
+    let line = |firm: &str, number: &str, sums: Sums| {
+        let [open, setoff, remainder] =
+            [sums.open_cents, sums.setoff_cents, sums.remainder_cents].map(Money::cents);
+        format!("  {:<26.26} {number:<16} {open:>14} {setoff:>14} {remainder:>14}", printable(firm))
+    };
+    for (side, title) in [(Side::Payable, "You owe"), (Side::Receivable, "You are owed")] {
+        write!(
+            text,
+            "\n{title:<28} {:<16} {:>14} {:>14} {:>14}\n",
+            "Invoice", "Open", "Setoff", "Remainder"
+        )?;
+        for row in statement.rows(side) {
+            writeln!(text, "{}", line(row.firm(), &row.number, row.sums))?;
+        }
+        writeln!(text, "{}", line("Total", "", statement.total(side)))?;
+    }
+    Ok(text.trim_end().to_owned())
+}
+
+pub async fn status(desk: &Desk, out: Output) -> Result<()> {
+    let (outlook, account) = tokio::join!(Outlook::of(&desk.firm), desk.firm.account());
+    let account = account?;
+    let closes = match outlook.next_cutoff {
+        Some(at) => at.to_zoned(desk.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
+        None => "when the operators ask".to_owned(),
+    };
+    let mut text =
+        format!("{} of 7 servers answer. Run {} closes {closes}.\n", outlook.servers_up, account.open_run);
+    if let Some(running) = &outlook.running {
+        writeln!(text, "Run {} is being cleared: {:.0}%.", running.run, 100.0 * running.progress)?;
+    }
+    text += if account.book.is_some() {
+        "The servers hold your book.\n"
+    } else {
+        "The servers hold no book of yours.\n"
+    };
+    let runs: Vec<String> = account.statements.iter().map(RunId::to_string).collect();
+    text += &if runs.is_empty() {
+        "There are no statements yet.".into()
+    } else {
+        format!("Runs with a statement: {}.", runs.join(", "))
+    };
+    out.print(
+        json!({"cooperative": outlook, "has_book": account.book.is_some(), "statements": account.statements}),
+        text,
+    )
+}
+
+pub fn describe_saved(saved: &Saved) -> Value {
+    let servers: Vec<usize> = saved.receipts.iter().map(|receipt| receipt.server.index() + 1).collect();
+    json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
+}
+
+pub fn receipts(desk: &Desk, out: Output) -> Result<()> {
+    let books = desk.firm.receipts()?;
+    let line = |Saved { admission, receipts }: &Saved| {
+        let signers: Vec<&str> =
+            receipts.iter().map(|receipt| &*desk.firm.charter().operator(receipt.server).name).collect();
+        format!(
+            "Book {} was saved for run {}, signed by {}.",
+            admission.sequence,
+            admission.run,
+            signers.join(", ")
+        )
+    };
+    let lines: Vec<String> = books.iter().map(line).collect();
+    let text = if lines.is_empty() { "No book has been saved from here.".into() } else { lines.join("\n") };
+    out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
+}
+
+pub fn verify(desk: &Desk, out: Output) -> Result<()> {
+    let verified = desk.firm.verify()?;
+    let (books, statements) =
+        (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
+    out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
+}
+
+pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
+    desk.firm.recover().await?;
+    let (invoices, runs) = (desk.firm.invoices()?, desk.firm.runs()?);
+    // The book knows the id that went with each name, so that need not be asked again.
+    desk.change_settings(|settings| {
+        for listed in invoices.iter().filter(|listed| !listed.invoice.name.is_empty()) {
+            let id = Some(listed.invoice.counterparty.clone());
+            settings.contacts.entry(listed.invoice.name.clone()).or_insert(id);
+        }
+        Ok(())
+    })?;
+    let text =
+        format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
+    out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
+}

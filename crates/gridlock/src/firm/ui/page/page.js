@@ -1,0 +1,137 @@
+// Step 3, sending, and the column that shows where the firm stands.
+
+import { $, call, el, fill, firm, guarded, option, plural, quiet } from "./common.js";
+import { change, reviews } from "./review.js";
+
+const STANDING_EVERY_MS = 3000;
+const RECEIPTS_EVERY_MS = 100;
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+let review;
+let isSending = false;
+let shownStanding;
+let shownRuns;
+
+function showSendForm() {
+  const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
+  $("sending").hidden = review.files.length === 0;
+  $("despite-question").hidden = errors === 0;
+  fill($("despite").nextElementSibling, `Send anyway, with ${plural(errors, "thing")} still to put right`);
+  fill($("send-button"), `Send ${plural(count, "invoice")}`);
+  $("send-button").disabled = isSending || count === 0 || (errors > 0 && !$("despite").checked);
+}
+
+/** There is no default answer, since a wrong guess could set an invoice off twice. */
+function showBookedQuestion(runs) {
+  $("booked").required = runs.length > 0;
+  $("booked-question").hidden = runs.length === 0;
+  fill($("booked"), option("", "Please choose"),
+    runs.toReversed().map((run, i) => option(run, i === 0 ? `All of them, up to run ${run}` : `Up to run ${run}`)),
+    option(0, `None from run ${runs[0]} on`));
+}
+
+async function send() {
+  isSending = true;
+  showSendForm();
+  try {
+    await call("POST", "send", {
+      revision: review.revision,
+      despite_errors: $("despite").checked,
+      hide_partners: $("hide").checked,
+      booked_through: $("booked").value === "" ? null : Number($("booked").value),
+    });
+    while (!showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
+  } finally {
+    isSending = false;
+    showSendForm();
+  }
+  await showStanding();
+}
+
+/** Returns whether it is over. */
+function showProgress({ receipts, outcome }) {
+  const servers = firm.operators.map((name, i) => {
+    const isSigned = receipts.includes(i + 1);
+    return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
+  });
+  const strong = (className, text) => el("strong", { className }, text);
+  const verdict = outcome === null ? [`Not saved yet: ${receipts.length} of the 5 receipts needed.`]
+    : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
+    : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
+  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict)).hidden = false;
+  return outcome !== null;
+}
+
+function timeLeft(until) {
+  const minutes = Math.max(0, Math.floor((until - Date.now()) / 60000));
+  return minutes >= 2880 ? plural(Math.floor(minutes / 1440), "day") : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+function cutoffView({ servers_up, open_run, next_cutoff, running }) {
+  if (open_run === null) return el("p", { className: "bad" }, "The servers cannot be reached. Still trying.");
+  const at = next_cutoff && new Date(next_cutoff);
+  const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" };
+  return [
+    el("p", { className: "figure" }, at ? at.toLocaleString("en-GB", format) : "On request"),
+    quiet(at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),
+    quiet(`${servers_up} of 7 servers answer.`, servers_up < 5 && " Saving and clearing wait for five."),
+    running && [quiet(`Run ${running.run} is being cleared.`), el("progress", { value: running.progress })],
+  ];
+}
+
+function bookView(book) {
+  if (book === null) return quiet("None has been sent from this computer.");
+  if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
+  return [
+    el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
+    quiet("What remains of it is carried forward to later runs."),
+  ];
+}
+
+function statementRow({ run, date, setoff }) {
+  const path = (extension) => `statements/${run}/${extension}`;
+  return el("li", {},
+    el("p", {}, el("strong", {}, `${firm.currency} ${setoff}`), " set off"),
+    quiet(`Run ${run} · ${date}`),
+    el("p", { className: "downloads" },
+      el("a", { href: path("html"), target: "_blank" }, "Read or print"),
+      el("a", { href: path("csv"), download: `statement-${run}.csv` }, "CSV to book"),
+      el("a", { href: path("json"), download: `statement-${run}.json` }, "JSON")));
+}
+
+async function showStanding() {
+  const standing = await call("GET", "standing");
+  fill($("cutoff"), cutoffView(standing));
+  fill($("enrolment"), standing.trouble).hidden = standing.trouble === null;
+  // Redrawing what has not changed would take the keyboard's focus from a link.
+  const [lasting, runs] = [[standing.book, standing.statements], standing.statements.map(({ run }) => run)].map((part) => JSON.stringify(part));
+  if (lasting !== shownStanding) {
+    fill($("book"), bookView(standing.book));
+    fill($("statements"), standing.statements.length > 0 ? standing.statements.map(statementRow) : quiet("The first comes after your first run."));
+  }
+  if (runs !== shownRuns && !isSending) {
+    shownRuns = runs;
+    await change("GET", "review");
+  }
+  shownStanding = lasting;
+}
+
+reviews.addEventListener("change", ({ detail }) => {
+  if (detail.revision !== review?.revision) {
+    $("despite").checked = false;
+    $("progress").hidden = true;
+  }
+  review = detail;
+  showBookedQuestion(review.runs_to_book);
+  showSendForm();
+});
+$("hide").checked = firm.hides_partners;
+$("despite").onchange = showSendForm;
+$("send").onsubmit = guarded(send);
+fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
+
+await guarded(() => change("GET", "review"))();
+for (;;) {
+  await showStanding().catch((error) => fill($("cutoff"), el("p", { className: "bad" }, error.message)));
+  await pause(STANDING_EVERY_MS);
+}

@@ -1,0 +1,136 @@
+// Steps 1 and 2: files, columns, contacts and findings. Every change returns a whole new review.
+
+import { $, call, el, fill, firm, guarded, link, option, plural, quiet } from "./common.js";
+
+const FIELDS = {
+  name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
+  issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status",
+};
+const SEVERITIES = { error: "To put right", left_out: "Left out", note: "Notes" };
+
+/** Fires `change`, with the review as its detail. */
+export const reviews = new EventTarget();
+
+export async function change(method, path, body) {
+  const review = await call(method, path, body);
+  fill($("files"), review.files.map(fileRow));
+  $("review").hidden = review.files.length === 0;
+  fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
+  showContactQuestions(review.unknown_contacts);
+  showLists(review);
+  reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
+}
+
+const filePath = (name) => `file?name=${encodeURIComponent(name)}`;
+
+async function add(files) {
+  for (const [name, file] of files) await call("PUT", filePath(name), file);
+  await change("GET", "review");
+}
+
+/** The files in a dropped file or folder, each with its path. */
+async function filesIn(entry) {
+  if (entry.name.startsWith(".")) return [];
+  if (entry.isFile) return [[entry.fullPath.slice(1), await new Promise((...settle) => entry.file(...settle))]];
+  const [reader, files] = [entry.createReader(), []];
+  for (let batch; (batch = await new Promise((...settle) => reader.readEntries(...settle))).length > 0; ) {
+    for (const child of batch) files.push(...(await filesIn(child)));
+  }
+  return files;
+}
+
+function fileRow(file) {
+  const chooseSide = guarded((event) => change("POST", "side", { name: file.name, side: event.target.value || null }));
+  const sides = { "": "Payables or receivables?", Payable: "Payables", Receivable: "Receivables" };
+  const otherLines = file.other_lines.length > 1 && ` · ${plural(file.other_lines.length, "line")} of headings, totals or items`;
+  return el("li", {},
+    el("div", {}, file.name, quiet(file.format, ` · ${plural(file.invoices, "invoice")}`, otherLines)),
+    (file.needs_side || file.side !== null) && el("select", { ariaLabel: `Side of ${file.name}`, onchange: chooseSide },
+      Object.entries(sides).map(([value, text]) => option(value, text, value === file.side))),
+    file.preview && (file.needs_columns
+      ? el("button", { onclick: () => askForColumns(file.preview) }, "Choose columns")
+      : link("Columns", () => askForColumns(file.preview))),
+    link("Remove", guarded(() => change("DELETE", filePath(file.name)))));
+}
+
+function askForColumns({ header, rows, columns }) {
+  const choices = header.map((name) => el("select", { ariaLabel: name, name },
+    option("", "Not needed"),
+    Object.entries(FIELDS).map(([field, text]) => option(field, text, columns[field] === name))));
+  fill($("mapping-table"),
+    el("tr", {}, choices.map((choice) => el("td", {}, choice.name !== "" && choice))),
+    el("tr", {}, header.map((name) => el("th", {}, name))),
+    rows.map((row) => el("tr", {}, row.map((cell) => el("td", {}, cell)))));
+  $("mapping-form").onsubmit = guarded(async () => {
+    const chosen = choices.filter((choice) => choice.value).map((choice) => [choice.value, choice.name]);
+    const columns = Object.fromEntries(chosen);
+    if (Object.keys(columns).length < chosen.length) throw new Error("Two columns have the same choice.");
+    await change("POST", "mapping", { columns, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value });
+    $("mapping").close();
+  }, $("mapping-alert"));
+  $("mapping-alert").hidden = true;
+  $("mapping").showModal();
+}
+
+function total(title, { count, amount }) {
+  return el("div", {}, quiet(title), el("p", { className: "figure" }, `${firm.currency} ${amount}`), quiet(plural(count, "invoice")));
+}
+
+function showContactQuestions(unknown) {
+  const questions = unknown.map(([name, count]) => {
+    const id = el("input", { type: "text", ariaLabel: `Id of ${name}`, placeholder: "VAT number", spellcheck: false });
+    const outsider = el("input", { type: "checkbox", ariaLabel: `${name} is not a member`, onchange: () => (id.disabled = outsider.checked) });
+    const row = el("div", { className: "contact" },
+      el("span", {}, name, " ", el("span", { className: "quiet" }, plural(count, "invoice"))),
+      id, el("label", { className: "check" }, outsider, "Not a member"));
+    return { name, id, outsider, row };
+  });
+  fill($("contact-rows"), questions.map(({ row }) => row));
+  $("contacts").hidden = questions.length === 0;
+  $("contacts").onsubmit = guarded(() => {
+    const answered = questions.filter(({ id, outsider }) => outsider.checked || id.value.trim());
+    return change("POST", "contacts", answered.map(({ name, id, outsider }) => [name, outsider.checked ? null : id.value]));
+  });
+}
+
+function showLists(review) {
+  const findings = Object.entries(SEVERITIES).map(([severity, title]) => {
+    const { count, first } = review.findings[severity];
+    return list(`findings ${severity}`, title, count, null, first.map(({ file, line, message }) => [`${file}, line ${line}`, message]));
+  });
+  const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
+  const forget = (name) => link("Forget", guarded(() => change("DELETE", `contact?name=${encodeURIComponent(name)}`)));
+  const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
+  fill($("lists"), findings,
+    list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
+    list("remembered", "Remembered contacts", contacts.length, null, contacts));
+}
+
+/** A folding table, which stays as the user left it. Errors start unfolded. */
+function list(className, title, count, header, rows) {
+  const open = $("lists").getElementsByClassName(className)[0]?.open ?? className.endsWith("error");
+  const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  return count > 0 && el("details", { className, open },
+    el("summary", {}, title, el("span", { className: "count" }, count.toLocaleString("en"))),
+    el("div", { className: "scroll" },
+      el("table", {}, header && row("th", header), rows.map((cells) => row("td", cells))),
+      rows.length < count && quiet(`These are the first ${rows.length}. “gridlock firm check --json” lists them all.`)));
+}
+
+$("browse").onclick = () => $("picker").click();
+$("mapping-cancel").onclick = () => $("mapping").close();
+$("picker").onchange = guarded(async () => {
+  await add([...$("picker").files].map((file) => [file.name, file]));
+  $("picker").value = "";
+});
+document.ondragover = (event) => {
+  event.preventDefault();
+  document.body.classList.add("dragging");
+};
+document.ondragleave = () => document.body.classList.remove("dragging");
+document.ondrop = guarded(async (event) => {
+  event.preventDefault();
+  document.body.classList.remove("dragging");
+  const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean);
+  await add((await Promise.all(entries.map(filesIn))).flat());
+});
