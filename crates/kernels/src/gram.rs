@@ -56,6 +56,7 @@ impl<'a> Gram<'a> {
 const BAND: usize = 4;
 /// …over this many tiles, so that a band of each fits the L1 cache.
 const DEPTH: usize = 16;
+const BANDS: usize = ROWS / BAND;
 
 /// The three planes of one band of rows, in one tile.
 type Band<V> = [[V; 3]; BAND];
@@ -65,7 +66,6 @@ impl Kernel for Gram<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Vec<u64> {
-        const BANDS: usize = ROWS / BAND;
         let mut sums = vec![[[V::empty_sum(); BAND]; BAND]; BANDS * BANDS];
         let mut x = vec![[[V::splat(0); 3]; BAND]; BANDS * DEPTH.min(self.weights.len())];
         let mut y = x.clone();
@@ -75,6 +75,7 @@ impl Kernel for Gram<'_> {
             pack(&mut y, self.y, pass * DEPTH, depth);
             for (a, x) in x.chunks(depth).take(BANDS).enumerate() {
                 for (b, y) in y.chunks(depth).take(BANDS).enumerate() {
+                    prefetch::<V>([self.x, self.y], (pass + 1) * DEPTH, a * BANDS + b);
                     accumulate(&mut sums[a * BANDS + b], x, y, weights);
                 }
             }
@@ -96,6 +97,18 @@ fn pack<V: Vector>(bands: &mut [Band<V>], planes: [&[Tile]; 3], first: usize, de
         for row in 0..ROWS {
             for (m, plane) in planes.iter().enumerate() {
                 bands[row / BAND * depth + t][row % BAND][m] = V::load(&plane[first + t][row]);
+            }
+        }
+    }
+}
+
+/// Fetches one band of the next pass. A pass has as many steps as the next has bands.
+#[inline(always)]
+fn prefetch<V: Vector>(operands: [[&[Tile]; 3]; 2], first: usize, step: usize) {
+    for plane in operands.as_flattened() {
+        if let Some(tile) = plane.get(first + step / BANDS) {
+            for row in &tile[step % BANDS * BAND..][..BAND] {
+                V::prefetch(row);
             }
         }
     }
@@ -158,9 +171,7 @@ impl<'a> Blend<'a> {
         assert!(target.len() == plane.len() && plane.len().is_multiple_of(TILE_WORDS));
         assert!(weights.is_none_or(|weights| ROWS * weights.len() == plane.len()));
         let pick = |bit: usize, group: usize| {
-            (0..4).fold(16 * group as u8, |pick, i| {
-                pick | (factors[4 * group + i] >> bit & 1).to_le_bytes()[0] << i
-            })
+            (0..4).fold(16 * group as u8, |pick, i| pick | ((factors[4 * group + i] >> bit & 1) as u8) << i)
         };
         Self {
             target: target.as_chunks_mut().0.as_chunks_mut().0,
@@ -185,7 +196,11 @@ impl Kernel for Blend<'_> {
                         table[entry & (entry - 1)].xor(V::load(&rows[entry.trailing_zeros() as usize]));
                 }
             }
-            for (bits, picks) in result.iter_mut().zip(&self.picks) {
+            let next = self.plane.get(t + 1).unwrap_or(tile);
+            for (bit, (bits, picks)) in result.iter_mut().zip(&self.picks).enumerate() {
+                // Memory is idle during this loop, so have it fetch what the next two need.
+                V::prefetch(&target[bit]);
+                V::prefetch(&next[bit]);
                 *bits = V::splat(0);
                 for &pick in picks {
                     *bits = bits.xor(tables[usize::from(pick)]);
@@ -221,21 +236,28 @@ fn transpose<V: Vector>(rows: &mut [V; 64]) {
 /// Three of the six rounds of block swaps, on eight rows that lie `STRIDE` apart.
 #[inline(always)]
 fn transpose_eight<V: Vector, const STRIDE: usize>(rows: &mut [V; 64], first: usize) {
-    let mut eight = [rows[first]; 8];
+    let rows = &mut rows[first..=first + 7 * STRIDE];
+    let mut eight = [rows[0]; 8];
     for i in 0..8 {
-        eight[i] = rows[first + i * STRIDE];
+        eight[i] = rows[i * STRIDE];
     }
-    for (gap, uppers) in [(4, [0, 1, 2, 3]), (2, [0, 1, 4, 5]), (1, [0, 2, 4, 6])] {
-        let shift = (gap * STRIDE) as u32;
-        let low_halves = V::splat(u64::MAX / ((1 << shift) + 1));
-        for upper in uppers {
-            let swapped = eight[upper].shr(shift).xor(eight[upper + gap]).and(low_halves);
-            eight[upper] = eight[upper].xor(swapped.shl(shift));
-            eight[upper + gap] = eight[upper + gap].xor(swapped);
-        }
-    }
+    swap_blocks::<V, STRIDE, 4>(&mut eight);
+    swap_blocks::<V, STRIDE, 2>(&mut eight);
+    swap_blocks::<V, STRIDE, 1>(&mut eight);
     for i in 0..8 {
-        rows[first + i * STRIDE] = eight[i];
+        rows[i * STRIDE] = eight[i];
+    }
+}
+
+#[inline(always)]
+fn swap_blocks<V: Vector, const STRIDE: usize, const GAP: usize>(rows: &mut [V; 8]) {
+    let shift = (GAP * STRIDE) as u32;
+    let low_halves = V::splat(u64::MAX / ((1 << shift) + 1));
+    for pair in 0..4 {
+        let upper = pair + pair / GAP * GAP;
+        let swapped = rows[upper].shr(shift).xor(rows[upper + GAP]).and(low_halves);
+        rows[upper] = rows[upper].xor(swapped.shl(shift));
+        rows[upper + GAP] = rows[upper + GAP].xor(swapped);
     }
 }
 

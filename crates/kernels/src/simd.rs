@@ -2,14 +2,21 @@
 
 use std::sync::LazyLock;
 
+#[cfg(target_arch = "aarch64")]
+mod arm;
+mod portable;
 #[cfg(target_arch = "x86_64")]
 mod x86;
+
+use self::portable::{Software, Words};
 
 /// An instruction set. Every level gives the same results, so servers need not agree on one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
     /// Plain Rust.
     Portable,
+    /// NEON and PMULL, on aarch64.
+    Neon,
     /// AVX2 and PCLMULQDQ.
     Avx2,
     /// AVX-512 and VPCLMULQDQ.
@@ -36,13 +43,19 @@ impl Level {
             let wide = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("vpclmulqdq");
             return if wide { Self::Avx512 } else { Self::Avx2 };
         }
+        #[cfg(target_arch = "aarch64")]
+        if std::arch::is_aarch64_feature_detected!("aes") {
+            return Self::Neon;
+        }
         Self::Portable
     }
 
     /// Every level that this processor has.
     #[cfg(test)]
     pub(crate) fn available() -> impl Iterator<Item = Self> {
-        [Self::Portable, Self::Avx2, Self::Avx512].into_iter().filter(|&level| level <= Self::detect())
+        [Self::Portable, Self::Neon, Self::Avx2, Self::Avx512]
+            .into_iter()
+            .filter(|&level| level <= Self::detect())
     }
 
     /// Runs a kernel. The level must come from [`Level::current`] or `Level::available`.
@@ -56,7 +69,10 @@ impl Level {
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Self::Avx2 => unsafe { x86::run_avx2(kernel) },
-            _ => kernel.run::<Block>(),
+            // SAFETY: as above.
+            #[cfg(target_arch = "aarch64")]
+            Self::Neon => unsafe { arm::run_neon(kernel) },
+            _ => kernel.run::<Words<Software>>(),
         }
     }
 }
@@ -64,7 +80,7 @@ impl Level {
 /// The words in a [`Vector`].
 pub(crate) const LANES: usize = 8;
 
-/// A vector's worth of memory, and also the portable vector.
+/// A vector's worth of memory.
 pub(crate) type Block = [u64; LANES];
 
 /// A loop to be compiled for every level. `run` and all it calls must be `#[inline(always)]`, or
@@ -96,67 +112,10 @@ pub(crate) trait Vector: Copy {
     fn splat(word: u64) -> Self {
         Self::load(&[word; LANES])
     }
-}
 
-impl Vector for Block {
-    type Sum = u128;
-
-    fn load(block: &Block) -> Self {
-        *block
-    }
-
-    fn store(self) -> Block {
-        self
-    }
-
-    #[inline]
-    fn xor(self, other: Self) -> Self {
-        std::array::from_fn(|lane| self[lane] ^ other[lane])
-    }
-
-    #[inline]
-    fn and(self, other: Self) -> Self {
-        std::array::from_fn(|lane| self[lane] & other[lane])
-    }
-
-    #[inline]
-    fn shl(self, bits: u32) -> Self {
-        self.map(|word| word << bits)
-    }
-
-    #[inline]
-    fn shr(self, bits: u32) -> Self {
-        self.map(|word| word >> bits)
-    }
-
-    fn clmul(self, other: Self) -> (Self, Self) {
-        let products: [u128; LANES] = std::array::from_fn(|lane| clmul(self[lane], other[lane]));
-        (products.map(|product| product as u64), products.map(|product| (product >> 64) as u64))
-    }
-
-    fn empty_sum() -> u128 {
-        0
-    }
-
-    fn clmul_add(self, other: Self, sum: u128) -> u128 {
-        self.into_iter().zip(other).fold(sum, |sum, (a, b)| sum ^ clmul(a, b))
-    }
-
-    fn total(sum: u128) -> u128 {
-        sum
-    }
-}
-
-/// A carry-less product from integer ones. With only every fifth bit set, a column adds up at
-/// most 13 ones, so its carries die out before the next column that is kept.
-#[inline]
-fn clmul(a: u64, b: u64) -> u128 {
-    const EVERY_FIFTH: u128 = 0x2108_4210_8421_0842_1084_2108_4210_8421;
-    let comb = |word: u64, phase: usize| u128::from(word & (EVERY_FIFTH as u64) << phase);
-    (0..5).fold(0, |product, phase| {
-        let columns = (0..5).fold(0, |sum, i| sum ^ (comb(a, i) * comb(b, (5 + phase - i) % 5)));
-        product | columns & EVERY_FIFTH << phase
-    })
+    /// A hint that `block` will be needed soon.
+    #[inline(always)]
+    fn prefetch(_block: &Block) {}
 }
 
 /// Fewer than [`LANES`] words, followed by zeros.

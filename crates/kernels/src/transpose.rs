@@ -244,6 +244,7 @@ mod tests {
     type ToPlanes<T> = fn(&[T], &mut [&mut [u64]]);
 
     fn implementations<T: Row>() -> Vec<(ToRows<T>, ToPlanes<T>)> {
+        #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
         let mut all: Vec<(ToRows<T>, ToPlanes<T>)> = vec![
             (to_rows, to_planes),
             (|p, r| to_rows_with(p, r, portable::spread), |r, p| to_planes_with(r, p, portable::collect)),

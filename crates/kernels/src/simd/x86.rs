@@ -41,6 +41,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn prefetch(block: &Block) {
+        unsafe { _mm_prefetch(block.as_ptr().cast(), _MM_HINT_T1) }
+    }
+
+    #[inline(always)]
     fn store(self) -> Block {
         unsafe { transmute(self.0) }
     }
@@ -131,6 +136,11 @@ impl Vector for Avx2 {
         unsafe {
             Self(_mm256_loadu_si256(block.as_ptr().cast()), _mm256_loadu_si256(block[4..].as_ptr().cast()))
         }
+    }
+
+    #[inline(always)]
+    fn prefetch(block: &Block) {
+        unsafe { _mm_prefetch(block.as_ptr().cast(), _MM_HINT_T1) }
     }
 
     #[inline(always)]
