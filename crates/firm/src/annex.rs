@@ -1,11 +1,11 @@
 //! The annex: what a firm needs, beside its key, to get its list of invoices back from the servers.
 
-use gridlock_book::Shape;
+use gridlock_book::{Entry, Invoice, Line, Shape, read_book};
 use gridlock_charter::{BookHeader, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Listed};
+use crate::{Basis, Error, Listed, SealedBook};
 
 /// An annex is padded to this for each slot, and [`SPARE_BYTES`] more, so that its length tells the
 /// servers nothing beyond the shape. Only names of a hundred letters or so, all different, overflow it.
@@ -21,8 +21,6 @@ pub struct Row {
     pub listed: Listed,
     /// All that had been set off against it by the run that the book accounts for.
     pub set_off_cents: u64,
-    /// The amount in its slot.
-    pub sent_cents: u64,
     /// Its slot.
     pub slot: u32,
 }
@@ -44,15 +42,48 @@ pub fn pack(shape: Shape, rows: &[Row]) -> Result<Vec<u8>, Error> {
     Ok(annex)
 }
 
-/// Reads what [`pack`] wrote. A book that was sent without an annex has no rows.
-pub fn unpack(shape: Shape, annex: &[u8]) -> Result<Vec<Row>, Error> {
-    if annex.is_empty() {
-        return Ok(Vec::new());
+fn unpack(shape: Shape, annex: &[u8]) -> Option<Vec<Row>> {
+    let rows: Vec<Row> = decode(&decompress_to_vec_with_limit(annex, MAX_UNPACKED_BYTES).ok()?).ok()?;
+    rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some(rows)
+}
+
+/// One of a firm's books, in the clear.
+pub struct OpenBook {
+    /// What its amounts show.
+    pub basis: Basis,
+    /// An entry for each slot.
+    pub slots: Vec<Entry>,
+    /// Its annex. There are no rows if that cannot be read: the book may come from other software, or
+    /// from a thief of the key, and its setoffs count all the same.
+    pub rows: Vec<Row>,
+}
+
+impl OpenBook {
+    pub fn of(book: &SealedBook) -> Result<Self, Error> {
+        let draft = book.unseal();
+        let rows = unpack(draft.shape, &draft.annex).unwrap_or_default();
+        Ok(Self { basis: draft.accounts_for.into(), slots: read_book(draft.shape, &draft.slots)?, rows })
     }
-    let bytes = decompress_to_vec_with_limit(annex, MAX_UNPACKED_BYTES).map_err(|_| Error::Annex)?;
-    let rows: Vec<Row> = decode(&bytes).map_err(|_| Error::Annex)?;
-    // A thief of the key could have written it.
-    let in_range =
-        |row: &Row| (row.slot as usize) < shape.slots() && row.set_off_cents.max(row.sent_cents) < 1 << 60;
-    if rows.iter().all(in_range) { Ok(rows) } else { Err(Error::Annex) }
+
+    /// Puts the invoice beside each of a statement's lines. A slot that has an amount and is not in the
+    /// annex is shown by its tags, so that no setoff can be hidden.
+    pub fn describe(self, lines: Vec<Line>) -> Vec<(Invoice, Line)> {
+        let mut lines: Vec<_> = lines.into_iter().map(Some).collect();
+        let named = |row: Row| Some((row.listed.invoice, lines[row.slot as usize].take()?));
+        let mut described: Vec<_> = self.rows.into_iter().filter_map(named).collect();
+        described.extend(self.slots.iter().zip(lines).filter_map(|(entry, line)| {
+            let line = line.filter(|line| line.open_cents > 0)?;
+            let invoice = Invoice {
+                side: entry.side,
+                counterparty: format!("tag {:016x}", entry.counterparty.0),
+                number: format!("tag {:016x}", entry.reference.0),
+                amount_cents: entry.amount_cents,
+                name: String::new(),
+                issued: String::new(),
+                due: String::new(),
+            };
+            Some((invoice, line))
+        }));
+        described
+    }
 }

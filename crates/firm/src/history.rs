@@ -6,11 +6,11 @@
 
 use std::collections::HashMap;
 
-use gridlock_book::{FirmTag, Invoice, Line, ReferenceTag, Side};
+use gridlock_book::{Entry, FirmTag, Invoice, Line, ReferenceTag, Side};
 use gridlock_charter::RunId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, annex::Row};
+use crate::{Error, annex::OpenBook};
 
 /// Which setoffs an amount already shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,8 +41,7 @@ pub struct Listed {
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 pub type Key = (Side, FirmTag, ReferenceTag);
 
-pub fn key(invoice: &Invoice) -> Key {
-    let entry = invoice.entry();
+pub fn key(entry: &Entry) -> Key {
     (entry.side, entry.counterparty, entry.reference)
 }
 
@@ -57,43 +56,44 @@ pub struct History {
 
 impl History {
     /// Learns what the firm knew when it sent a book.
-    pub fn add_book(&mut self, accounts_for: Option<RunId>, rows: &[Row]) {
-        for row in rows.iter().filter(|row| row.set_off_cents > 0) {
-            self.note(key(&row.listed.invoice), accounts_for.into(), row.set_off_cents);
+    pub fn add_book(&mut self, book: &OpenBook) {
+        for row in &book.rows {
+            self.note(key(&book.slots[row.slot as usize]), book.basis, row.set_off_cents);
         }
     }
 
-    /// Learns from a statement, given a line for each row. Add statements oldest first.
-    pub fn add_statement(&mut self, run: RunId, rows: &[Row], lines: &[Line]) {
+    /// Learns from a statement of a book that was added before. Add statements oldest first.
+    pub fn add_statement(&mut self, run: RunId, book: &OpenBook, lines: &[Line]) {
         let eve = Basis::AfterRun(RunId(run.0.saturating_sub(1)));
-        for (row, line) in rows.iter().zip(lines) {
-            let since_sending = row.sent_cents.saturating_sub(line.open_cents);
+        for (sent, line) in book.slots.iter().zip(lines) {
+            let (key, since_sending) = (key(sent), sent.amount_cents.saturating_sub(line.open_cents));
             if since_sending > 0 || line.setoff_cents > 0 {
-                let key = key(&row.listed.invoice);
-                let before = self.total(&key, eve).max(row.set_off_cents + since_sending);
+                let before =
+                    self.total(&key, eve).max(self.total(&key, book.basis).saturating_add(since_sending));
                 self.note(key, eve, before);
-                self.note(key, Basis::AfterRun(run), before + line.setoff_cents);
+                self.note(key, Basis::AfterRun(run), before.saturating_add(line.setoff_cents));
             }
         }
     }
 
     /// Notes that these invoices were in `run`, whose statement can no longer be had.
-    pub fn add_loss<'a>(&mut self, run: RunId, invoices: impl Iterator<Item = &'a Invoice>) {
-        for invoice in invoices {
-            let lost = self.lost.entry(key(invoice)).or_insert(run);
+    pub fn add_loss(&mut self, run: RunId, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            let lost = self.lost.entry(key(&entry)).or_insert(run);
             *lost = run.max(*lost);
         }
     }
 
     /// All that is known to have been set off against an invoice up to `now`.
-    pub fn set_off_cents(&self, invoice: &Invoice, now: Basis) -> u64 {
-        self.total(&key(invoice), now)
+    pub fn set_off_cents(&self, entry: &Entry, now: Basis) -> u64 {
+        self.total(&key(entry), now)
     }
 
     /// What is open after the runs up to `now`. Where the total at the invoice's basis is not known,
     /// an earlier one is used, which errs towards offering too little.
-    pub fn open_cents(&self, Listed { invoice, basis }: &Listed, now: Basis) -> Result<u64, Error> {
-        let key = key(invoice);
+    pub fn open(&self, Listed { invoice, basis }: &Listed, now: Basis) -> Result<Entry, Error> {
+        let entry = invoice.entry();
+        let key = key(&entry);
         if let Basis::AfterRun(run) = *basis
             && *basis > now
         {
@@ -103,7 +103,8 @@ impl History {
             let (counterparty, number) = (invoice.counterparty.clone(), invoice.number.clone());
             return Err(Error::StatementsLost { counterparty, number, run });
         }
-        Ok(invoice.amount_cents.saturating_sub(self.total(&key, now) - self.total(&key, *basis)))
+        let unbooked_cents = self.total(&key, now) - self.total(&key, *basis);
+        Ok(Entry { amount_cents: entry.amount_cents.saturating_sub(unbooked_cents), ..entry })
     }
 
     fn note(&mut self, key: Key, by: Basis, total_cents: u64) {

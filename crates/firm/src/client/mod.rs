@@ -13,8 +13,8 @@ use std::{
 };
 
 use gridlock_charter::{
-    Account, Admission, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt, Refusal,
-    Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
+    Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt,
+    Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
 };
 use gridlock_net::Link;
 use gridlock_sharing::Seeds;
@@ -52,6 +52,8 @@ impl Default for Options {
 pub struct Client {
     shared: Arc<Shared>,
     options: Options,
+    /// About how long the answers to questions may be.
+    download_bytes: usize,
 }
 
 struct Shared {
@@ -93,12 +95,25 @@ impl Client {
             lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
             verified: Mutex::default(),
         };
-        Self { shared: Arc::new(shared), options }
+        Self { shared: Arc::new(shared), options, download_bytes: 0 }
     }
 
     /// The same connections with another patience.
     pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { shared: self.shared.clone(), options: Options { patience, ..self.options } }
+        Self { options: Options { patience, ..self.options }, ..self.clone() }
+    }
+
+    /// The same connections, allowing time to download a book or a statement as large as this book.
+    pub fn expecting(&self, book: &BookHeader) -> Self {
+        Self {
+            download_bytes: book.shape.book_bytes().saturating_add(book.annex_bytes as usize),
+            ..self.clone()
+        }
+    }
+
+    /// How long an operation is tried before it fails.
+    pub fn patience(&self) -> Duration {
+        self.options.patience
     }
 
     /// A client with the same patience and connections of its own.
@@ -246,7 +261,7 @@ impl Client {
 
     fn ask(&self, reach: Reach, key: &SecretKey, question: Question) -> Poll<'_> {
         let (charter, key) = (self.charter().id(), key.clone());
-        Poll::start(self, reach, 0, move |server, session| {
+        Poll::start(self, reach, self.download_bytes, move |server, session| {
             Request::Ask(SignedQuestion::new(charter, server, session, question, &key))
         })
     }

@@ -19,7 +19,7 @@ use crate::{Error, Trouble, Troubles};
 const ATTEMPT: Duration = Duration::from_secs(25);
 /// The slowest upload for which we allow, to each of seven servers at once.
 const BYTES_A_SECOND: u64 = 100_000;
-/// How long one server has to itself before the next is asked as well.
+/// How long one server has to itself, bulk data aside, before the next is asked as well.
 const HEDGE: Duration = Duration::from_secs(1);
 /// How long a refusal by only three or four must stand. One of them may be honest and merely behind.
 pub const SETTLE: Duration = Duration::from_secs(2);
@@ -141,7 +141,7 @@ impl<'a> Poll<'a> {
     /// Asks one more server, if any is left.
     pub fn ask_another(&mut self) {
         if let Some(server) = self.unasked.pop() {
-            self.hedge_at = Instant::now() + HEDGE;
+            self.hedge_at = Instant::now() + HEDGE + self.extra / 20;
             self.ask(server, Duration::ZERO);
         }
     }

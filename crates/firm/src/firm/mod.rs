@@ -1,0 +1,224 @@
+//! One firm's nightly round, on its directory.
+
+mod fetch;
+mod send;
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use gridlock_book::{Invoice, Line, Padding};
+use gridlock_charter::{
+    Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, RunId, Saved, SecretKey,
+};
+use serde::Serialize;
+
+pub use self::fetch::Fetched;
+use crate::{
+    Basis, Client, Error, Listed, Owner,
+    annex::OpenBook,
+    directory::{Directory, Profile},
+    history::{History, key},
+};
+
+/// A firm and its files. Edits change only the list on this machine, until [`Self::send`].
+#[derive(Clone)]
+pub struct Firm {
+    directory: Directory,
+    id: FirmId,
+    owner: Owner,
+    client: Client,
+}
+
+/// What one run did for one firm. It has been verified against the charter.
+#[derive(Clone)]
+pub struct Statement {
+    /// The run.
+    pub run: RunId,
+    /// The book that the firm had in it.
+    pub book: BookId,
+    /// Whether the result was proved optimal, where the run's mode says.
+    pub certified: Option<bool>,
+    /// Each invoice as it was listed, with what was open and what was set off.
+    pub lines: Vec<(Invoice, Line)>,
+}
+
+/// What [`Firm::verify`] found in order.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verified {
+    /// The books with five receipts.
+    pub saved_books: usize,
+    /// The runs with a statement.
+    pub statements: Vec<RunId>,
+}
+
+impl Firm {
+    /// Sets up a directory for a firm. `id` must be spelt as it is enrolled.
+    pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
+        Directory(path.into()).create(charter, &Profile { id, padding: Padding::default() }, key)?;
+        Self::open(path)
+    }
+
+    /// Opens a firm's directory.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let directory = Directory(path.into());
+        let id = directory.profile()?.id;
+        let owner = Owner { tag: id.tag(), key: directory.key()? };
+        Ok(Self { client: Client::new(directory.charter()?), directory, id, owner })
+    }
+
+    /// Sets how long the servers are tried before an operation fails.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { client: self.client.with_patience(patience), ..self }
+    }
+
+    /// The firm's id.
+    pub fn id(&self) -> &FirmId {
+        &self.id
+    }
+
+    /// The key to be enrolled.
+    pub fn public_key(&self) -> PublicKey {
+        self.owner.key.public()
+    }
+
+    /// Its cooperative.
+    pub fn charter(&self) -> &Charter {
+        self.client.charter()
+    }
+
+    /// Its connections.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// How much of its size the firm hides.
+    pub fn padding(&self) -> Result<Padding, Error> {
+        Ok(self.directory.profile()?.padding)
+    }
+
+    /// Sets how much of its size the firm hides, from the next book on.
+    pub fn set_padding(&self, padding: Padding) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_profile(&Profile { id: self.id.clone(), padding })
+    }
+
+    /// The list, with amounts as they were given.
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        Ok(self.directory.invoices()?.unwrap_or_default())
+    }
+
+    /// The list, with amounts less the setoffs in all statements fetched so far.
+    pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
+        let history = self.history()?.0;
+        let open = |listed: Listed| {
+            let amount_cents = history.open(&listed, Basis::AfterRun(RunId(u64::MAX)))?.amount_cents;
+            Ok(Invoice { amount_cents, ..listed.invoice })
+        };
+        self.invoices()?.into_iter().map(open).collect()
+    }
+
+    /// Makes these the whole list, oldest first. Whatever is left out is withdrawn.
+    pub fn replace_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_invoices(&merge(Vec::new(), invoices, basis)?)
+    }
+
+    /// Adds invoices. One with the side, counterparty and number of a listed one corrects that one.
+    pub fn add_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_invoices(&merge(self.invoices()?, invoices, basis)?)
+    }
+
+    /// Takes invoices off the list, and says how many.
+    pub fn withdraw_invoices(&self, mut unwanted: impl FnMut(&Invoice) -> bool) -> Result<usize, Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        let withdrawn = list.extract_if(.., |listed| unwanted(&listed.invoice)).count();
+        self.directory.write_invoices(&list)?;
+        Ok(withdrawn)
+    }
+
+    /// The receipts of every book saved from here, verified, oldest first.
+    pub fn receipts(&self) -> Result<Vec<Saved>, Error> {
+        self.directory.receipts(self.charter())
+    }
+
+    /// Where the firm stands, by the word of five servers.
+    pub async fn account(&self) -> Result<Account, Error> {
+        self.client.account(&self.owner).await
+    }
+
+    /// The runs whose statements are here, oldest first.
+    pub fn runs(&self) -> Result<Vec<RunId>, Error> {
+        self.directory.runs()
+    }
+
+    /// Verifies and reads a statement that is here. It needs no network.
+    pub fn statement(&self, run: RunId) -> Result<Statement, Error> {
+        let bundle = self.directory.statement(self.charter(), run)?;
+        let book = self.directory.book(bundle.slice.book)?;
+        if bundle.slice.firm != self.owner.tag {
+            return Err(Invalid::Mismatch.into());
+        }
+        let lines = OpenBook::of(&book)?.describe(book.read(&bundle)?);
+        Ok(Statement { run, book: book.id(), certified: bundle.certificate.message.certified, lines })
+    }
+
+    /// When a statement arrived here, by this machine's clock. The servers certify no time.
+    pub fn received_at(&self, run: RunId) -> Result<SystemTime, Error> {
+        self.directory.statement_time(run)
+    }
+
+    /// Verifies every receipt and statement here against the charter. It needs no network.
+    pub fn verify(&self) -> Result<Verified, Error> {
+        self.history()?;
+        Ok(Verified { saved_books: self.receipts()?.len(), statements: self.runs()? })
+    }
+
+    /// Verifies and reads all books and statements here.
+    fn history(&self) -> Result<(History, Vec<BookHeader>), Error> {
+        let mut runs_of: HashMap<_, _> =
+            self.directory.book_ids()?.into_iter().map(|id| (id, Vec::new())).collect();
+        for run in self.runs()? {
+            runs_of.entry(self.directory.statement(self.charter(), run)?.slice.book).or_default().push(run);
+        }
+        let header = |&id| Ok(self.directory.book(id)?.header().clone());
+        let mut headers = runs_of.keys().map(header).collect::<Result<Vec<_>, Error>>()?;
+        headers.sort_by_key(|header| header.sequence);
+
+        let mut history = History::default();
+        for id in headers.iter().map(BookHeader::id) {
+            let sealed = self.directory.book(id)?;
+            let book = OpenBook::of(&sealed)?;
+            history.add_book(&book);
+            for &run in &runs_of[&id] {
+                history.add_statement(
+                    run,
+                    &book,
+                    &sealed.read(&self.directory.statement(self.charter(), run)?)?,
+                );
+            }
+        }
+        Ok((history, headers))
+    }
+}
+
+/// Corrects in place, and adds at the end.
+fn merge(mut list: Vec<Listed>, invoices: Vec<Invoice>, basis: Basis) -> Result<Vec<Listed>, Error> {
+    let places: HashMap<_, usize> = list.iter().map(|listed| key(&listed.invoice.entry())).zip(0..).collect();
+    let mut seen = HashSet::new();
+    for invoice in invoices {
+        let key = key(&invoice.entry());
+        if !seen.insert(key) {
+            return Err(Error::Duplicate { counterparty: invoice.counterparty, number: invoice.number });
+        }
+        match places.get(&key) {
+            Some(&place) => list[place] = Listed { invoice, basis },
+            None => list.push(Listed { invoice, basis }),
+        }
+    }
+    Ok(list)
+}

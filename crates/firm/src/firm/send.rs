@@ -1,0 +1,96 @@
+//! Turning the list into a book that offers no cent twice, and saving it.
+
+use gridlock_book::{Book, Entry};
+use gridlock_charter::{Account, Receipt, Refusal, RunId, Saved};
+
+use super::Firm;
+use crate::{
+    Draft, Error, Listed, SealedBook,
+    annex::{self, OpenBook, Row},
+    history::History,
+};
+
+/// How often a book is made anew because a run was published, or another book saved, meanwhile.
+const SEND_ATTEMPTS: usize = 3;
+
+impl Firm {
+    /// Sends the list as the firm's book, in place of the one before, and shows receipts as they come.
+    /// On success five of them are on disk. After a failure, just call it again.
+    ///
+    /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those
+    /// of a run that is still in progress are taken off by the servers, on shares.
+    pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
+        let _lock = self.directory.lock()?;
+        let mut attempts = 1..SEND_ATTEMPTS;
+        loop {
+            let account = self.client.account(&self.owner).await?;
+            self.catch_up(&account).await?;
+            let book = self.next_book(&account)?;
+            self.directory.write_book(&book)?;
+            match self.client.save_watching(&book, &mut watch).await {
+                Ok(saved) => return self.directory.write_receipts(&saved).map(|()| saved),
+                Err(Error::Refused(Refusal::Superseded { .. } | Refusal::TooFarBehind { .. }))
+                    if attempts.next().is_some() => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The list as a book that accounts for every published run.
+    fn next_book(&self, account: &Account) -> Result<SealedBook, Error> {
+        let (mut history, headers) = self.history()?;
+        let (list, receipts) = (self.invoices()?, self.receipts()?);
+        self.note_losses(&mut history, account, &receipts, &list)?;
+
+        let now = account.published.into();
+        let entries = list.iter().map(|listed| history.open(listed, now)).collect::<Result<Vec<_>, _>>()?;
+        // An invoice that is set off in full keeps its slot, or the shape would tell of the result.
+        let Book { shape, bytes, slot_of, .. } = Book::lay_out(&entries, self.directory.profile()?.padding)?;
+        let row = |((listed, entry), slot): ((Listed, &Entry), u32)| Row {
+            listed,
+            set_off_cents: history.set_off_cents(entry, now),
+            slot,
+        };
+        let rows: Vec<Row> = list.into_iter().zip(&entries).zip(slot_of).map(row).collect();
+        let annex = annex::pack(shape, &rows)?;
+
+        // Books whose fate is unknown count too, so that none of them can overtake this one.
+        let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);
+        let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, annex };
+        let seal = |draft| SealedBook::seal(self.charter().id(), &self.owner, draft);
+        // The same book again is a retry, if it is not admitted yet or was saved for the open run.
+        let again = seal(draft.clone());
+        let is_current =
+            |saved: &Saved| saved.admission.book == again.id() && saved.admission.run == account.open_run;
+        let is_retry = headers.contains(again.header())
+            && (newest > account.sequence || receipts.iter().any(is_current));
+        Ok(if is_retry { again } else { seal(Draft { sequence: newest + 1, ..draft }) })
+    }
+
+    /// Finds books whose last statement was erased before the firm came for it.
+    fn note_losses(
+        &self,
+        history: &mut History,
+        account: &Account,
+        receipts: &[Saved],
+        list: &[Listed],
+    ) -> Result<(), Error> {
+        let (limits, here) = (self.charter().limits(), self.runs()?);
+        let last_erased =
+            account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
+        for (i, Saved { admission, .. }) in receipts.iter().enumerate() {
+            let expires = admission.run.0 + u64::from(limits.book_expiry_runs);
+            let end = receipts.get(i + 1).map_or(expires, |next| next.admission.run.0.min(expires));
+            let last = RunId(end - 1);
+            if admission.run <= last && last.0 <= last_erased && !here.contains(&last) {
+                history.add_loss(last, OpenBook::of(&self.directory.book(admission.book)?)?.slots);
+            }
+        }
+        let has_receipts = receipts.iter().any(|saved| saved.admission.sequence == account.sequence);
+        if account.sequence > 0 && account.book.is_none() && !has_receipts {
+            // The newest book is gone, and nothing here says what it held or when it ran.
+            history.add_loss(RunId(last_erased), list.iter().map(|listed| listed.invoice.entry()));
+        }
+        Ok(())
+    }
+}
