@@ -6,8 +6,9 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditShare, BookId, CharterId, Deposit, Endorsed, Enrolment, Invalid, PublicKey, Receipt, RunId,
-    ScheduleMode, SecretKey, Signable, Signature, SignedHeader, StatementBundle, Status,
+    AuditShare, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, PublicKey, Receipt,
+    RunId, ScheduleMode, SecretKey, Signable, Signature, SignedHeader, StatementBundle, Status, VERSION,
+    decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -23,6 +24,23 @@ pub enum Request {
     Enrol(Endorsed<Enrolment>),
     /// Five operators close a run early. Answered by [`Response::Closed`] once it is closed.
     Close(Endorsed<EarlyClose>),
+}
+
+impl Request {
+    /// The longest request that is not a book. A full enrolment takes about half of it.
+    pub const MAX_PLAIN_BYTES: usize = 2 << 20;
+
+    /// Reads a stranger's bytes. Only a book may be long, since lists take more memory than wire.
+    pub fn from_wire(bytes: &[u8]) -> Result<Self, Refusal> {
+        const SAVE: [u8; 2] = [VERSION, 1];
+        if bytes.len() > Self::MAX_PLAIN_BYTES && !bytes.starts_with(&SAVE) {
+            return Err(Refusal::TooLarge { max_bytes: Self::MAX_PLAIN_BYTES as u64 });
+        }
+        decode(bytes).map_err(|error| match error {
+            DecodeError::Malformed => Refusal::Malformed,
+            DecodeError::Version(_) => Refusal::Version { supported: VERSION },
+        })
+    }
 }
 
 /// An answer. Variants are only ever added at the end.

@@ -2,9 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use gridlock_charter::{
-    Charter, DecodeError, Refusal, Request, Response, SecretKey, ServerId, Session, VERSION, decode, encode,
-};
+use gridlock_charter::{Charter, Request, Response, SecretKey, ServerId, Session, encode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::{TcpListener, TcpStream},
@@ -79,12 +77,11 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
     handler: impl Fn(Caller, Request) -> Answer + Send + Sync + 'static,
 ) {
     serve(socket, charter, identity, Audience::Public, limits, move |caller, bytes| {
-        let answer = decode(&bytes).map(|request| handler(caller, request));
+        let answer = Request::from_wire(&bytes).map(|request| handler(caller, request));
         async move {
             encode(&match answer {
                 Ok(answer) => answer.await,
-                Err(DecodeError::Malformed) => Refusal::Malformed.into(),
-                Err(DecodeError::Version(_)) => Refusal::Version { supported: VERSION }.into(),
+                Err(refusal) => refusal.into(),
             })
         }
     })

@@ -1,0 +1,220 @@
+//! Links and listeners over loopback: who is let in, and what a stranger can make a server spend.
+
+use std::{sync::Arc, time::Duration};
+
+use gridlock_charter::{
+    Charter, Operator, Refusal, Request, Response, SecretKey, ServerId, Terms, VERSION, decode, encode,
+};
+use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::{Barrier, Semaphore},
+    task::JoinSet,
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST: ServerId = ServerId::ALL[0];
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_bytes(&[number; 32])
+}
+
+/// A charter whose seven servers are all at one socket. Server `n` has `key(n)`.
+async fn socket_and_charter() -> (TcpListener, Charter) {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let operator = |server: ServerId| {
+        let [address, peer_address, run_address] = [(); 3].map(|()| socket.local_addr().unwrap().to_string());
+        Operator { name: String::new(), key: key(server.get()).public(), address, peer_address, run_address }
+    };
+    let charter = Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap();
+    (socket, charter)
+}
+
+async fn start<Answer: Future<Output = Vec<u8>> + Send + 'static>(
+    audience: Audience,
+    limits: ListenerLimits,
+    handler: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
+) -> Charter {
+    let (socket, charter) = socket_and_charter().await;
+    tokio::spawn(serve(socket, charter.clone(), key(1), audience, limits, handler));
+    charter
+}
+
+async fn echo(_: Caller, bytes: Vec<u8>) -> Vec<u8> {
+    bytes
+}
+
+/// Calls until it works, as after a connection is given up.
+async fn call_until_answered(link: &Link) {
+    let call = async {
+        while link.call(PATIENCE, vec![1]).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, call).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_thousand_calls_are_in_flight_on_one_connection() {
+    let all_here = Arc::new(Barrier::new(1000));
+    let handler = move |caller: Caller, bytes| {
+        let all_here = all_here.clone();
+        async move {
+            all_here.wait().await;
+            [bytes, caller.session.0.into()].concat()
+        }
+    };
+    let link = Arc::new(Link::to_api(&start(Audience::Public, Default::default(), handler).await, FIRST));
+    let call = |i: usize| {
+        let (link, request) = (link.clone(), i.to_le_bytes().repeat(i * 10));
+        async move {
+            link.call(PATIENCE, request.clone()).await.unwrap().strip_prefix(&*request).unwrap().to_vec()
+        }
+    };
+    let mut sessions = (0..1000).map(call).collect::<JoinSet<_>>().join_all().await;
+    sessions.dedup();
+    assert_eq!(sessions.len(), 1);
+}
+
+#[tokio::test]
+async fn only_the_charters_keys_pass() {
+    let whoami = |caller: Caller, _| async move { encode(&caller.server) };
+    let charter = start(Audience::Peers, Default::default(), whoami).await;
+    let call = async |link: Link| link.call(PATIENCE, Vec::new()).await;
+
+    assert_eq!(call(Link::to_peer(&charter, FIRST, &key(4))).await, Ok(encode(&Some(ServerId::ALL[3]))));
+    assert_eq!(call(Link::to_peer(&charter, FIRST, &key(8))).await, Err(NetError::Lost));
+    assert!(call(Link::to_api(&charter, FIRST)).await.is_err());
+    // One operator cannot stand in for another.
+    assert_eq!(call(Link::to_peer(&charter, ServerId::ALL[1], &key(4))).await, Err(NetError::WrongKey));
+}
+
+#[tokio::test]
+async fn showing_a_listed_key_without_holding_it_fails() {
+    let (socket, charter) = socket_and_charter().await;
+    let shown = |number| {
+        let config = tls::client_config(&charter, FIRST, Some(&key(number)));
+        config.client_auth_cert_resolver.resolve(&[], &[rustls::SignatureScheme::ED25519]).unwrap()
+    };
+    let forged = Arc::new(rustls::sign::CertifiedKey::new(shown(2).cert.clone(), shown(8).key.clone()));
+    let mut config = (*tls::client_config(&charter, FIRST, None)).clone();
+    config.client_auth_cert_resolver =
+        Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(forged));
+    let link = Link::new(&charter.operator(FIRST).address, config.into());
+    tokio::spawn(serve(socket, charter, key(1), Audience::Peers, Default::default(), echo));
+    assert_eq!(link.call(PATIENCE, Vec::new()).await, Err(NetError::Lost));
+}
+
+#[tokio::test]
+async fn bad_requests_get_a_reason_and_leave_the_connection_usable() {
+    let (socket, charter) = socket_and_charter().await;
+    let limits = ListenerLimits { request_bytes: 4 << 20, ..Default::default() };
+    tokio::spawn(serve_api(socket, charter.clone(), key(1), limits, |_, _| async { Response::Closed }));
+    let link = Link::to_api(&charter, FIRST);
+    let too_large = Refusal::TooLarge { max_bytes: Request::MAX_PLAIN_BYTES as u64 };
+    for (request, expected) in [
+        (vec![], Refusal::Malformed),
+        (vec![VERSION, 99], Refusal::Malformed),
+        (vec![VERSION, 0, 0], Refusal::Malformed),
+        (vec![VERSION, 3, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f], Refusal::Malformed),
+        (vec![VERSION + 1, 0], Refusal::Version { supported: VERSION }),
+        ([vec![VERSION, 3], vec![0; 3 << 20]].concat(), too_large),
+    ] {
+        let answer = decode(&link.call(PATIENCE, request).await.unwrap()).unwrap();
+        assert!(matches!(&answer, Response::Refused(refusal) if *refusal == expected), "{answer:?}");
+    }
+    assert_eq!(link.call(PATIENCE, vec![0; 5 << 20]).await, Err(NetError::TooLarge { max_bytes: 4 << 20 }));
+    assert!(matches!(link.request(PATIENCE, |_| Request::Status).await, Ok(Response::Closed)));
+}
+
+#[tokio::test]
+async fn memory_is_bounded_and_small_requests_get_past_large_ones() {
+    let (arrived, released) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(0)));
+    let handler = {
+        let gates = (arrived.clone(), released.clone());
+        move |_, bytes: Vec<u8>| {
+            let (arrived, released) = gates.clone();
+            async move {
+                if bytes.len() > 1 << 20 {
+                    arrived.add_permits(1);
+                    drop(released.acquire().await);
+                }
+                vec![0; usize::from(bytes[0]) << 20]
+            }
+        }
+    };
+    let limits = ListenerLimits { memory_bytes: 8 << 20, ..Default::default() };
+    let link = Link::to_api(&start(Audience::Public, limits, handler).await, FIRST);
+    let others = async {
+        drop(arrived.acquire().await);
+        assert_eq!(link.call(PATIENCE, vec![0; 2 << 20]).await, Err(NetError::Busy));
+        assert_eq!(link.call(PATIENCE, vec![2]).await, Err(NetError::Busy), "answers count too");
+        assert_eq!(link.call(PATIENCE, vec![0; 200 << 10]).await, Ok(Vec::new()));
+        released.add_permits(1);
+    };
+    assert_eq!(tokio::join!(link.call(PATIENCE, vec![0; 5 << 20]), others).0, Ok(Vec::new()));
+    assert_eq!(link.call(PATIENCE, vec![0; 2 << 20]).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn one_address_has_only_so_many_connections() {
+    let limits = ListenerLimits { connections_an_address: 1, ..Default::default() };
+    let charter = start(Audience::Public, limits, echo).await;
+    let (first, second) = (Link::to_api(&charter, FIRST), Link::to_api(&charter, FIRST));
+    first.call(PATIENCE, vec![1]).await.unwrap();
+    assert!(matches!(second.call(PATIENCE, vec![1]).await, Err(NetError::Unreachable(_))));
+    drop(first);
+    call_until_answered(&second).await;
+}
+
+#[tokio::test]
+async fn silent_and_garbled_connections_are_closed() {
+    let limits = ListenerLimits {
+        handshake: Duration::from_secs(2),
+        idle: Duration::from_millis(100),
+        ..Default::default()
+    };
+    let charter = start(Audience::Public, limits, echo).await;
+    let dial = async || TcpStream::connect(&charter.operator(FIRST).address).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(tls::client_config(&charter, FIRST, None));
+    let all_closed = async {
+        for said in [&b""[..], b"GET / HTTP/1.1\r\n\r\n"] {
+            let (mut plain, mut secure) =
+                (dial().await, connector.connect(tls::server_name(), dial().await).await.unwrap());
+            plain.write_all(said).await.ok();
+            secure.write_all(said).await.ok();
+            plain.read_to_end(&mut Vec::new()).await.ok();
+            secure.read_to_end(&mut Vec::new()).await.ok();
+        }
+    };
+    tokio::time::timeout(PATIENCE, all_closed).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_link_outlives_its_server() {
+    let (socket, charter) = socket_and_charter().await;
+    let socket = socket.into_std().unwrap();
+    let start = || {
+        let socket = TcpListener::from_std(socket.try_clone().unwrap()).unwrap();
+        let answer_unless_empty =
+            async |_, bytes: Vec<u8>| if bytes.is_empty() { std::future::pending().await } else { bytes };
+        tokio::spawn(serve(
+            socket,
+            charter.clone(),
+            key(1),
+            Audience::Public,
+            Default::default(),
+            answer_unless_empty,
+        ))
+    };
+    let (server, link) = (start(), Link::to_api(&charter, FIRST));
+    call_until_answered(&link).await;
+    assert_eq!(link.call(Duration::from_millis(50), Vec::new()).await, Err(NetError::TimedOut));
+    assert_eq!(
+        tokio::join!(link.call(PATIENCE, Vec::new()), async { server.abort() }).0,
+        Err(NetError::Lost)
+    );
+    start();
+    call_until_answered(&link).await;
+}
