@@ -32,6 +32,8 @@ pub(crate) struct Context {
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
     pub stopping: AtomicBool,
+    #[cfg(feature = "testing")]
+    pub tamper: parking_lot::Mutex<Option<crate::testing::Tamper>>,
 }
 
 impl Context {

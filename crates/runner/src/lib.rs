@@ -29,6 +29,8 @@ mod shares;
 mod state;
 mod status;
 mod store;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod watchdog;
 mod worker;
 
@@ -90,6 +92,8 @@ impl Runner {
             report: Default::default(),
             bytes_sent: Default::default(),
             stopping: Default::default(),
+            #[cfg(feature = "testing")]
+            tamper: Default::default(),
         });
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;

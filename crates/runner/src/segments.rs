@@ -56,7 +56,10 @@ pub(crate) fn compute(
     let Office { cx, active, attempt, books, .. } = office;
     let job = &books.roster.job;
     let keys = keys::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
-    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning(job), Arc::new(lanes))
+    let transport = Arc::new(lanes);
+    #[cfg(feature = "testing")]
+    let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
+    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning(job), transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut computer = Computer { office, control, member, sealed, sealings: 0, is_segment_over: false };
     let mut run = match start {

@@ -97,3 +97,76 @@ impl Watchdog {
         waited.into_iter().filter(|&(peer, waited)| straggles(peer, waited)).map(|(peer, _)| peer).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    const PEERS: [ServerId; 4] = [ServerId::ALL[1], ServerId::ALL[2], ServerId::ALL[3], ServerId::ALL[4]];
+
+    /// Watches for so many ticks, or until it complains. `is_paused` says who misses which heartbeat.
+    fn watch(
+        ticks: u32,
+        is_paused: impl Fn(ServerId, u32) -> bool,
+        mut traffic: impl FnMut(&Meter, u32),
+    ) -> Result<Vec<ServerId>, Complaint> {
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT), Meter::default());
+        let _waiting = meter.waiting();
+        for tick in 0..ticks {
+            let silences = PEERS.map(|peer| {
+                let missed = (0..tick).rev().take_while(|&earlier| is_paused(peer, earlier)).count() as u32;
+                Silence { peer, length: TICK * (missed + 1), is_over: !is_paused(peer, tick) }
+            });
+            traffic(&meter, tick);
+            watchdog.tick(TICK, &silences, &meter)?;
+        }
+        Ok(watchdog.stragglers().into())
+    }
+
+    fn brisk(meter: &Meter, tick: u32) {
+        meter.count_message(1 << 20, tick.into());
+    }
+
+    #[test]
+    fn a_silence_fails_the_committee_only_after_a_timeout() {
+        let silent_for = |ticks| watch(200, |peer, tick| peer == PEERS[2] && tick < ticks, brisk);
+        assert_eq!(silent_for(45), Ok(vec![]));
+        assert_eq!(silent_for(55), Err(Fault::Silent.by(PEERS[2])));
+    }
+
+    #[test]
+    fn a_member_that_keeps_pausing_straggles_and_roaming_pauses_do_not() {
+        let pausing = watch(300, |peer, tick| peer == PEERS[0] && tick % 100 < 20, brisk);
+        assert_eq!(pausing, Ok(vec![PEERS[0]]));
+        let roaming =
+            watch(1000, |peer, tick| peer == PEERS[tick as usize / 100 % 4] && tick % 100 < 20, brisk);
+        assert_eq!(roaming, Ok(vec![]));
+    }
+
+    #[test]
+    fn up_to_two_members_that_are_always_last_straggle() {
+        for slow in 0..=2 {
+            let stragglers = watch(
+                300,
+                |_, _| false,
+                |meter, tick| {
+                    brisk(meter, tick);
+                    for (i, peer) in PEERS.into_iter().enumerate() {
+                        meter.count_lateness(peer, if i < slow { TICK * 3 } else { TICK });
+                    }
+                },
+            );
+            assert_eq!(stragglers, Ok(PEERS[..slow].to_vec()));
+        }
+    }
+
+    #[test]
+    fn heartbeats_and_a_drip_do_not_keep_a_committee_in_office() {
+        let messages_a_second = |rate: u32| {
+            watch(1000, |_, _| false, |meter, tick| meter.count_message(100, (tick * rate / 10).into()))
+        };
+        assert_eq!(messages_a_second(5), Err(Fault::Crawling.by_someone()));
+        assert_eq!(messages_a_second(25), Ok(vec![]));
+    }
+}

@@ -30,7 +30,7 @@ pub(crate) struct Meter {
 }
 
 /// Marks a thread as waiting for the network until it is dropped.
-pub(super) struct Waiting<'a>(&'a Meter);
+pub(crate) struct Waiting<'a>(&'a Meter);
 
 impl Meter {
     pub fn new(total_bytes_sent: Arc<AtomicU64>) -> Self {
@@ -76,18 +76,18 @@ impl Meter {
         Duration::from_nanos(self.lateness_ns[peer.index()].swap(0, Relaxed))
     }
 
-    pub(super) fn count_message(&self, bytes: usize, nth_on_its_channel: u64) {
+    pub fn count_message(&self, bytes: usize, nth_on_its_channel: u64) {
         let on_the_wire = bytes + bytes.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES;
         self.bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
         self.total_bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
         self.most_messages.fetch_max(nth_on_its_channel, Relaxed);
     }
 
-    pub(super) fn count_lateness(&self, peer: ServerId, lateness: Duration) {
+    pub fn count_lateness(&self, peer: ServerId, lateness: Duration) {
         self.lateness_ns[peer.index()].fetch_add(lateness.as_nanos() as u64, Relaxed);
     }
 
-    pub(super) fn waiting(&self) -> Waiting<'_> {
+    pub fn waiting(&self) -> Waiting<'_> {
         self.waiting_threads.fetch_add(1, Relaxed);
         Waiting(self)
     }

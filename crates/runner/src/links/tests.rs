@@ -1,1 +1,168 @@
+//! Five members on loopback, with real TLS.
 
+use std::{
+    io::Write,
+    net::TcpListener,
+    sync::{Barrier, atomic::AtomicBool, atomic::Ordering},
+    time::Duration,
+};
+
+use gridlock_charter::SecretKey;
+use gridlock_committee::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES};
+use gridlock_net::tls;
+
+use super::*;
+use crate::{
+    keys::{self, Purpose},
+    testing,
+};
+
+const ONE: ServerId = ServerId::ALL[0];
+const TWO: ServerId = ServerId::ALL[1];
+
+fn ports() -> (Arc<gridlock_charter::Charter>, Vec<Port>) {
+    let listeners = ServerId::ALL.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+    let charter = testing::charter(listeners.each_ref().map(|it| it.local_addr().unwrap().to_string()));
+    let port = |(server, listener)| Port::new(charter.clone(), &testing::key(server), listener).unwrap();
+    (charter.clone(), ServerId::ALL.into_iter().zip(listeners).map(port).collect())
+}
+
+/// Runs `act` on servers 1 to 5, and keeps all links open until all have returned.
+fn committee<T: Send>(act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync) -> Vec<T> {
+    let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
+    let member = |port: &Port| {
+        let meter = Arc::default();
+        let mut links = testing::connect(port, members, 0, &meter).unwrap();
+        (act(port.me, &mut links, &meter), links)
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = ports[..5].iter().map(|port| scope.spawn(|| member(port))).collect();
+        let done: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+        done.into_iter().map(|(outcome, _)| outcome).collect()
+    })
+}
+
+#[test]
+fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pause() {
+    let count = MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1;
+    let message =
+        |from: ServerId, to: ServerId, i| vec![from.get() * 8 + to.get() + i as u8; MAX_MESSAGE_BYTES];
+    committee(|me, Links { control, .. }, _| {
+        if me == TWO {
+            thread::sleep(Duration::from_secs(2));
+        }
+        let pairs = || (0..count).flat_map(|i| (0..4).map(move |peer| (i, peer)));
+        let (peers, mut received) = (control.peers(), vec![0; MAX_MESSAGE_BYTES]);
+        pairs().for_each(|(i, peer)| control.send(peers[peer], 7, &message(me, peers[peer], i)).unwrap());
+        for (i, peer) in pairs() {
+            control.recv(peers[peer], 7, &mut received).unwrap();
+            assert!(received == message(peers[peer], me, i));
+        }
+    });
+}
+
+#[test]
+fn a_wrong_step_or_length_is_laid_at_the_senders_door() {
+    for (step, length) in [(8, 4), (7, 3), (7, 5)] {
+        let outcomes = committee(|me, Links { control, .. }, _| match me {
+            ONE => control.send(TWO, step, &vec![0; length]),
+            TWO => control.recv(ONE, 7, &mut [0; 4]),
+            _ => Ok(()),
+        });
+        assert_eq!(outcomes[1], Err(Fault::CheckFailed.by(ONE)));
+    }
+}
+
+#[test]
+fn a_flood_is_held_back_and_a_halt_wakes_both_ends() {
+    let sent = committee(|me, Links { control, .. }, meter| {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(Duration::from_secs(2));
+                meter.halt(Fault::Silent.by_someone())
+            });
+            let error = loop {
+                let outcome = match me {
+                    ONE => control.send(TWO, 7, &[0; MAX_MESSAGE_BYTES]),
+                    _ => control.recv(*control.peers().last().unwrap(), 7, &mut [0]),
+                };
+                if let Err(error) = outcome {
+                    break error;
+                }
+            };
+            assert_eq!(error.fault, Fault::Silent);
+            meter.bytes_sent()
+        })
+    });
+    // The rest lies in the kernel's buffers.
+    assert!(sent[0] < MAX_UNREAD_BYTES as u64 + (64 << 20));
+}
+
+#[test]
+fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
+    let hung_up = Barrier::new(5);
+    committee(|me, links, _| {
+        if me == ONE {
+            links.control.send(TWO, 7, b"last").unwrap();
+            links.sockets.iter().for_each(|socket| socket.shutdown(std::net::Shutdown::Write).unwrap());
+        }
+        hung_up.wait();
+        if me == TWO {
+            links.control.recv(ONE, 7, &mut [0; 4]).unwrap();
+            assert_eq!(links.control.recv(ONE, 7, &mut [0; 4]), Err(Fault::Disconnected.by(ONE)));
+        }
+    });
+}
+
+#[test]
+fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
+    let purpose = Purpose::Checkpoints(gridlock_charter::RunId::FIRST);
+    let dealt =
+        committee(|me, links, _| [(); 2].map(|()| keys::deal(&mut links.control, me, purpose).unwrap()));
+    for (member, [first, second]) in ServerId::ALL.into_iter().zip(&dealt) {
+        assert!(first.public == dealt[0][0].public && first.public != second.public);
+        assert!(first.seeds.server() == member && first.public.admits_all(&first.seeds));
+    }
+}
+
+#[test]
+fn a_two_faced_dealer_is_caught_by_all() {
+    let purpose = Purpose::Checkpoints(gridlock_charter::RunId::FIRST);
+    let outcomes = committee(|me, Links { control, .. }, _| {
+        if me != ONE {
+            return keys::deal(control, me, purpose).err();
+        }
+        for (_, peer) in ONE.held_pairs().flat_map(|pair| (1..5).map(move |i| (pair, ServerId::ALL[i]))) {
+            control.send(peer, Talk::Deal.step(), &[peer.get(); 32]).unwrap();
+        }
+        control
+            .peers()
+            .into_iter()
+            .try_for_each(|to| control.send(to, Talk::CompareDealings.step(), &[0; 32]))
+            .err()
+    });
+    assert!(outcomes[1..].iter().all(|outcome| *outcome == Some(Fault::CheckFailed.by_someone())));
+}
+
+#[test]
+fn strangers_get_nothing_and_keep_nobody_out() {
+    let ((charter, ports), is_open) = (ports(), AtomicBool::new(true));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let hello = Hello::Fetch(Wanted::Blob(crate::BlobRef::of(b"")));
+    let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+    let call = || TcpStream::connect(&charter.operator(ONE).run_address).unwrap();
+    let answers = thread::scope(|scope| {
+        let name_the_caller = |peer, _, mut wire: Wire| wire.send(&peer, deadline);
+        let (port, is_open) = (&ports[0], &is_open);
+        scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
+        let _idle: Vec<_> = (0..20).map(|_| call()).collect();
+        call().write_all(&[0xff; 100]).unwrap();
+        let config = tls::client_config(&charter, ONE, Some(&SecretKey::generate()));
+        let outsider = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
+        let outsider = Wire::establish(call().into(), outsider.into(), deadline).and_then(ask);
+        let answers = [outsider.ok(), ports[1].dial(ONE, deadline).and_then(ask).ok()];
+        is_open.store(false, Ordering::Relaxed);
+        answers
+    });
+    assert_eq!(answers, [None, Some(TWO)]);
+}

@@ -23,12 +23,9 @@ pub(super) struct Committees {
 }
 
 impl Committees {
-    /// All 21. Each run starts at a different one, which spreads the work over the operators.
-    pub fn new(rotation: u64) -> Self {
-        let mut untried: Vec<Servers> = Servers::committees().collect();
-        let first = rotation % untried.len() as u64;
-        untried.rotate_left(first as usize);
-        Self { untried, suspicion: [0; ServerId::COUNT] }
+    /// All 21, equally good. So a run begins with the first five servers to get ready.
+    pub fn new() -> Self {
+        Self { untried: Servers::committees().collect(), suspicion: [0; ServerId::COUNT] }
     }
 
     /// The least suspect untried committee that consists of `available` servers.

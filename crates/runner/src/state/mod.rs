@@ -142,7 +142,7 @@ impl RunState {
             stage: Stage::RollCall(RollCall::default()),
             checkpoint: None,
             setbacks: Setbacks::default(),
-            committees: Committees::new(run.0),
+            committees: Committees::new(),
         });
     }
 

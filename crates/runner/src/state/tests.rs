@@ -1,15 +1,16 @@
 //! The rules of a run, played by scripted voters.
 
-use gridlock_charter::{Operator, SecretKey, Terms};
+use std::sync::Arc;
+
 use proptest::prelude::*;
 
 use super::*;
+use crate::testing;
 
 const RUN: RunId = RunId::FIRST;
 
 struct Log {
-    charter: Charter,
-    keys: Vec<SecretKey>,
+    charter: Arc<Charter>,
     release: Seeds,
     state: RunState,
 }
@@ -20,18 +21,10 @@ fn servers(numbers: &[u8]) -> Servers {
 
 impl Log {
     fn new() -> Self {
-        let keys: Vec<_> = (0..7).map(|i| SecretKey::from_bytes(&[i; 32])).collect();
-        let operator = |key: &SecretKey| Operator {
-            name: "operator".into(),
-            key: key.public(),
-            address: "localhost:1".into(),
-            peer_address: "localhost:2".into(),
-            run_address: "localhost:3".into(),
-        };
-        let charter = Charter::new(Terms::new("test", "EUR", keys.iter().map(operator).collect())).unwrap();
+        let charter = testing::charter(ServerId::ALL.map(|_| "localhost:1".into()));
         let mut state = RunState::default();
         state.begin(RUN);
-        Self { charter, keys, release: Seeds::deal(), state }
+        Self { charter, release: Seeds::deal(), state }
     }
 
     fn active(&self) -> &ActiveRun {
@@ -86,7 +79,7 @@ impl Log {
     }
 
     fn hand_in(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
-        let signature = self.keys[signer.index()].sign(self.charter.id(), &self.outcome().publication);
+        let signature = testing::key(signer).sign(self.charter.id(), &self.outcome().publication);
         let seeds = seeds.held_by(from).iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
         let entry = self.active().entry(Vote::Release { signature, seeds });
         self.state.apply(&self.charter, from, &entry)
@@ -217,7 +210,7 @@ fn each_nonce_changes_the_attempt() {
     let attempt = |odd_one: Option<ServerId>| {
         let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
         log.cast(odd_one.into_iter().collect(), Vote::Ready { nonce: [1; 32] });
-        log.roll_call(alive);
+        log.roll_call(odd_one.map_or(alive, |member| alive.without(member)));
         let Stage::Computing(attempt) = &log.active().stage else { panic!("nobody was seated") };
         attempt.id
     };

@@ -1,0 +1,116 @@
+//! For tests and benchmarks only: a server that lies, and a committee without a log.
+//! The operators' binary is built without this module.
+
+use std::{
+    io,
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridlock_charter::{Charter, Digest, Operator, SecretKey, Terms};
+use gridlock_committee::{Channel, LinkError, Member, Tag, Transport, Tuning};
+use gridlock_sharing::ServerId;
+
+use crate::{
+    Runner, Servers,
+    links::{Links, Meter, Plan, Port},
+    segments::seating,
+};
+
+/// Sees each message of the circuit before it is sent. It may change the message, or take its time.
+pub type Tamper = Arc<dyn Fn(ServerId, Tag, &mut [u8]) + Send + Sync>;
+
+impl Runner {
+    /// Makes this server lie in every committee that it joins from now on. To make it lie in the log,
+    /// wrap its [`Host`](crate::Host).
+    pub fn tamper(&self, tamper: Tamper) {
+        *self.cx.tamper.lock() = Some(tamper);
+    }
+}
+
+pub(crate) fn tampered(honest: Arc<dyn Transport>, tamper: Option<Tamper>) -> Arc<dyn Transport> {
+    match tamper {
+        Some(tamper) => Arc::new(Tampered(honest, tamper)),
+        None => honest,
+    }
+}
+
+struct Tampered<T>(T, Tamper);
+
+impl Transport for Tampered<Arc<dyn Transport>> {
+    fn channel(&self, index: usize) -> Box<dyn Channel> {
+        Box::new(Tampered(self.0.channel(index), self.1.clone()))
+    }
+
+    fn close(&self) {
+        self.0.close();
+    }
+}
+
+impl Channel for Tampered<Box<dyn Channel>> {
+    fn send(&mut self, to: ServerId, tag: Tag, message: &[u8]) -> Result<(), LinkError> {
+        let mut message = message.to_vec();
+        self.1(to, tag, &mut message);
+        self.0.send(to, tag, &message)
+    }
+
+    fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
+        self.0.recv(from, tag, message)
+    }
+}
+
+/// A server's key in [`charter`]. Everybody knows it.
+pub fn key(server: ServerId) -> SecretKey {
+    SecretKey::from_bytes(&[server.get(); 32])
+}
+
+/// A cooperative whose servers take part in runs at these addresses.
+pub fn charter(run_addresses: [String; ServerId::COUNT]) -> Arc<Charter> {
+    let operator = |(server, run_address): (ServerId, String)| Operator {
+        name: format!("operator {server}"),
+        key: key(server).public(),
+        address: "localhost:1".into(),
+        peer_address: "localhost:1".into(),
+        run_address,
+    };
+    let operators = ServerId::ALL.into_iter().zip(run_addresses).map(operator).collect();
+    Arc::new(Charter::new(Terms::new("test", "EUR", operators)).expect("the terms are sound"))
+}
+
+/// Joins a committee over the same links as a run uses. `work` gets the member, and a way to ask how
+/// many bytes it has sent.
+pub fn with_member<T>(
+    charter: Arc<Charter>,
+    me: ServerId,
+    listener: TcpListener,
+    members: Servers,
+    tuning: Tuning,
+    work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
+) -> io::Result<T> {
+    let (port, meter) = (Port::new(charter, &key(me), listener)?, Arc::new(Meter::default()));
+    let links = connect(&port, members, tuning.channels(), &meter)?;
+    let member = Member::new(me, seating(members), &[0; 32], tuning, Arc::new(links.lanes));
+    Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
+}
+
+pub(crate) fn connect(
+    port: &Port,
+    members: Servers,
+    channels: usize,
+    meter: &Arc<Meter>,
+) -> io::Result<Links> {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let plan = Plan { attempt: Digest([0; 32]), members, channels, deadline, is_wanted: &|| true };
+    let is_open = AtomicBool::new(true);
+    thread::scope(|scope| {
+        scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        let links = Links::connect(port, &plan, meter);
+        is_open.store(false, Ordering::Relaxed);
+        links.map_err(io::Error::other)
+    })
+}

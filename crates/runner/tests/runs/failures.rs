@@ -1,0 +1,114 @@
+//! Servers that crash, and disks that are lost.
+
+use std::{fs, thread, time::Duration};
+
+use gridlock_charter::ServerId;
+use gridlock_clearing::Mode;
+use gridlock_runner::{Servers, Stage, Vote};
+
+use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, only};
+
+fn begun() -> (Cooperative, Night) {
+    let (cooperative, night) = (Cooperative::new(Servers::ALL, SHORT), Night::first(4 * FIRMS, Mode::Fixed));
+    cooperative.close(&night);
+    (cooperative, night)
+}
+
+#[test]
+fn two_crashes_cost_a_segment_each() {
+    let (mut cooperative, night) = begun();
+    for _ in 0..2 {
+        let (_, committee) = cooperative.next_checkpoint();
+        cooperative.crash(committee.iter().take(1).collect());
+        let round = cooperative.state().active().unwrap().round;
+        let is_over = || cooperative.state().active().is_some_and(|active| active.round > round);
+        cooperative.until(|| (is_over() || !is_seated(&cooperative, committee)).then_some(()));
+    }
+    let published = cooperative.check(&night, cooperative.up());
+    assert_eq!((published.setbacks.segments_redone, published.setbacks.refills), (2, 0));
+}
+
+fn is_seated(cooperative: &Cooperative, committee: Servers) -> bool {
+    let state = cooperative.state();
+    matches!(&state.active().unwrap().stage, Stage::Computing(attempt) if attempt.members() == committee)
+}
+
+#[test]
+fn all_seven_can_lose_power_and_none_rejoins_its_attempt() {
+    let (mut cooperative, night) = begun();
+    cooperative.next_checkpoint();
+    cooperative.crash(Servers::ALL);
+    let before = cooperative.state().active().unwrap().clone();
+    let logged = cooperative.log.lock().entries.len();
+    ServerId::ALL.into_iter().for_each(|server| cooperative.start(server));
+    cooperative.check(&night, Servers::ALL);
+
+    for (_, entry) in &cooperative.log.lock().entries[logged..] {
+        assert!(entry.round > before.round || matches!(entry.vote, Vote::Complain(_)));
+        if let Vote::Checkpoint { checkpoint, .. } = entry.vote {
+            assert!(checkpoint.progress_ppm >= before.checkpoint.unwrap().progress_ppm);
+        }
+    }
+}
+
+#[test]
+fn with_three_down_it_pauses_and_resumes_by_itself() {
+    let (mut cooperative, night) = begun();
+    let down: Vec<_> = cooperative.next_checkpoint().1.iter().take(3).collect();
+    cooperative.crash(down.clone().into());
+    thread::sleep(Duration::from_secs(2));
+    assert!(cooperative.state().published().is_empty());
+    cooperative.start(down[0]);
+    cooperative.check(&night, cooperative.up());
+}
+
+#[test]
+fn an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go() {
+    let (mut cooperative, night) = begun();
+    let members: Vec<_> = cooperative.next_checkpoint().1.into();
+    cooperative.crash(members[..2].to_vec().into());
+    fs::remove_dir_all(cooperative.dir(members[0])).unwrap();
+    damage(&cooperative, members[1]);
+    members[..2].iter().for_each(|&server| cooperative.start(server));
+    cooperative.crash(members[2..4].to_vec().into());
+    cooperative.check(&night, cooperative.up());
+}
+
+#[test]
+fn a_published_result_survives_the_loss_of_every_disk_in_turn() {
+    let (mut cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(FIRMS, Mode::Fixed));
+    cooperative.close(&night);
+    cooperative.check(&night, Servers::ALL);
+    for server in ServerId::ALL {
+        cooperative.crash(only(server));
+        match server.get() % 2 {
+            0 => fs::remove_dir_all(cooperative.dir(server)).unwrap(),
+            _ => damage(&cooperative, server),
+        }
+        cooperative.start(server);
+        cooperative.check(&night, only(server));
+        cooperative
+            .until(|| cooperative.runner(server).audit(night.run).ok())
+            .verify(&cooperative.charter)
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_member_that_cannot_write_is_left_out() {
+    let (cooperative, night) = begun();
+    let broken = cooperative.next_checkpoint().1.iter().next().unwrap();
+    cooperative.until(|| fs::remove_dir_all(cooperative.dir(broken).join("drafts")).ok());
+    let published = cooperative.check(&night, Servers::ALL.without(broken));
+    assert_eq!(published.setbacks.strikes[0].complaint.accused, Some(broken));
+}
+
+/// Flips a bit in each of a server's files.
+pub fn damage(cooperative: &Cooperative, server: ServerId) {
+    for file in ["blobs", "keys"].into_iter().flat_map(|kind| cooperative.files(server, kind)) {
+        let Ok(mut bytes) = fs::read(&file) else { continue };
+        let middle = bytes.len() / 2;
+        bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
+}

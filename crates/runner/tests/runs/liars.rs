@@ -1,0 +1,98 @@
+//! Two servers that lie, on the links, in the log and from their disks.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use gridlock_charter::{Digest, ServerId};
+use gridlock_clearing::Mode;
+use gridlock_committee::Step;
+use gridlock_runner::{ActiveRun, Fault, Servers, Stage, Vote};
+
+use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, failures::damage, only};
+
+fn liars() -> Servers {
+    ServerId::ALL[..2].to_vec().into()
+}
+
+/// Servers 6 and 7 start late, so that both liars sit in the first committee.
+fn begun_with(segment: Duration, corrupt: impl FnOnce(&Cooperative)) -> (Cooperative, Night) {
+    let first: Servers = ServerId::ALL[..5].to_vec().into();
+    let (mut cooperative, night) = (Cooperative::new(first, segment), Night::first(FIRMS, Mode::Fixed));
+    corrupt(&cooperative);
+    cooperative.close(&night);
+    let is_seated = |run: &ActiveRun| run.round > 0 || !matches!(run.stage, Stage::RollCall(_));
+    cooperative.until(|| cooperative.state().active().is_none_or(is_seated).then_some(()));
+    first.others().iter().for_each(|server| cooperative.start(server));
+    (cooperative, night)
+}
+
+#[test]
+fn wrong_shares_only_cost_committees() {
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        for liar in liars().iter() {
+            cooperative.runner(liar).tamper(Arc::new(move |_, tag, message| {
+                message[0] ^= u8::from(tag.step == Step::And) << liar.get();
+            }));
+        }
+    });
+    let setbacks = cooperative.check(&night, liars().others()).setbacks;
+    assert!(setbacks.strikes.iter().any(|strike| strike.complaint.fault == Fault::CheckFailed));
+    assert!(setbacks.strikes.iter().all(|strike| strike.committee != liars().others()));
+}
+
+#[test]
+fn false_checkpoints_results_seeds_and_complaints_only_cost_committees() {
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.log.lock().meddler = Some(Box::new(|_, _, from, entry| {
+            match &mut entry.vote {
+                _ if !liars().contains(from) => {}
+                Vote::Checkpoint { checkpoint, .. } if entry.round % 2 == 0 => {
+                    checkpoint.manifest.digest = Digest([0; 32]);
+                }
+                Vote::Checkpoint { .. } => entry.vote = Vote::Complain(Fault::Silent.by(ServerId::ALL[4])),
+                Vote::Finish(outcome) => outcome.publication.root = Digest([0; 32]),
+                Vote::Release { seeds, .. } => seeds.values_mut().for_each(|seed| seed[0] ^= 1),
+                _ => {}
+            }
+            true
+        }));
+    });
+    let setbacks = cooperative.check(&night, liars().others()).setbacks;
+    assert!(setbacks.strikes.iter().any(|strike| strike.complaint.fault == Fault::Disagreed));
+}
+
+#[test]
+fn false_files_do_not_stop_a_rebuild() {
+    let (mut cooperative, night) = begun_with(NEVER, |_| {});
+    cooperative.check(&night, Servers::ALL);
+    let [wiped, honest] = [ServerId::ALL[2], ServerId::ALL[3]];
+    cooperative.crash(liars().others().without(honest));
+    liars().iter().for_each(|liar| damage(&cooperative, liar));
+    std::fs::remove_dir_all(cooperative.dir(wiped)).unwrap();
+    cooperative.start(wiped);
+    // One honest server has every blob, but not all the seeds that another needs.
+    cooperative.start(ServerId::ALL[4]);
+    cooperative.start(ServerId::ALL[5]);
+    cooperative.check(&night, only(wiped));
+}
+
+#[test]
+#[ignore = "waits half a minute for each committee to fall under the floor"]
+fn a_member_that_drips_does_not_hold_the_run() {
+    let dripper = ServerId::ALL[0];
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.runner(dripper).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));
+    });
+    let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
+    assert!((1..=3).contains(&(setbacks.segments_redone + setbacks.swaps)));
+}
+
+#[test]
+#[ignore = "waits half a minute for the straggler to be judged"]
+fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
+    let slow = ServerId::ALL[0];
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.runner(slow).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
+    });
+    let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
+    assert_eq!((setbacks.swaps, setbacks.segments_redone), (1, 0));
+}

@@ -1,0 +1,106 @@
+//! Books for a run, and what the circuit makes of them in the clear.
+
+use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
+use gridlock_charter::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
+use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, rehearse};
+use gridlock_runner::{Roster, Sources};
+use gridlock_sharing::Seeds;
+
+#[derive(Clone)]
+pub struct Shelved {
+    pub blob: Vec<u8>,
+    pub seeds: Seeds,
+    id: BookId,
+    tag: FirmTag,
+    shape: Shape,
+    plain: Vec<u8>,
+}
+
+pub struct Night {
+    pub run: RunId,
+    pub roster: Roster,
+    pub expected: Rehearsal,
+    books: Vec<Shelved>,
+}
+
+/// `firms` firms with about four invoices each, which form many circles.
+fn books(firms: usize, invoices: usize) -> Vec<Shelved> {
+    let mut tags: Vec<_> = (0..firms).map(|firm| FirmTag::of(&firm.to_string())).collect();
+    tags.sort();
+    let mut entries = vec![Vec::new(); firms];
+    for invoice in 0..invoices {
+        let [debtor, creditor, amount, ..] = Digest::of("invoice", &invoice).0.map(usize::from);
+        let (debtor, creditor) = (debtor % firms, creditor % firms);
+        let (reference, amount_cents) = (ReferenceTag(invoice as u64), 1 + 100 * amount as u64);
+        let entry = |side, other: usize| Entry { side, counterparty: tags[other], reference, amount_cents };
+        entries[debtor].push(entry(Side::Payable, creditor));
+        entries[creditor].push(entry(Side::Receivable, debtor));
+    }
+    let shelve = |(tag, entries): (FirmTag, Vec<Entry>)| {
+        let Book { shape, bytes: plain, .. } = Book::lay_out(&entries, Padding::default()).unwrap();
+        let (seeds, mut blob) = (Seeds::deal(), plain.clone());
+        seeds.seal(&BookHeader::blob_label(), &mut blob);
+        Shelved { id: BookId(Digest::of_bytes(&blob).0), blob, seeds, tag, shape, plain }
+    };
+    tags.into_iter().zip(entries).map(shelve).collect()
+}
+
+impl Night {
+    pub fn first(firms: usize, mode: Mode) -> Self {
+        let new = |book: Shelved| (book, History::New { missed: Vec::new() }, Vec::new(), Vec::new());
+        Self::of(RunId::FIRST, mode, books(firms, 4 * firms).into_iter().map(new))
+    }
+
+    /// Every other firm leaves its book standing. The rest send more invoices, in a book that does
+    /// not account for this night.
+    pub fn next(&self) -> Self {
+        let newer = books(self.books.len(), 6 * self.books.len());
+        let firms = self.books.iter().zip(self.statements()).zip(newer).enumerate();
+        let firms = firms.map(|(i, ((old, statement), new))| match i % 2 {
+            0 => (old.clone(), History::Standing, vec![self.run], statement.to_vec()),
+            _ => (
+                new,
+                History::New { missed: vec![old.shape] },
+                vec![self.run],
+                [&old.plain, statement].concat(),
+            ),
+        });
+        Self::of(self.run.next(), self.roster.job.mode, firms)
+    }
+
+    fn of(
+        run: RunId,
+        mode: Mode,
+        firms: impl Iterator<Item = (Shelved, History, Vec<RunId>, Vec<u8>)>,
+    ) -> Self {
+        let mut roster = Roster { job: Job { firms: Vec::new(), mode, audited: true }, sources: Vec::new() };
+        let (mut books, mut input) = (Vec::new(), Vec::new());
+        for (book, history, earlier, past) in firms {
+            roster.job.firms.push(Participant { tag: book.tag, shape: book.shape, history });
+            roster.sources.push(Sources { book: book.id, earlier });
+            input.extend(book.plain.iter().chain(&past));
+            books.push(book);
+        }
+        Self { run, expected: rehearse(&roster.job, &input, |_| {}).unwrap(), roster, books }
+    }
+
+    pub fn books(&self) -> impl Iterator<Item = (BookId, Shelved)> {
+        self.books.iter().map(|book| (book.id, book.clone()))
+    }
+
+    fn statements(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = self.expected.statements.as_slice();
+        self.books.iter().map(move |book| rest.split_off(..book.shape.statement_bytes()).unwrap())
+    }
+
+    /// Reads each firm's statement as its client would.
+    pub fn check(&self, charter: &Charter, fetch: impl Fn(FirmTag) -> StatementBundle) {
+        for (book, expected) in self.books.iter().zip(self.statements()) {
+            let bundle = fetch(book.tag);
+            bundle.verify(charter).unwrap();
+            assert_eq!((bundle.run(), bundle.slice.firm, bundle.slice.book), (self.run, book.tag, book.id));
+            assert_eq!(bundle.unseal(&book.seeds), expected);
+            assert_ne!(bundle.unseal(&Seeds::deal()), expected);
+        }
+    }
+}
