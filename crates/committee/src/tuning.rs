@@ -16,12 +16,9 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// The measured best for this many lanes.
+    /// The usual sizes, for this many lanes. `journal/the-and-check.md` has the measurements.
     pub fn for_lanes(lanes: usize) -> Self {
-        // A batch takes three and a half round trips to check, so few lanes need large batches
-        // to keep a link full.
-        let batch_words = ((1 << 22) / lanes.max(1)).clamp(1 << 18, 1 << 20);
-        Self { lanes, workers: 4, batch_words, direct_words: 2048, chunk_words: 8192 }
+        Self { lanes, workers: 4, batch_words: 1 << 18, direct_words: 2048, chunk_words: 8192 }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then

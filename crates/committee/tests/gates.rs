@@ -180,6 +180,20 @@ fn no_mask_is_used_twice_in_any_lane_or_attempt() {
     assert!(seen.len() > 50_000);
 }
 
+/// Unblinded, the claim about gates on shares of zero would be zero.
+#[test]
+fn the_last_claim_is_blinded_before_it_is_opened() {
+    let ((harness, log), zeros) = (recorded(small(1)), Column::zeros(PLANES, 640));
+    harness.run_honestly(|_, member| {
+        let product = member.lanes()[0].and(&[(&zeros, &zeros)])?;
+        member.open(&product[0])
+    });
+    let log = log.lock().unwrap();
+    let shares: Vec<_> = log.iter().filter(|message| message.tag.step == Step::ClaimOpening).collect();
+    assert_eq!(shares.len(), 20);
+    assert!(shares.iter().all(|share| !share.payload.as_chunks().0.contains(&[0; 8])));
+}
+
 #[test]
 fn steps_and_lengths_do_not_depend_on_the_secrets() {
     let traffic = [0, u64::MAX].map(|word| {

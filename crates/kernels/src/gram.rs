@@ -66,6 +66,7 @@ impl Kernel for Gram<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Vec<u64> {
+        #[expect(clippy::useless_vec, reason = "256 KiB does not belong on the stack")]
         let mut sums = vec![[[V::empty_sum(); BAND]; BAND]; BANDS * BANDS];
         let mut x = vec![[[V::splat(0); 3]; BAND]; BANDS * DEPTH.min(self.weights.len())];
         let mut y = x.clone();
