@@ -82,7 +82,11 @@ struct Links {
 
 impl Links {
     fn new(mbit_s: Option<usize>) -> Self {
-        Self { mbit_s, sent_bytes: AtomicUsize::new(0), idle_at: Mutex::new([[Instant::now(); 2]; ServerId::COUNT]) }
+        Self {
+            mbit_s,
+            sent_bytes: AtomicUsize::new(0),
+            idle_at: Mutex::new([[Instant::now(); 2]; ServerId::COUNT]),
+        }
     }
 
     fn carry(&self, message: &Message) -> Fate {

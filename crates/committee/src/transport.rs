@@ -88,6 +88,18 @@ pub enum Step {
     ClaimTranscript,
     /// AND check: shares of the last claim of every lane.
     ClaimOpening,
+    /// Opening a narrow column: its shares.
+    OpenShares,
+    /// Opening a wide column: its XOR sharing.
+    OpenWide,
+    /// Opening a wide column: hashes of what was announced.
+    OpenTranscript,
+    /// Opening a wide column: the coin that weighs its words.
+    OpenWeights,
+    /// Opening a wide column: shares of the weighted error.
+    OpenError,
+    /// A coin for the circuit.
+    Coin,
     /// Exchange: an XOR share that changes hands between two hops.
     ExchangeHop,
     /// Exchange: the last trio's return to Shamir shares.
@@ -102,18 +114,6 @@ pub enum Step {
     ExchangeClaim,
     /// Exchange check: shares of that sum.
     ExchangeVerdict,
-    /// Opening a narrow column: its shares.
-    OpenShares,
-    /// Opening a wide column: its XOR sharing.
-    OpenWide,
-    /// Opening a wide column: hashes of what was announced.
-    OpenTranscript,
-    /// Opening a wide column: the coin that weighs its words.
-    OpenWeights,
-    /// Opening a wide column: shares of the weighted error.
-    OpenError,
-    /// A coin for the circuit.
-    Coin,
 }
 
 /// What a message is.

@@ -1,13 +1,15 @@
 //! One or two members tamper with the messages of set-up, gates, coins, openings and seals.
 
+mod lies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::thread;
 
 use gridlock_circuit::{Backend, Column};
 use gridlock_committee::testing::{Fate, Harness, Message, Secret};
 use gridlock_committee::{Committee, Fault, LinkError, PLANES, Step, Tag, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
+use lies::{Address, Lie, address, in_parallel};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -15,13 +17,6 @@ const NARROW: usize = 100;
 const WIDE: usize = 64 * 600;
 /// The channel of the first lane's gates. It fills one batch and starts another.
 const LANE: usize = 1;
-
-/// Which message: channel, sender, receiver and index.
-type Address = (usize, ServerId, ServerId, usize);
-
-fn address(message: &Message) -> Address {
-    (message.channel, message.from, message.to, message.index)
-}
 
 /// How a run with liars went.
 struct Outcome {
@@ -107,67 +102,6 @@ fn honest_messages() -> Vec<Message> {
     outcome.sent
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Lie {
-    FlipFirstBit,
-    FlipLastBit,
-    FlipEverything,
-    Zeros,
-    /// Sends again what it last sent with that length, to anyone.
-    Replay,
-    /// Passes off what somebody else last sent with that length.
-    Copycat,
-    Repeat,
-    Shorten,
-    Lengthen,
-    Mislabel,
-    Silence,
-}
-
-impl Lie {
-    const ALL: [Self; 11] = {
-        use Lie::*;
-        [
-            FlipFirstBit,
-            FlipLastBit,
-            FlipEverything,
-            Zeros,
-            Replay,
-            Copycat,
-            Repeat,
-            Shorten,
-            Lengthen,
-            Mislabel,
-            Silence,
-        ]
-    };
-
-    fn tell(self, message: &mut Message, earlier: &[Message]) -> Fate {
-        let (from, payload) = (message.from, &mut message.payload);
-        match self {
-            Self::FlipFirstBit => payload[0] ^= 1,
-            Self::FlipLastBit => *payload.last_mut().unwrap() ^= 0x80,
-            Self::FlipEverything => payload.iter_mut().for_each(|byte| *byte = !*byte),
-            Self::Zeros => payload.fill(0),
-            Self::Replay | Self::Copycat => {
-                let fits = |old: &&Message| old.payload.len() == payload.len() && old.payload != *payload;
-                let old = earlier
-                    .iter()
-                    .rev()
-                    .filter(fits)
-                    .find(|old| (old.from == from) == (self == Self::Replay));
-                *payload = old.map_or(vec![0; payload.len()], |old| old.payload.clone());
-            }
-            Self::Repeat => return Fate::Repeat,
-            Self::Shorten => payload.truncate(payload.len() - 8),
-            Self::Lengthen => payload.push(0),
-            Self::Mislabel => message.tag.from_king ^= true,
-            Self::Silence => return Fate::Withhold,
-        }
-        Fate::Deliver
-    }
-}
-
 /// Tells one lie in each of `targets`, for two opposite secrets, and judges the outcomes.
 fn attack(targets: &[&Message], lie: Lie) {
     let liars: Vec<ServerId> = targets.iter().map(|target| target.from).collect();
@@ -194,14 +128,6 @@ fn attack(targets: &[&Message], lie: Lie) {
         let before_the_verdict = step < Step::ClaimOpening || step == Step::Coin && lie != Lie::Repeat;
         assert!(!(before_the_verdict && outcome.aborted() && outcome.opened_anything()), "opened: {what}");
     }
-}
-
-fn in_parallel<T: Sync>(cases: &[T], test: impl Fn(&T) + Sync) {
-    thread::scope(|scope| {
-        for cases in cases.chunks(cases.len().div_ceil(4)) {
-            scope.spawn(|| cases.iter().for_each(&test));
-        }
-    });
 }
 
 /// The messages of an honest run, by what they are and whether they went through a king.
