@@ -7,6 +7,8 @@
 
 mod api;
 mod books;
+#[cfg(test)]
+mod fixtures;
 mod halt;
 mod ledger;
 mod log;
@@ -15,6 +17,8 @@ mod peers;
 mod platform;
 mod process;
 mod replica;
+#[cfg(test)]
+mod simulation;
 mod store;
 mod watched;
 

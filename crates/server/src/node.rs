@@ -34,6 +34,8 @@ pub struct Parts {
     pub log_store: Arc<dyn Store>,
     /// For the books.
     pub book_store: Arc<dyn Store>,
+    /// The part of the runtime's storage in which the consensus library keeps this server's votes.
+    pub journal: String,
     /// The least that the log grows between two snapshots. All seven must agree on it.
     pub snapshot_every_bytes: u64,
 }
@@ -91,8 +93,17 @@ pub struct Node {
 impl Node {
     /// Reads the disk. Nothing is sent before [`Self::run`].
     pub fn open(parts: Parts) -> Result<Self, OpenError> {
-        let Parts { charter, me, key, platform, transport, log_store, book_store, snapshot_every_bytes } =
-            parts;
+        let Parts {
+            charter,
+            me,
+            key,
+            platform,
+            transport,
+            log_store,
+            book_store,
+            journal,
+            snapshot_every_bytes,
+        } = parts;
         let peers = Arc::new(Peers::new(me, transport, platform.clone()));
         let replica = Arc::new(Replica::new(charter.clone()));
         let halt = Halt::default();
@@ -105,6 +116,7 @@ impl Node {
             store: log_store,
             machine: replica.clone(),
             halt: halt.clone(),
+            journal,
             snapshot_every_bytes,
         });
         let log = log.map_err(OpenError::Log)?;

@@ -86,7 +86,7 @@ impl Log {
             self.standing.update(|standing| *standing = Standing::Following);
             self.standing.when(|standing| *standing == Standing::Readmitted).await;
             let tip = self.position.read().tip;
-            self.halt.unless(simplex::drop_journal(&runtime).await).await;
+            self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
             self.raise_mark(tip.view).await;
         } else {
             self.standing.update(|standing| *standing = Standing::Voting);
@@ -94,7 +94,7 @@ impl Log {
 
         // The journal of our votes matters only in views that are still open. If the others can finish
         // those without us, we need not trust it. If they cannot, as when all restart, we must.
-        let mut may_use_journal = simplex::has_journal(&runtime).await;
+        let mut may_use_journal = simplex::has_journal(&runtime, &self.journal).await;
         loop {
             let Some(mark) = self.mark() else {
                 return self.halt.because(StoreError::Damaged("the record of votes is gone".into()));
@@ -103,7 +103,7 @@ impl Log {
                 self.final_through(mark).await;
             }
             if self.platform.within(JOURNAL_GRACE, self.final_through(mark)).await.is_some() {
-                self.halt.unless(simplex::drop_journal(&runtime).await).await;
+                self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
             }
             simplex::vote(&self, &runtime, mark).await;
             tracing::error!("the journal of votes failed: voting again once the others have moved on");

@@ -120,6 +120,8 @@ pub struct Parts {
     pub store: Arc<dyn Store>,
     pub machine: Arc<dyn Machine>,
     pub halt: Halt,
+    /// The part of the runtime's storage in which the consensus library keeps this server's votes.
+    pub journal: String,
     /// The least that the log grows between two snapshots. All seven must agree on it.
     pub snapshot_every_bytes: u64,
 }
@@ -135,6 +137,7 @@ pub struct Log {
     store: Arc<dyn Store>,
     machine: Arc<dyn Machine>,
     halt: Halt,
+    journal: String,
     snapshot_every_bytes: u64,
 
     standing: Watched<Standing>,
@@ -152,10 +155,20 @@ pub struct Log {
     witnessed: Mutex<[Option<(u64, Bytes)>; SERVERS]>,
 }
 
+#[cfg(test)]
+impl Gossip {
+    /// The view and the bytes of the vote that this is, if it is one.
+    pub fn vote(self) -> Option<(u64, Bytes)> {
+        let Self::Consensus(Channel::Votes, vote) = self else { return None };
+        Some((simplex::view_of(Channel::Votes, &vote)?, vote))
+    }
+}
+
 impl Log {
     /// Restores the machine from the newest snapshot. The blocks since are applied once the tasks run.
     pub fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
-        let Parts { charter, me, key, platform, peers, store, machine, halt, snapshot_every_bytes } = parts;
+        let Parts { charter, me, key, platform, peers, store, machine, halt, journal, snapshot_every_bytes } =
+            parts;
         // Damage is best found now, while the store can still be swapped for an empty one.
         store.keys(&[])?.iter().try_for_each(|key| store.get(key).map(drop))?;
         let witnessed = store.get(WITNESSED_KEY)?.and_then(|bytes| decode(&bytes).ok());
@@ -186,6 +199,7 @@ impl Log {
             store,
             machine,
             halt,
+            journal,
             snapshot_every_bytes,
         };
         log.load_snapshot()?;

@@ -44,7 +44,6 @@ const SKIP_AFTER_SILENCE: Duration = Duration::from_secs(3);
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
-const JOURNAL: &str = "votes";
 
 type Vote = types::Vote<Scheme, Payload>;
 type Certificate = types::Certificate<Scheme, Payload>;
@@ -120,13 +119,13 @@ pub fn view_of(channel: Channel, message: &Bytes) -> Option<u64> {
 }
 
 /// Whether there is a journal of this server's votes.
-pub async fn has_journal(runtime: &impl Runtime) -> bool {
-    runtime.scan(JOURNAL).await.is_ok_and(|files| !files.is_empty())
+pub async fn has_journal(runtime: &impl Runtime, journal: &str) -> bool {
+    runtime.scan(journal).await.is_ok_and(|files| !files.is_empty())
 }
 
 /// Erases the journal of this server's votes.
-pub async fn drop_journal(runtime: &impl Runtime) -> Result<(), StoreError> {
-    match runtime.remove(JOURNAL, None).await {
+pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
+    match runtime.remove(journal, None).await {
         Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
         Err(error) => Err(StoreError::Failed(error.to_string())),
     }
@@ -148,7 +147,7 @@ pub async fn vote(log: &Arc<Log>, runtime: &impl Runtime, mark: u64) {
         reporter: Callbacks(log.clone()),
         track_historical_votes: false,
         strategy: Sequential,
-        partition: JOURNAL.into(),
+        partition: log.journal.clone(),
         mailbox_size: QUEUE,
         epoch: Epoch::zero(),
         floor,

@@ -174,6 +174,7 @@ fn open_node(
             transport: Arc::new(links::Links::new(charter, key)),
             log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
             book_store: Arc::new(FjallStore::open(&dir.data(Data::Books)).map_err(OpenError::Books)?),
+            journal: "journal".into(),
             snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
         })
     };

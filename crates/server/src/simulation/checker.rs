@@ -1,0 +1,144 @@
+//! What must hold in every history. It knows what clients sent and got, and watches the wires.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use gridlock_book::FirmTag;
+use gridlock_charter::{Admission, BookId, Deposit, Digest, Receipt, RunId, ServerId, decode};
+use gridlock_clearing::{History, Mode};
+use gridlock_firm::SealedBook;
+use gridlock_runner::Roster;
+use parking_lot::Mutex;
+
+use super::model;
+use super::world::World;
+use crate::node::Node;
+use crate::peers::Query;
+
+const NULLIFY: u8 = 1;
+const FINALIZE: u8 = 2;
+
+#[derive(Default)]
+pub struct Checker(Mutex<Record>);
+
+#[derive(Default)]
+struct Record {
+    votes: BTreeMap<(ServerId, u64, u8), Bytes>,
+    ledgers: BTreeMap<u64, Digest>,
+    sent: BTreeMap<BookId, SealedBook>,
+    /// By any honest server's receipt.
+    admitted: BTreeMap<BookId, Admission>,
+    rosters: BTreeMap<RunId, Roster>,
+}
+
+impl Checker {
+    /// No honest server contradicts its own vote, whatever has happened to its disk.
+    pub fn saw_vote(&self, server: ServerId, view: u64, vote: Bytes) {
+        let votes = &mut self.0.lock().votes;
+        let first = votes.entry((server, view, vote[0])).or_insert(vote.clone());
+        assert!(*first == vote, "server {server} voted for two blocks in view {view}");
+        let both = [NULLIFY, FINALIZE].iter().all(|&kind| votes.contains_key(&(server, view, kind)));
+        assert!(!both, "server {server} voted both to skip and to finalise view {view}");
+    }
+
+    /// No server is sent a seed that it must not hold.
+    pub fn saw_answer(&self, asker: ServerId, query: &[u8], answer: &[u8]) {
+        let Ok(Query::Books { keys, .. }) = decode(query) else { return };
+        let (record, windows) = (self.0.lock(), answer.windows(32).collect::<BTreeSet<_>>());
+        for (_, id) in keys {
+            for deposit in ServerId::ALL.map(|server| record.sent[&id].deposit(server)) {
+                let mut forbidden = deposit.seeds.iter().filter(|(pair, _)| pair.contains(asker));
+                assert!(
+                    !forbidden.any(|(_, seed)| windows.contains(&seed.expose()[..])),
+                    "{asker} got a seed"
+                );
+            }
+        }
+    }
+
+    /// All honest servers have the same ledger after the same block.
+    pub fn saw_ledger(&self, node: &Node) {
+        let (height, digest) =
+            (node.core.log.height(), Digest::of("ledger", &*node.core.replica.ledger.read()));
+        assert_eq!(
+            *self.0.lock().ledgers.entry(height).or_insert(digest),
+            digest,
+            "ledgers differ at {height}"
+        );
+    }
+
+    pub fn saw_book(&self, book: &SealedBook) {
+        self.0.lock().sent.insert(book.id(), book.clone());
+    }
+
+    /// An honest server's receipt is genuine, and names the same run as all others for that book.
+    pub fn saw_receipt(&self, world: &World, receipt: &Receipt) {
+        receipt.verify(&world.charter).unwrap();
+        let admission = receipt.admission;
+        assert_eq!(*self.0.lock().admitted.entry(admission.book).or_insert(admission), admission);
+    }
+
+    /// A run has one input, on every server and at every moment.
+    pub fn saw_roster(&self, run: RunId, roster: &Roster) {
+        let mut record = self.0.lock();
+        let first = record.rosters.entry(run).or_insert_with(|| roster.clone());
+        assert_eq!(model::digest(first), model::digest(roster), "run {run} has two inputs");
+    }
+
+    /// Every book with a receipt was in its runs unless a newer one was, no other book got in, and each
+    /// was cleared net of exactly the runs that it did not account for.
+    pub fn check_rosters(&self, expiry_runs: u32) {
+        let record = self.0.lock();
+        let entry_in = |run: RunId, firm: FirmTag| {
+            let roster = record.rosters.get(&run)?;
+            let place = roster.job.firms.iter().position(|participant| participant.tag == firm)?;
+            Some((&roster.job.firms[place], &roster.sources[place]))
+        };
+        for admission in record.admitted.values() {
+            let runs = admission.run..RunId(admission.run.0 + u64::from(expiry_runs));
+            for &run in record.rosters.range(runs).map(|(run, _)| run) {
+                let (_, sources) =
+                    entry_in(run, admission.firm).expect("a firm with a saved book is in the run");
+                assert!(
+                    record.sent[&sources.book].header().sequence >= admission.sequence,
+                    "an old book is in {run}"
+                );
+            }
+        }
+        for (&run, roster) in &record.rosters {
+            assert_eq!(roster.job.mode, Mode::Fixed, "the liars closed run {run}");
+            for (firm, sources) in roster.job.firms.iter().zip(&roster.sources) {
+                let header =
+                    record.sent.get(&sources.book).expect("a book that no firm sent is in a run").header();
+                assert_eq!((header.firm, header.shape), (firm.tag, firm.shape));
+                assert!(record.admitted.get(&sources.book).is_none_or(|admission| admission.run <= run));
+                let previous = RunId(run.0 - 1);
+                let is_standing =
+                    entry_in(previous, firm.tag).is_some_and(|(_, old)| old.book == sources.book);
+                let unaccounted = (RunId::after(header.accounts_for).0..run.0).map(RunId);
+                let missed = unaccounted.filter(|&old| entry_in(old, firm.tag).is_some()).collect();
+                assert_eq!(sources.earlier, if is_standing { vec![previous] } else { missed });
+                assert_eq!(firm.history == History::Standing, is_standing);
+            }
+        }
+    }
+
+    /// A server at rest has on its disk every book that the ledger needs, whole, and no other.
+    pub fn has_the_right_books(&self, world: &World, node: &Node) -> bool {
+        let (me, ledger) = (node.core.me, node.core.replica.ledger.read());
+        let [_, disk] = world.disks(me);
+        let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(|deposit| deposit.check(me).is_ok());
+        let headers: Option<Vec<_>> =
+            disk.lock().records.values().map(|it| Some(whole(it)?.signed.header)).collect();
+        let Some(mut headers) = headers else { return false };
+        headers.retain(|header| !ledger.firm(header.firm).unwrap().is_pending_at(me, header.id()));
+        let needed = ledger.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary.id);
+        headers.iter().map(|header| header.id()).collect::<BTreeSet<_>>() == needed.collect()
+    }
+
+    /// How many books got a receipt, and how many runs began.
+    pub fn tally(&self) -> (usize, usize) {
+        let record = self.0.lock();
+        (record.admitted.len(), record.rosters.len())
+    }
+}

@@ -1,0 +1,88 @@
+//! A disk in memory that is slow, loses what was not synced, fills up and rots.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Dice;
+use crate::platform::Platform;
+use crate::store::{Batch, Store, StoreError};
+
+/// What survives a crash.
+#[derive(Clone, Default)]
+pub struct Platter {
+    pub records: BTreeMap<Vec<u8>, Bytes>,
+    pub is_full: bool,
+}
+
+pub type Disk = Arc<Mutex<Platter>>;
+
+impl Platter {
+    /// Flips a bit in about half of the bulk records. The real store's checksums guard the small ones.
+    pub fn rot(&mut self, dice: &Dice) {
+        let bulk = self.records.iter_mut().filter(|(key, _)| key.contains(&b'/'));
+        for (_, value) in bulk.filter(|_| dice.one_in(2)) {
+            *value = dice.garble(value);
+        }
+    }
+}
+
+/// A disk, as one life of a server sees it. What is still queued when that life ends is lost.
+pub struct Mounted {
+    disk: Disk,
+    queue: mpsc::UnboundedSender<(Batch, oneshot::Sender<Result<(), StoreError>>)>,
+}
+
+impl Mounted {
+    pub fn new(disk: &Disk, platform: &Platform) -> Arc<Self> {
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        let (mounted, disk, dice) =
+            (Self { disk: disk.clone(), queue }, disk.clone(), Dice(platform.clone()));
+        drop(platform.spawn(async move {
+            let (mut group, mut outcome) = (Vec::new(), Ok(()));
+            while queued.recv_many(&mut group, 64).await > 0 {
+                let slowest_ms = if dice.one_in(100) { 300 } else { 6 };
+                dice.pause(1..slowest_ms).await;
+                let mut replies = Vec::new();
+                for (batch, done) in group.drain(..) {
+                    let mut platter = disk.lock();
+                    if platter.is_full {
+                        outcome = Err(StoreError::Failed("no space left".into()));
+                    }
+                    for (key, value) in batch.0.into_iter().filter(|_| outcome.is_ok()) {
+                        match value {
+                            Some(value) => platter.records.insert(key, value),
+                            None => platter.records.remove(&key),
+                        };
+                    }
+                    replies.push((done, outcome.clone()));
+                }
+                // A crash now leaves writes on the disk of which the server never heard.
+                dice.pause(0..3).await;
+                replies.into_iter().for_each(|(done, outcome)| drop(done.send(outcome)));
+            }
+        }));
+        Arc::new(mounted)
+    }
+}
+
+impl Store for Mounted {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.disk.lock().records.get(key).cloned())
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        Ok(self.disk.lock().records.keys().filter(|key| key.starts_with(prefix)).cloned().collect())
+    }
+
+    fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.queue.send((batch, done));
+        outcome.map(|sent| sent.unwrap_or(Err(StoreError::Failed("unmounted".into())))).boxed()
+    }
+}

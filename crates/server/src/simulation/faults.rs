@@ -1,0 +1,79 @@
+//! The schedule of faults. Crashes and cuts know no limit, since they may only cost time. Servers that lie
+//! and servers that have lost data they have not yet fetched again are never more than two together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use gridlock_charter::ServerId;
+
+use super::world::{Image, Weather, World};
+
+#[derive(Default)]
+pub struct Faults {
+    forgetful: BTreeSet<ServerId>,
+    backups: BTreeMap<ServerId, Image>,
+}
+
+impl Faults {
+    /// Does one thing to the world, and waits a little.
+    pub async fn strike(&mut self, world: &Arc<World>) {
+        let dice = &world.dice;
+        let honest: Vec<_> = world.honest().collect();
+        let victim = dice.pick(&honest);
+        self.forgetful.retain(|&server| !world.api(server).is_some_and(|api| api.node.books.is_complete()));
+        let may_forget = self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() < 2;
+
+        let fault = dice.below(16);
+        tracing::info!(fault, %victim, may_forget, "striking");
+        match fault {
+            0 => world.crash(victim),
+            1 | 2 => {
+                self.stop(world, &[victim]).await;
+                world.start(victim);
+            }
+            3 => {
+                self.stop(world, &honest).await;
+                world.start_all();
+            }
+            4..=7 if may_forget => {
+                self.forgetful.insert(victim);
+                let old = self.backups.get(&victim).cloned();
+                self.stop(world, &[victim]).await;
+                match (fault, old) {
+                    (4 | 5, Some(old)) => world.restore(victim, old).await,
+                    (6, _) => world.disks(victim).iter().for_each(|disk| disk.lock().rot(dice)),
+                    _ => world.restore(victim, Image::default()).await,
+                }
+                world.start(victim);
+            }
+            8 => world.disks(victim)[dice.below(2) as usize].lock().is_full = true,
+            9 => {
+                let (side, is_one_way) = (ServerId::ALL.map(|_| dice.one_in(3)), dice.one_in(2));
+                let pairs = ServerId::ALL.into_iter().flat_map(|from| ServerId::ALL.map(|to| (from, to)));
+                let is_cut = |&(from, to): &(ServerId, ServerId)| {
+                    side[from.index()] != side[to.index()] && (side[from.index()] || !is_one_way)
+                };
+                world.weather.lock().cuts = pairs.filter(is_cut).collect();
+            }
+            10 => _ = world.weather.lock().slow.insert(victim),
+            11 => world.weather.lock().loss_percent = dice.below(25),
+            _ => heal(world),
+        }
+        dice.pause(0..3_000).await;
+    }
+
+    /// Cuts the power of `servers` at one moment, and keeps a copy of their disks.
+    async fn stop(&mut self, world: &World, servers: &[ServerId]) {
+        servers.iter().for_each(|&server| world.crash(server));
+        world.dice.pause(20..500).await;
+        for &server in servers {
+            self.backups.insert(server, world.back_up(server).await);
+        }
+    }
+}
+
+/// Ends all faults but the lying.
+pub fn heal(world: &Arc<World>) {
+    *world.weather.lock() = Weather::default();
+    world.start_all();
+}

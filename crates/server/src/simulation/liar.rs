@@ -1,0 +1,48 @@
+//! What lying servers do, besides running as twins that vote and propose differently to each half.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gridlock_charter::{EarlyClose, Enrolment, ScheduleMode, decode};
+
+use super::Dice;
+use super::world::World;
+use crate::fixtures;
+use crate::ledger::{Motion, Summary};
+use crate::log::Gossip;
+use crate::node::Node;
+
+/// The garbler: bad votes, bad blocks, bad snapshots, bad books and bad seeds.
+pub fn maybe_garble(dice: &Dice, message: Bytes) -> Bytes {
+    if dice.one_in(8) { dice.garble(&message) } else { message }
+}
+
+/// The censor: as a leader it has heard of no entry from an odd-numbered server.
+pub fn censors(message: &[u8]) -> bool {
+    matches!(decode(message), Ok(Gossip::Entry(entry)) if entry.author.get() % 2 == 1)
+}
+
+/// The forger: books that nobody holds, a stolen enrolment, an early close and a false time.
+pub async fn make_false_motions(world: Arc<World>, node: Node) {
+    let (charter, dice) = (&world.charter, &world.dice);
+    loop {
+        dice.pause(200..1500).await;
+        let run = node.core.replica.ledger.read().open_run();
+        let (stolen, _) = fixtures::firm(0, u8::MAX);
+        let motion = match dice.below(4) {
+            0 => {
+                let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
+                Motion::Stored(vec![Summary::of(phantom.header(), 0)])
+            }
+            1 => {
+                Motion::Enrol(fixtures::endorsed(charter, Enrolment { members: vec![stolen] }, &world.liars))
+            }
+            2 => {
+                let close = EarlyClose { run, mode: ScheduleMode::UntilOptimal };
+                Motion::Close(fixtures::endorsed(charter, close, &world.liars))
+            }
+            _ => Motion::Clock(dice.pick(&[i64::MIN, 0, i64::MAX])),
+        };
+        node.core.submit(&motion);
+    }
+}

@@ -1,0 +1,166 @@
+//! The real log, ledger, intake, repair and API of seven servers, in one thread and in simulated time,
+//! under faults drawn from a seed. A failure names its seed, and replays from it:
+//!
+//! ```text
+//! SEEDS=17..18 GRIDLOCK_LOG=info cargo test -p gridlock-server campaign -- --ignored --nocapture
+//! ```
+//!
+//! Sockets, fjall and the secure computation are not in it; tests on real processes cover those.
+
+mod checker;
+mod clients;
+mod disk;
+mod faults;
+mod liar;
+mod model;
+mod scenarios;
+mod world;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use commonware_runtime::{Runner as _, deterministic};
+use gridlock_charter::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
+use jiff::civil::Time;
+
+use self::world::World;
+use crate::fixtures;
+use crate::platform::Platform;
+
+/// Twenty seconds before a midnight, which is the charter's cutoff.
+const START: Duration = Duration::from_secs(20_000 * 86_400 - 20);
+const STRIKES: usize = 24;
+/// In simulated time, so it says nothing of the machine that runs the test.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
+const LIMITS: Limits = Limits {
+    book_expiry_runs: 3,
+    statement_retention_runs: 2,
+    max_book_slots: 64,
+    max_books_a_run: 100,
+    enrolment_signatures: 3,
+};
+
+/// Runs `story` in a new world, and gives a hash of all that happened.
+fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> String {
+    let config = deterministic::Config::new().with_seed(seed).with_start_time(SystemTime::UNIX_EPOCH + START);
+    deterministic::Runner::new(config).start(async |context| {
+        let auditor = context.auditor();
+        let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::Fixed });
+        let charter = fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, LIMITS);
+        let liars =
+            (0..liars as u64).map(|nth| ServerId::ALL[((seed / 4 + nth * (1 + seed / 28 % 6)) % 7) as usize]);
+        let world = World::new(context, charter, liars.collect()).await;
+        let watch = async {
+            loop {
+                let running = world.honest().filter_map(|server| world.api(server));
+                running.for_each(|api| world.checker.saw_ledger(&api.node));
+                world.dice.pause(100..200).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = story(&world) => {}
+            () = watch => {}
+        }
+        world.shut_down();
+        auditor.state()
+    })
+}
+
+/// Firms send and operators close while faults strike. Then the faults end, and all must come right.
+fn storm(seed: u64) -> String {
+    simulate(seed, [0, 0, 1, 2][seed as usize % 4], async |world| {
+        world.start_all();
+        within_limit(world, "the enrolment", clients::enrol(world, 0, 0..clients::FIRMS)).await;
+        let firms = futures::future::join_all(
+            (0..clients::FIRMS).map(|firm| clients::be_a_firm(world.clone(), firm)),
+        );
+        let strikes = async {
+            let mut faults = faults::Faults::default();
+            for _ in 0..STRIKES {
+                faults.strike(world).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = strikes => {}
+            _ = firms => {}
+            () = clients::be_operators(world.clone()) => {}
+        }
+        settle(world).await;
+    })
+}
+
+/// With the faults over, a last run must be published and every honest server must be whole.
+async fn settle(world: &Arc<World>) {
+    let is_true_of_all = |holds: &dyn Fn(&crate::node::Node) -> bool| {
+        faults::heal(world);
+        world.honest().all(|server| world.api(server).is_some_and(|api| holds(&api.node)))
+    };
+    world.honest().for_each(|server| world.disks(server).iter().for_each(|disk| disk.lock().is_full = false));
+    until(world, "all serving", || is_true_of_all(&|node| node.books.is_complete())).await;
+    let last = clients::runs(world).0;
+    within_limit(world, "the last close", clients::close(world, last)).await;
+    until(world, "the last run", || {
+        is_true_of_all(&|node| node.core.replica.ledger.read().published() >= Some(last))
+    })
+    .await;
+    until(world, "the right books", || {
+        is_true_of_all(&|node| world.checker.has_the_right_books(world, node))
+    })
+    .await;
+    world.checker.check_rosters(LIMITS.book_expiry_runs);
+    let (books, runs) = world.checker.tally();
+    tracing::info!(books, runs, "settled");
+}
+
+async fn until(world: &World, what: &str, holds: impl Fn() -> bool) {
+    let poll = async {
+        while !holds() {
+            world.dice.pause(100..200).await;
+        }
+    };
+    within_limit(world, what, poll).await;
+}
+
+async fn within_limit<T>(world: &World, what: &str, future: impl Future<Output = T>) -> T {
+    world.dice.0.within(RECOVERY_LIMIT, future).await.unwrap_or_else(|| {
+        let statuses: Vec<_> =
+            world.honest().map(|server| (server, world.api(server).map(|api| api.status()))).collect();
+        panic!("waited in vain for {what}: {statuses:?}")
+    })
+}
+
+/// The seed's randomness.
+#[derive(Clone)]
+pub struct Dice(Platform);
+
+impl Dice {
+    fn below(&self, bound: u64) -> u64 {
+        u64::from_le_bytes(self.0.random()) % bound
+    }
+
+    fn one_in(&self, odds: u64) -> bool {
+        self.below(odds) == 0
+    }
+
+    fn pick<T: Copy>(&self, among: &[T]) -> T {
+        among[self.below(among.len() as u64) as usize]
+    }
+
+    async fn pause(&self, ms: Range<u64>) {
+        self.0.sleep(Duration::from_millis(ms.start + self.below(ms.end - ms.start))).await;
+    }
+
+    /// Flips one bit.
+    fn garble(&self, bytes: &[u8]) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        let place = self.below(bytes.len().max(1) as u64) as usize;
+        if let Some(byte) = bytes.get_mut(place) {
+            *byte ^= 1 << self.below(8);
+        }
+        bytes.into()
+    }
+}

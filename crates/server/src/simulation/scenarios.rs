@@ -1,0 +1,221 @@
+//! The tests: storms by the seed, and a few stories that a storm would seldom tell.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use gridlock_charter::{
+    Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
+};
+
+use super::world::{Image, World};
+use super::{clients, settle, simulate, storm, until, within_limit};
+use crate::fixtures;
+
+/// The seeds whose storms fail.
+fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        let mine = std::iter::from_fn(|| {
+            Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        });
+        mine.filter(|&seed| catch_unwind(|| storm(seed)).is_err())
+            .inspect(|seed| eprintln!("seed {seed} failed"))
+            .collect()
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map::<Vec<_>, _>(|worker| worker.join().unwrap()).collect()
+    })
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn a_few_storms() {
+    assert_eq!(failures(0..12, cores()), [0; 0]);
+}
+
+#[test]
+#[ignore = "takes about an hour of one core; set SEEDS=first..end and THREADS"]
+fn campaign() {
+    let filter = tracing_subscriber::EnvFilter::from_env("GRIDLOCK_LOG");
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
+    let seeds = std::env::var("SEEDS").unwrap_or("0..2000".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
+    let threads = std::env::var("THREADS").map_or(cores(), |threads| threads.parse().unwrap());
+    assert_eq!(failures(first.parse().unwrap()..end.parse().unwrap(), threads), [0; 0]);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(storm(14), storm(14));
+}
+
+async fn serving(world: &World, servers: &[ServerId]) {
+    let is_serving = |&server| world.api(server).is_some_and(|api| api.status().health == Health::Serving);
+    until(world, "servers to serve", || servers.iter().all(is_serving)).await;
+}
+
+async fn start_with_books(world: &Arc<World>) {
+    world.start_all();
+    clients::enrol(world, 0, 0..clients::FIRMS).await;
+    for firm in 0..clients::FIRMS {
+        let book = fixtures::book(&world.charter, &fixtures::firm(firm, 0).1, 1, None, 4);
+        clients::save(world, &ServerId::ALL, &book).await.unwrap();
+    }
+}
+
+#[test]
+fn all_seven_disks_are_replaced_two_at_a_time() {
+    simulate(1, 0, async |world| {
+        start_with_books(world).await;
+        for pair in ServerId::ALL.chunks(2) {
+            pair.iter().for_each(|&server| world.crash(server));
+            world.dice.pause(10_000..20_000).await;
+            for &server in pair {
+                world.restore(server, Image::default()).await;
+                world.start(server);
+            }
+            serving(world, pair).await;
+        }
+        settle(world).await;
+    });
+}
+
+/// With four others up, the log needs this server. It must rather stall than vote.
+#[test]
+fn a_server_with_an_empty_or_old_disk_neither_votes_nor_answers() {
+    for is_rolled_back in [false, true] {
+        simulate(2, 0, async |world| {
+            let [victim, a, b, ..] = ServerId::ALL;
+            start_with_books(world).await;
+            world.crash(victim);
+            world.dice.pause(50..60).await;
+            let old = if is_rolled_back { world.back_up(victim).await } else { Image::default() };
+            world.start(victim);
+            serving(world, &[victim]).await;
+            world.dice.pause(2_000..3_000).await;
+
+            [victim, a, b].into_iter().for_each(|server| world.crash(server));
+            world.dice.pause(1_000..1_100).await;
+            let height = || world.api(ServerId::ALL[6]).unwrap().status().log_height;
+            let stalled_at = height();
+            world.restore(victim, old).await;
+            world.start(victim);
+            world.dice.pause(20_000..21_000).await;
+            assert_eq!(height(), stalled_at);
+            let close = Request::Close(fixtures::early_close(&world.charter, RunId::FIRST));
+            assert!(matches!(
+                world.call(victim, close).await,
+                Some(Response::Refused(Refusal::Unavailable(_)))
+            ));
+            settle(world).await;
+        });
+    }
+}
+
+#[test]
+fn four_servers_pause_and_say_why_and_a_fifth_resumes() {
+    simulate(3, 0, async |world| {
+        start_with_books(world).await;
+        let (down, up) = ServerId::ALL.split_at(3);
+        down.iter().for_each(|&server| world.crash(server));
+        world.dice.pause(10_000..11_000).await;
+        let Health::Paused(why) = world.api(up[0]).unwrap().status().health else { panic!("not paused") };
+        assert!(why.contains("only 4"), "{why}");
+        world.start(down[0]);
+        serving(world, up).await;
+        settle(world).await;
+    });
+}
+
+#[test]
+fn a_full_disk_gives_no_receipt() {
+    simulate(4, 0, async |world| {
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        let (full, others) = ServerId::ALL.split_first().unwrap();
+        let book = fixtures::book(&world.charter, &fixtures::firm(1, 0).1, 2, None, 4);
+        world.disks(*full)[1].lock().is_full = true;
+        let (answer, saved) = futures::join!(
+            world.call(*full, Request::Save(book.deposit(*full).into())),
+            clients::save(world, others, &book)
+        );
+        assert!(answer.is_none() && saved.is_ok());
+        settle(world).await;
+    });
+}
+
+#[test]
+fn bad_requests_are_refused_and_change_nothing() {
+    simulate(5, 0, async |world| {
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        world.dice.pause(2_000..2_100).await;
+        let ([me, other, ..], charter) = (ServerId::ALL, &world.charter);
+        let ledger = || world.api(me).unwrap().node.core.replica.ledger.read().firms().clone();
+        let before = (ledger(), world.disks(me)[1].lock().records.clone());
+
+        let [owner, stranger, thief] =
+            [(1, 0), (99, 0), (1, 1)].map(|(firm, key)| fixtures::firm(firm, key).1);
+        let save = |owner, sequence, accounts_for, slots, dealt_to| {
+            Request::Save(
+                fixtures::book(charter, owner, sequence, accounts_for, slots).deposit(dealt_to).into(),
+            )
+        };
+        let ask = |server, session, question, key| {
+            Request::Ask(SignedQuestion::new(charter.id(), server, Session([session; 32]), question, key))
+        };
+        let mut too_few = fixtures::early_close(charter, RunId::FIRST);
+        too_few.signatures.pop();
+        for (request, expected) in [
+            (save(&stranger, 1, None, 4, me), Refusal::UnknownFirm),
+            (save(&thief, 2, None, 4, me), Refusal::Unauthorised),
+            (save(&owner, 1, None, 8, me), Refusal::Superseded { newest: 1 }),
+            (save(&owner, u64::MAX, None, 4, me), Invalid::Shape.into()),
+            (save(&owner, 2, None, 64, me), Refusal::OverQuota { max_slots: 64 }),
+            (save(&owner, 2, Some(RunId(u64::MAX)), 4, me), Refusal::NotPublished),
+            (save(&owner, 2, None, 4, other), Invalid::Seed.into()),
+            (ask(me, 0, Question::Account(owner.tag), &stranger.key), Refusal::Unauthorised),
+            (ask(me, 1, Question::Account(owner.tag), &owner.key), Refusal::Unauthorised),
+            (ask(other, 0, Question::Account(owner.tag), &owner.key), Refusal::Unauthorised),
+            (ask(me, 0, Question::Statement(owner.tag, RunId::FIRST), &owner.key), Refusal::NotPublished),
+            (ask(me, 0, Question::Audit(RunId::FIRST), &owner.key), Refusal::Unauthorised),
+            (Request::Close(too_few), Invalid::TooFewSignatures { got: 4, needed: 5 }.into()),
+        ] {
+            let Some(Response::Refused(refusal)) = world.call(me, request).await else {
+                panic!("{expected}")
+            };
+            assert_eq!(refusal, expected);
+        }
+        assert!(before == (ledger(), world.disks(me)[1].lock().records.clone()));
+    });
+}
+
+#[test]
+fn the_cutoff_closes_a_run_although_two_lie_about_the_time() {
+    simulate(6, 2, async |world| {
+        let started = world.dice.0.now();
+        start_with_books(world).await;
+        until(world, "the cutoff", || clients::runs(world).0 > RunId::FIRST).await;
+        // Honest clocks are up to ten seconds off.
+        assert!(world.dice.0.since(started).as_secs() >= 10);
+        settle(world).await;
+    });
+}
+
+#[test]
+fn an_idle_log_does_not_fill_the_disk() {
+    simulate(7, 0, async |world| {
+        world.start_all();
+        let server = ServerId::ALL[0];
+        serving(world, &[server]).await;
+        within_limit(world, "time to pass", world.dice.pause(100_000..100_001)).await;
+        assert!(world.api(server).unwrap().status().log_height > 150);
+        assert!(world.disks(server)[0].lock().records.len() < 60);
+    });
+}

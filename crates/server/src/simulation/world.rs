@@ -1,0 +1,266 @@
+//! Seven servers, their disks and the network between them.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Blob, Handle, ReadOptions, Spawner, Storage, Supervisor, WriteOptions};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use gridlock_charter::{Charter, Request, Response, SERVERS, ServerId, Session, decode};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::checker::Checker;
+use super::disk::{Disk, Mounted, Platter};
+use super::{Dice, liar, model};
+use crate::api::Api;
+use crate::fixtures::operator_key;
+use crate::log::{self, Gossip};
+use crate::node::{Node, OpenError, Parts};
+use crate::peers::Transport;
+use crate::platform::Platform;
+
+/// So small that every run takes many snapshots, and a short absence needs one.
+const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
+
+pub struct World {
+    context: Context,
+    pub dice: Dice,
+    pub charter: Arc<Charter>,
+    pub liars: Vec<ServerId>,
+    pub checker: Checker,
+    pub weather: Mutex<Weather>,
+    /// The seven, and then a second machine for each liar, with the same key.
+    machines: Vec<Mutex<Machine>>,
+}
+
+/// The state of the network.
+#[derive(Default)]
+pub struct Weather {
+    /// Nothing gets from the first to the second.
+    pub cuts: BTreeSet<(ServerId, ServerId)>,
+    /// What these send and receive takes seconds.
+    pub slow: BTreeSet<ServerId>,
+    pub loss_percent: u64,
+}
+
+struct Machine {
+    server: ServerId,
+    skew_s: i64,
+    disks: [Disk; 2],
+    lives: u32,
+    process: Option<Handle<()>>,
+    api: Option<Api>,
+}
+
+/// A copy of all that a server stores.
+#[derive(Clone, Default)]
+pub struct Image {
+    platters: [Platter; 2],
+    journal: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl World {
+    /// Founds the servers, and starts none.
+    pub async fn new(context: Context, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
+        let dice = Dice(Platform::new(context.child("world")));
+        let mut machines = Vec::new();
+        for server in ServerId::ALL.into_iter().chain(liars.clone()) {
+            let disks: [Disk; 2] = Default::default();
+            log::found(&*Mounted::new(&disks[0], &dice.0)).await.unwrap();
+            let skew_s = dice.below(21) as i64 - 10;
+            machines.push(Mutex::new(Machine { server, skew_s, disks, lives: 0, process: None, api: None }));
+        }
+        let (checker, weather) = Default::default();
+        Arc::new(Self { context, dice, charter: Arc::new(charter), liars, checker, weather, machines })
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = ServerId> {
+        ServerId::ALL.into_iter().filter(|server| !self.liars.contains(server))
+    }
+
+    /// The server, if it is running.
+    pub fn api(&self, server: ServerId) -> Option<Api> {
+        self.machines[server.index()].lock().api.clone()
+    }
+
+    /// The disks of its log and of its books.
+    pub fn disks(&self, server: ServerId) -> [Disk; 2] {
+        self.machines[server.index()].lock().disks.clone()
+    }
+
+    pub fn start_all(self: &Arc<Self>) {
+        (0..self.machines.len()).for_each(|place| self.boot(place));
+    }
+
+    /// Starts a server, unless it is running.
+    pub fn start(self: &Arc<Self>, server: ServerId) {
+        self.boot(server.index());
+    }
+
+    fn boot(self: &Arc<Self>, place: usize) {
+        let mut machine = self.machines[place].lock();
+        if machine.process.is_some() {
+            return;
+        }
+        machine.lives += 1;
+        let (world, me, disks, skew_s) =
+            (self.clone(), machine.server, machine.disks.clone(), machine.skew_s);
+        disks.iter().for_each(|disk| disk.lock().is_full = false);
+        let context =
+            self.context.child("server").with_attribute("life", format!("{place}_{}", machine.lives));
+        machine.process = Some(context.spawn(move |context| async move {
+            let platform = Platform::new(context.child("node")).with_skew(skew_s);
+            let open = || {
+                Node::open(Parts {
+                    charter: world.charter.clone(),
+                    me,
+                    key: operator_key(me),
+                    platform: platform.clone(),
+                    transport: Arc::new(Wires { world: Arc::downgrade(&world), place, me }),
+                    log_store: Mounted::new(&disks[0], &platform),
+                    book_store: Mounted::new(&disks[1], &platform),
+                    journal: format!("votes-{place}"),
+                    snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
+                })
+            };
+            let node = open().unwrap_or_else(|error| {
+                assert!(matches!(error, OpenError::Log(_)), "{error}");
+                disks[0].lock().records.clear();
+                open().unwrap()
+            });
+            world.machines[place].lock().api =
+                Some(Api { node: node.clone(), worker: Arc::new(model::NoResults) });
+            drop(platform.spawn(model::take_part(world.clone(), node.clone())));
+            if world.liars.contains(&me) {
+                drop(platform.spawn(liar::make_false_motions(world.clone(), node.clone())));
+                // A liar does not stop when it finds that it has a twin.
+                node.run(context.child("log")).await;
+                return std::future::pending().await;
+            }
+            let reason = node.run(context.child("log")).await;
+            assert!(disks.iter().any(|disk| disk.lock().is_full), "server {me} stopped: {reason}");
+            let mut machine = world.machines[place].lock();
+            (machine.process, machine.api) = (None, None);
+        }));
+    }
+
+    /// Cuts a server's power.
+    pub fn crash(&self, server: ServerId) {
+        Self::cut_power(&self.machines[server.index()]);
+    }
+
+    pub fn shut_down(&self) {
+        self.machines.iter().for_each(Self::cut_power);
+    }
+
+    fn cut_power(machine: &Mutex<Machine>) {
+        let mut machine = machine.lock();
+        machine.api = None;
+        machine.process.take().inspect(|process| process.abort());
+    }
+
+    /// Copies the disks of a server that is down.
+    pub async fn back_up(&self, server: ServerId) -> Image {
+        let partition = format!("votes-{}", server.index());
+        let mut journal = Vec::new();
+        for name in self.context.scan(&partition).await.unwrap_or_default() {
+            let (blob, size) = self.context.open(&partition, &name).await.unwrap();
+            let bytes = blob.read_at(0, size as usize, ReadOptions::default()).await.unwrap();
+            journal.push((name, bytes.coalesce().as_ref().to_vec()));
+        }
+        Image { platters: self.disks(server).map(|disk| disk.lock().clone()), journal }
+    }
+
+    /// Overwrites the disks of a server that is down.
+    pub async fn restore(&self, server: ServerId, image: Image) {
+        let partition = format!("votes-{}", server.index());
+        let _ = self.context.remove(&partition, None).await;
+        for (name, bytes) in image.journal {
+            let (blob, _) = self.context.open(&partition, &name).await.unwrap();
+            blob.write_at(0, bytes, WriteOptions::SYNC).await.unwrap();
+        }
+        self.disks(server).iter().zip(image.platters).for_each(|(disk, platter)| *disk.lock() = platter);
+    }
+
+    /// A client's request. `None` if the server is down or goes down.
+    pub async fn call(&self, server: ServerId, request: Request) -> Option<Response> {
+        self.dice.pause(1..40).await;
+        let (api, (reply, response)) = (self.api(server)?, oneshot::channel());
+        let platform = api.node.core.platform.clone();
+        drop(platform.spawn(async move { drop(reply.send(api.handle(Session([0; 32]), request).await)) }));
+        response.await.ok()
+    }
+
+    /// Waits while a message travels. False if it is lost.
+    async fn travel(&self, from: ServerId, to: ServerId) -> bool {
+        let (is_lost, is_slow) = {
+            let weather = self.weather.lock();
+            let is_lost = weather.cuts.contains(&(from, to)) || self.dice.below(100) < weather.loss_percent;
+            (is_lost, weather.slow.contains(&from) || weather.slow.contains(&to))
+        };
+        self.dice.pause(if is_slow { 300..2500 } else { 10..40 }).await;
+        !is_lost
+    }
+
+    /// A liar's twin deals with the even servers and the liar with the odd, so each half hears another story.
+    fn receiver(&self, from_place: usize, from: ServerId, to: ServerId) -> Option<Node> {
+        let twin_of = |server| self.liars.iter().position(|&liar| liar == server).map(|at| SERVERS + at);
+        let is_even = |server: ServerId| server.get().is_multiple_of(2);
+        let place = match (twin_of(from), twin_of(to)) {
+            (Some(twin), Some(other_twin)) if from_place == twin => other_twin,
+            (Some(twin), None) if (from_place == twin) != is_even(to) => return None,
+            (None, Some(twin)) if is_even(from) => twin,
+            _ => to.index(),
+        };
+        Some(self.machines[place].lock().api.as_ref()?.node.clone())
+    }
+}
+
+struct Wires {
+    world: Weak<World>,
+    place: usize,
+    me: ServerId,
+}
+
+impl Transport for Wires {
+    fn tell(&self, to: ServerId, mut message: Bytes) {
+        let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
+        if world.liars.contains(&from) {
+            message = liar::maybe_garble(&world.dice, message);
+        } else if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
+            world.checker.saw_vote(from, view, vote);
+        }
+        drop(world.dice.0.clone().spawn(async move {
+            for _ in 0..1 + u32::from(world.dice.one_in(50)) {
+                if world.travel(from, to).await
+                    && !(world.liars.contains(&to) && liar::censors(&message))
+                    && let Some(node) = world.receiver(place, from, to)
+                {
+                    node.hear(from, &message);
+                }
+            }
+        }));
+    }
+
+    fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        let (world, place, from) = (self.world.upgrade(), self.place, self.me);
+        async move {
+            let world = world?;
+            if world.travel(from, to).await {
+                let mut answer = Bytes::from(world.receiver(place, from, to)?.answer(from, &query));
+                if world.liars.contains(&to) {
+                    answer = liar::maybe_garble(&world.dice, answer);
+                }
+                world.checker.saw_answer(from, &query, &answer);
+                if world.travel(to, from).await {
+                    return Some(answer);
+                }
+            }
+            std::future::pending().await
+        }
+        .boxed()
+    }
+}
