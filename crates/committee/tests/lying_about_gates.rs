@@ -200,6 +200,25 @@ fn errors_built_to_cancel_do_not() {
     }
 }
 
+#[test]
+fn a_wrong_gate_is_caught_in_any_batch_of_any_lane() {
+    // This seat is outside the trio of the second lane's only layer, so it never sees its own lie.
+    let (liar, second_lane) = (members()[1], LANE + 2);
+    let mut outcomes = vec![run(1, &[liar], move |message, _| {
+        message.payload[0] ^= u8::from(message.channel == second_lane);
+        Fate::Deliver
+    })];
+    for part in kinds(&honest_messages())[&(Step::And.into(), true)].iter().map(|part| address(part)) {
+        outcomes.push(run(1, &[part.1], move |message, _| {
+            *message.payload.last_mut().unwrap() ^= u8::from(address(message) == part);
+            Fate::Deliver
+        }));
+    }
+    assert!(
+        outcomes.iter().flat_map(|outcome| &outcome.honest).all(|fault| *fault == Some(Fault::WrongProduct))
+    );
+}
+
 /// The classic leak: spoil a product that is later multiplied by a secret, and see if it matters.
 /// With inputs of zero this error is gone one layer later, and the abort must come all the same.
 #[test]
