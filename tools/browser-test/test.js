@@ -30,7 +30,7 @@ const OTHER_BOOKS = {
 };
 
 const gridlock = (...args) => JSON.parse(execFileSync(binary, ["--json", ...args], { cwd: dir, encoding: "utf8" }));
-const signers = [1, 2, 3, 4, 5].flatMap((i) => ["--key", `coop/server-${i}/server.key`]);
+const signers = [1, 2, 3, 4, 5].flatMap((i) => ["--key", `coop/server-${i}/identity.key`]);
 const operators = (...args) => gridlock("charter", ...args, "--charter", "coop/charter.toml", ...signers);
 const init = (folder, id, ...more) => gridlock("firm", "init", "--dir", folder, "--charter", "coop/charter.toml", "--id", id, ...more);
 const enrol = ({ id, key }) => operators("enrol", "--id", id, "--firm-key", key);
