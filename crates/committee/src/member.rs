@@ -67,6 +67,11 @@ impl Member {
         Ok(bytemuck::cast_slice(&words)[..secret.len().div_ceil(8)].to_vec())
     }
 
+    #[cfg(test)]
+    pub(crate) fn exchanges(&mut self) -> &mut Exchanges {
+        &mut self.exchanges
+    }
+
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
     pub(crate) fn verify(&mut self) -> Result<Verified<'_>, Fault> {
         Verified::establish(&mut self.party, &mut self.lanes, &mut self.exchanges, self.tuning)

@@ -38,6 +38,19 @@ fn bytes_one_by_one(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut
     gathered.iter_mut().zip(indices).for_each(|(byte, &index)| *byte = window[usize::from(index)]);
 }
 
+/// Hints that `items` will be read soon.
+#[inline]
+pub fn prefetch<T>(items: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in (0..size_of_val(items) + 63).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(items.as_ptr().wrapping_byte_add(line).cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = items;
+}
+
 #[inline(always)]
 fn bits_with(
     window: &[u64; WINDOW_WORDS],
@@ -67,7 +80,7 @@ mod x86 {
 
     /// The indices come from main memory, and gathers leave the processor no room to run ahead.
     #[target_feature(enable = "sse")]
-    fn prefetch(indices: &[u16; 64]) {
+    fn look_ahead(indices: &[u16; 64]) {
         for line in [1024, 1056] {
             _mm_prefetch::<_MM_HINT_T0>(indices.as_ptr().wrapping_add(line).cast());
         }
@@ -76,7 +89,7 @@ mod x86 {
     #[target_feature(enable = "avx512f")]
     pub fn bits_avx512(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
         bits_with(window, indices, gathered, |indices| {
-            prefetch(indices);
+            look_ahead(indices);
             let mut word = 0;
             for (quarter, indices) in indices.as_chunks::<16>().0.iter().enumerate() {
                 // SAFETY: there are 32 bytes to read.
@@ -96,7 +109,7 @@ mod x86 {
     pub fn bytes_avx512(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
         let ((whole, rest), (lines, tail)) = (indices.as_chunks::<64>(), gathered.as_chunks_mut::<64>());
         for (indices, line) in whole.iter().zip(lines) {
-            prefetch(indices);
+            look_ahead(indices);
             for (indices, bytes) in indices.as_chunks::<16>().0.iter().zip(line.as_chunks_mut::<16>().0) {
                 // SAFETY: there are 32 bytes to read and 16 to write, and the window has four bytes
                 // at every 16-bit index.
@@ -113,7 +126,7 @@ mod x86 {
     #[target_feature(enable = "avx2")]
     pub fn bits_avx2(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64]) {
         bits_with(window, indices, gathered, |indices| {
-            prefetch(indices);
+            look_ahead(indices);
             let mut word = 0;
             for (eighth, indices) in indices.as_chunks::<8>().0.iter().enumerate() {
                 // SAFETY: there are 16 bytes to read.

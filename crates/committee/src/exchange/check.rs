@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use super::hops::Hops;
 use super::pass::Trace;
 use super::path::HOPS;
-use super::sheet::{BLOCK_ROWS, block_of};
+use super::sheet::{BLOCK_ROWS, block_of, rows_of};
 use crate::party::Party;
 use crate::{Fault, PLANES, Step};
 
@@ -104,7 +104,7 @@ impl Ledger {
     }
 
     fn claim_of_block(&self, hops: &Hops, block: usize) -> u64 {
-        let (first, len) = (block * BLOCK_ROWS, BLOCK_ROWS.min(hops.rows - block * BLOCK_ROWS));
+        let (first, len) = (block * BLOCK_ROWS, rows_of(block, hops.rows).len());
         let (mut claim, mut weights) = (0, vec![0; TILE_ROWS]);
         for hop in (0..HOPS).filter(|&hop| self.batch[0].entering[hop].is_some()) {
             let sheets = self.batch.iter().flat_map(|trace| &trace.entering[hop]);

@@ -42,10 +42,11 @@ impl Pass<'_> {
         let mut entering = [const { None }; HOPS];
         courier.begin_pass()?;
 
-        let mut share = legs[0].as_ref().map(|_| Sheet::zeros(width, rows));
-        if let Some(share) = &mut share {
-            add_xor_share(share, &self.input, path.trio(0), &seating);
-        }
+        let mut share = legs[0].as_ref().map(|_| {
+            Sheet::build(width, rows, |block, words| {
+                add_xor_share(words, &self.input, block, path.trio(0), &seating)
+            })
+        });
         for (round, leg) in legs.iter().enumerate() {
             for hop in leg.iter().flat_map(|leg| leg.hops.clone()) {
                 entering[hop] = share.take();
@@ -55,16 +56,16 @@ impl Pass<'_> {
                 let (to, from) =
                     (leg.as_ref().and_then(|leg| leg.to), legs[round + 1].as_ref().and_then(|leg| leg.from));
                 let leaving = std::mem::replace(&mut share, from.map(|_| Sheet::zeros(width, rows)));
-                let (out, into) = (leaving.as_ref().map(Sheet::words), share.as_mut().map(Sheet::words_mut));
-                baton.in_turn(|| courier.relay(to.zip(out), from.zip(into)))?;
+                baton.in_turn(|| courier.relay(to.zip(leaving), from.zip(share.as_mut())))?;
             }
         }
 
         // The last trio learns the output plus a random table, and corrects its shares of that table.
         let (mut output, last) = (pads.into_random_table(width, rows), path.trio(HOPS - 1));
         if let Some(mut share) = share {
-            add_xor_share(&mut share, &output, last, &seating);
-            baton.in_turn(|| courier.sum(path.holders(HOPS - 1), share.words_mut()))?;
+            let blocks = share.blocks.par_iter_mut().enumerate();
+            blocks.for_each(|(block, words)| add_xor_share(words, &output, block, last, &seating));
+            baton.in_turn(|| courier.sum(path.holders(HOPS - 1), &mut share))?;
             add_to_shares(&mut output, seating.weight(last), &share);
         }
         courier.end_pass(width * rows.div_ceil(64))?;
@@ -86,14 +87,12 @@ impl Pass<'_> {
     }
 }
 
-/// Adds my part of `trio`'s XOR sharing of a Shamir-shared table.
-fn add_xor_share(sheet: &mut Sheet, table: &[Column], trio: Trio, seating: &Seating) {
+/// Adds my part of `trio`'s XOR sharing of one block of a Shamir-shared table.
+fn add_xor_share(words: &mut [u64], table: &[Column], block: usize, trio: Trio, seating: &Seating) {
     let factor = seating.lagrange(trio, seating.me(), Gf8::ZERO);
-    sheet.blocks_mut().enumerate().for_each(|(block, words)| {
-        for (target, column) in planes_mut(words, table.len()).into_iter().zip(table) {
-            add_plane(target, 0, factor, planes(column).map(|plane| block_of(plane, block)));
-        }
-    });
+    for (target, column) in planes_mut(words, table.len()).into_iter().zip(table) {
+        add_plane(target, 0, factor, planes(column).map(|plane| block_of(plane, block)));
+    }
 }
 
 fn add_to_shares(table: &mut [Column], weight: Gf8, sheet: &Sheet) {

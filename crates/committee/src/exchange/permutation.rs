@@ -5,7 +5,10 @@ use gridlock_kernels::transpose::{to_planes, to_rows};
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
-use super::sheet::{BLOCK_ROWS, BLOCK_WORDS, Sheet, planes_mut};
+use super::sheet::{BLOCK_ROWS, BLOCK_WORDS, Sheet, planes_mut, rows_of};
+
+/// Runs are short and far apart, so each is fetched this many before it is needed.
+const RUNS_AHEAD: usize = 4;
 
 /// The destination of each row under a uniform permutation that `seed` determines.
 ///
@@ -106,6 +109,7 @@ pub struct Plan {
     place: Vec<u16>,
 }
 
+/// Some rows of a sorted block.
 #[derive(Clone, Copy)]
 struct Run {
     start: u32,
@@ -116,26 +120,21 @@ impl Plan {
     /// Plans to move row `i` to row `destinations[i]`. They must be a permutation.
     pub fn new(destinations: &[u32]) -> Self {
         let (rows, blocks) = (destinations.len(), destinations.len().div_ceil(BLOCK_ROWS));
-        let (mut sort, mut bound_for) = (vec![0; rows], vec![0; rows]);
-        let counts: Vec<Vec<u32>> = (
-            destinations.par_chunks(BLOCK_ROWS),
-            sort.par_chunks_mut(BLOCK_ROWS),
-            bound_for.par_chunks_mut(BLOCK_ROWS),
-        )
-            .into_par_iter()
-            .map(|(destinations, sort, bound_for)| {
-                let mut counts = vec![0; blocks];
+        let (mut sort, mut place) = (vec![0; rows], vec![0; rows]);
+        let sorted = destinations.par_chunks(BLOCK_ROWS).zip(sort.par_chunks_mut(BLOCK_ROWS));
+        let (counts, bound_for): (Vec<_>, Vec<_>) = sorted
+            .map(|(destinations, sort)| {
+                let (mut counts, mut bound_for) = (vec![0; blocks], vec![0; sort.len()]);
                 destinations.iter().for_each(|&row| counts[row as usize / BLOCK_ROWS] += 1);
                 let mut cursors: Vec<u32> = starts(&counts).collect();
                 for (from, &row) in destinations.iter().enumerate() {
                     let at = next(&mut cursors[row as usize / BLOCK_ROWS]);
                     (sort[at], bound_for[at]) = (from as u16, row as u16);
                 }
-                counts
+                (counts, bound_for)
             })
-            .collect();
+            .unzip();
         let runs = runs_by_destination(&counts);
-        let mut place = vec![0; rows];
         place
             .par_chunks_mut(BLOCK_ROWS)
             .zip(&runs)
@@ -156,68 +155,71 @@ impl Plan {
 
     /// Moves the rows of a sheet. `finish` gets each block of the result while it is still in cache.
     pub fn apply(&self, input: &Sheet, finish: impl Fn(usize, &mut [u64]) + Sync) -> Sheet {
+        let (width, rows) = (input.width, self.sort.len());
+        let blocks = self.sort.par_chunks(BLOCK_ROWS).enumerate();
         // Three planes moved one by one cost as much as eight moved as bytes.
-        if input.width() < 3 { self.apply_to_bits(input, finish) } else { self.apply_to_bytes(input, finish) }
-    }
-
-    fn apply_to_bits(&self, input: &Sheet, finish: impl Fn(usize, &mut [u64]) + Sync) -> Sheet {
-        let (width, rows) = (input.width(), self.sort.len());
-        let mut sorted = Sheet::zeros(width, rows);
-        sorted.blocks_mut().zip(self.sort.par_chunks(BLOCK_ROWS)).enumerate().for_each(
-            |(block, (words, sort))| {
-                let mut window = [0; BLOCK_WORDS];
-                for (plane, sorted) in input.planes(block).zip(planes_mut(words, width)) {
-                    window[..plane.len()].copy_from_slice(plane);
-                    gather::bits(&window, sort, sorted);
-                }
-            },
-        );
-        let sources: Vec<&[u64]> = (0..self.runs.len()).flat_map(|block| sorted.planes(block)).collect();
-        let mut output = Sheet::zeros(width, rows);
-        output.blocks_mut().zip(self.place.par_chunks(BLOCK_ROWS)).enumerate().for_each(
-            |(block, (words, place))| {
-                for (column, plane) in planes_mut(words, width).into_iter().enumerate() {
-                    let collected =
-                        collect_bits(&self.runs[block], sources.iter().copied().skip(column).step_by(width));
-                    gather::bits(&collected, place, plane);
+        if width < 3 {
+            let sorted: Vec<Vec<Vec<u64>>> = (0..width)
+                .map(|column| {
+                    let plane = |block| input.planes(block).nth(column).expect("one for each column");
+                    blocks.clone().map(|(block, sort)| sort_bits(plane(block), sort)).collect()
+                })
+                .collect();
+            Sheet::build(width, rows, |block, words| {
+                for (sorted, plane) in sorted.iter().zip(planes_mut(words, width)) {
+                    place_bits(&self.runs[block], sorted, &self.place[rows_of(block, rows)], plane);
                 }
                 finish(block, words);
-            },
-        );
-        output
-    }
-
-    fn apply_to_bytes(&self, input: &Sheet, finish: impl Fn(usize, &mut [u64]) + Sync) -> Sheet {
-        let window = || Box::new([0; gather::WINDOW_BYTES]);
-        let mut sorted = vec![0; self.sort.len()];
-        (sorted.par_chunks_mut(BLOCK_ROWS).zip(self.sort.par_chunks(BLOCK_ROWS)).enumerate()).for_each_init(
-            window,
-            |rows, (block, (sorted, sort))| {
-                to_rows(&input.planes(block).collect::<Vec<_>>(), &mut rows[..sort.len()]);
-                gather::bytes(rows, sort, sorted);
-            },
-        );
-        let mut output = Sheet::zeros(input.width(), self.place.len());
-        output.blocks_mut().zip(self.place.par_chunks(BLOCK_ROWS)).enumerate().for_each_init(
-            || (window(), window()),
-            |(collected, rows), (block, (words, place))| {
-                let rows = &mut rows[..place.len()];
-                collect(&self.runs[block], &sorted, collected.as_mut_slice());
-                gather::bytes(collected, place, rows);
-                to_planes(rows, &mut planes_mut(words, input.width()));
+            })
+        } else {
+            let planes = |block| input.planes(block).collect::<Vec<_>>();
+            let sorted: Vec<Vec<u8>> = blocks.map(|(block, sort)| sort_bytes(&planes(block), sort)).collect();
+            Sheet::build(width, rows, |block, words| {
+                let place = &self.place[rows_of(block, rows)];
+                place_bytes(&self.runs[block], &sorted, place, &mut planes_mut(words, width));
                 finish(block, words);
-            },
-        );
-        output
+            })
+        }
     }
+}
+
+// These four keep a block on the stack. Inlined, it would be in every frame of rayon's recursion.
+
+#[inline(never)]
+fn sort_bytes(planes: &[&[u64]], sort: &[u16]) -> Vec<u8> {
+    let (mut window, mut sorted) = ([0; gather::WINDOW_BYTES], vec![0; sort.len()]);
+    to_rows(planes, &mut window[..sort.len()]);
+    gather::bytes(&window, sort, &mut sorted);
+    sorted
+}
+
+#[inline(never)]
+fn place_bytes(runs: &[Run], sorted: &[Vec<u8>], place: &[u16], planes: &mut [&mut [u64]]) {
+    let (mut window, rows) = ([0; gather::WINDOW_BYTES], &mut [0; BLOCK_ROWS][..place.len()]);
+    collect(runs, sorted, &mut window);
+    gather::bytes(&window, place, rows);
+    to_planes(rows, planes);
+}
+
+#[inline(never)]
+fn sort_bits(plane: &[u64], sort: &[u16]) -> Vec<u64> {
+    let (mut window, mut sorted) = ([0; BLOCK_WORDS], vec![0; plane.len()]);
+    window[..plane.len()].copy_from_slice(plane);
+    gather::bits(&window, sort, &mut sorted);
+    sorted
+}
+
+#[inline(never)]
+fn place_bits(runs: &[Run], sorted: &[Vec<u64>], place: &[u16], plane: &mut [u64]) {
+    gather::bits(&collect_bits(runs, sorted), place, plane);
 }
 
 /// `counts[source][destination]` is the length of the run between two blocks.
 fn runs_by_destination(counts: &[Vec<u32>]) -> Vec<Vec<Run>> {
     let mut runs = vec![Vec::with_capacity(counts.len()); counts.len()];
-    for (source, counts) in counts.iter().enumerate() {
+    for counts in counts {
         for ((runs, start), &len) in runs.iter_mut().zip(starts(counts)).zip(counts) {
-            runs.push(Run { start: (source * BLOCK_ROWS) as u32 + start, len });
+            runs.push(Run { start, len });
         }
     }
     runs
@@ -240,20 +242,23 @@ fn invert_blocks(indices: &mut [u16]) {
     });
 }
 
-fn collect<T: Copy>(runs: &[Run], sorted: &[T], collected: &mut [T]) {
-    let mut at = 0;
-    for run in runs {
-        let rows = &sorted[run.start as usize..][..run.len as usize];
+fn collect<T: Copy>(runs: &[Run], sorted: &[Vec<T>], collected: &mut [T]) {
+    let rows = runs.iter().zip(sorted).map(|(run, source)| &source[run.start as usize..][..run.len as usize]);
+    let (mut coming, mut at) = (rows.clone().skip(RUNS_AHEAD), 0);
+    for rows in rows {
+        gather::prefetch(coming.next().unwrap_or_default());
         collected[at..][..rows.len()].copy_from_slice(rows);
         at += rows.len();
     }
 }
 
-/// `sources` are the sorted planes of one column, block by block.
-fn collect_bits<'a>(runs: &[Run], sources: impl Iterator<Item = &'a [u64]>) -> [u64; BLOCK_WORDS] {
+fn collect_bits(runs: &[Run], sorted: &[Vec<u64>]) -> [u64; BLOCK_WORDS] {
+    for (run, source) in runs.iter().zip(sorted) {
+        gather::prefetch(&source[run.start as usize / 64..(run.start + run.len).div_ceil(64) as usize]);
+    }
     let (mut collected, mut at) = ([0; BLOCK_WORDS], 0);
-    for (run, source) in runs.iter().zip(sources) {
-        let (start, len) = (run.start as usize % BLOCK_ROWS, run.len as usize);
+    for (run, source) in runs.iter().zip(sorted) {
+        let (start, len) = (run.start as usize, run.len as usize);
         for done in (0..len).step_by(64) {
             let (from, to) = (start + done, at + done);
             let next = source.get(from / 64 + 1).copied().unwrap_or(0);
@@ -279,7 +284,7 @@ mod tests {
         Seed::from_bytes(blake3::hash(&number.to_le_bytes()).into())
     }
 
-    fn rows_of(sheet: &Sheet, len: usize) -> Vec<u32> {
+    fn values(sheet: &Sheet, len: usize) -> Vec<u32> {
         let mut rows = vec![0; len];
         for (block, rows) in rows.chunks_mut(BLOCK_ROWS).enumerate() {
             to_rows(&sheet.planes(block).collect::<Vec<_>>(), rows);
@@ -294,14 +299,13 @@ mod tests {
         {
             let destinations = draw(&seed(1), len);
             assert!(is_permutation(&destinations));
-            let mut sheet = Sheet::zeros(width, len);
-            Prg::new(&[2; 32]).fill(sheet.words_mut());
+            let sheet = Sheet::build(width, len, |block, words| Prg::new(&[block as u8; 32]).fill(words));
             let mut plan = Plan::new(&destinations);
             let moved = plan.apply(&sheet, |_, _| ());
-            let (before, after) = (rows_of(&sheet, len), rows_of(&moved, len));
+            let (before, after) = (values(&sheet, len), values(&moved, len));
             assert!(before.iter().zip(&destinations).all(|(&row, &to)| after[to as usize] == row));
             plan.invert();
-            assert_eq!(rows_of(&plan.apply(&moved, |_, _| ()), len), before);
+            assert_eq!(values(&plan.apply(&moved, |_, _| ()), len), before);
         }
     }
 

@@ -1,5 +1,7 @@
 //! How a few columns are laid out while they travel.
 
+use std::ops::Range;
+
 use gridlock_circuit::Column;
 use rayon::prelude::*;
 
@@ -12,46 +14,38 @@ pub const BLOCK_WORDS: usize = BLOCK_ROWS / 64;
 
 /// One bit-plane for each of a few columns, cut into blocks of rows.
 ///
-/// The planes of a block lie side by side, so a block is the unit of work for a core, and the whole
-/// is a message as it stands. Bits past the last row mean nothing.
+/// A block is a core's unit of work and also one message. Its planes lie end to end, and their bits
+/// past the last row mean nothing. Each block is allocated by the core that fills it: one large
+/// allocation would be zeroed by a single thread, and often by the operating system too.
 pub struct Sheet {
-    width: usize,
-    words: Vec<u64>,
+    pub width: usize,
+    pub blocks: Vec<Vec<u64>>,
 }
 
 impl Sheet {
+    /// Calls `fill` on every block, in parallel, with its number and its words, which are zero.
+    pub fn build(width: usize, rows: usize, fill: impl Fn(usize, &mut [u64]) + Sync) -> Self {
+        let blocks = (0..rows.div_ceil(BLOCK_ROWS)).into_par_iter().map(|block| {
+            let mut words = vec![0; width * rows_of(block, rows).len().div_ceil(64)];
+            fill(block, &mut words);
+            words
+        });
+        Self { width, blocks: blocks.collect() }
+    }
+
     pub fn zeros(width: usize, rows: usize) -> Self {
-        Self { width, words: vec![0; width * rows.div_ceil(64)] }
-    }
-
-    pub fn width(&self) -> usize {
-        self.width
-    }
-
-    pub fn words(&self) -> &[u64] {
-        &self.words
-    }
-
-    pub fn words_mut(&mut self) -> &mut [u64] {
-        &mut self.words
-    }
-
-    /// The planes of one block, end to end.
-    pub fn block(&self, block: usize) -> &[u64] {
-        let words = self.width * BLOCK_WORDS;
-        &self.words[block * words..self.words.len().min((block + 1) * words)]
+        Self::build(width, rows, |_, _| ())
     }
 
     /// The planes of one block.
     pub fn planes(&self, block: usize) -> impl Iterator<Item = &[u64]> {
-        let words = self.block(block);
-        words.chunks(words.len() / self.width)
+        self.blocks[block].chunks(self.blocks[block].len() / self.width)
     }
+}
 
-    /// The planes of every block, end to end.
-    pub fn blocks_mut(&mut self) -> impl IndexedParallelIterator<Item = &mut [u64]> {
-        self.words.par_chunks_mut(self.width * BLOCK_WORDS)
-    }
+/// Which of `rows` rows lie in `block`.
+pub fn rows_of(block: usize, rows: usize) -> Range<usize> {
+    block * BLOCK_ROWS..rows.min((block + 1) * BLOCK_ROWS)
 }
 
 /// Cuts the words of a block into its planes.
