@@ -50,6 +50,11 @@ pub(crate) fn run(cx: &Context) {
     }
 }
 
+/// Whether all that the log refers to is on disk.
+pub(crate) fn holds_all(cx: &Context) -> bool {
+    holdings_now(cx).is_some_and(|due| due.iter().all(|holding| holding.is_complete(&cx.store)))
+}
+
 /// The most urgent first.
 fn holdings_now(cx: &Context) -> Option<Vec<Holding>> {
     let state: &RunState = &*cx.host.state()?;

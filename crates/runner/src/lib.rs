@@ -116,6 +116,11 @@ impl Runner {
         self.read(run, |published| results::audit_share(&self.cx.store, published))
     }
 
+    /// Whether the last checkpoint and all kept results are on this server's disk.
+    pub fn holds_all(&self) -> bool {
+        keeper::holds_all(&self.cx)
+    }
+
     /// The run in progress, or else the last one.
     pub fn status(&self) -> Option<RunStatus> {
         self.cx.report.status(&self.cx)

@@ -30,6 +30,8 @@ pub trait Worker: Send + Sync {
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>>;
     /// The run in progress, or else the last one.
     fn status(&self) -> Option<RunStatus>;
+    /// Whether it has held the checkpoint and all kept results at some time since the server started.
+    fn has_caught_up(&self) -> bool;
 }
 
 /// A server's public face.
@@ -159,7 +161,7 @@ impl Api {
             true if books.is_complete() => Health::Paused(format!(
                 "the log has stalled although {reachable} servers can be reached: fewer than {QUORUM} are voting"
             )),
-            _ if books.is_complete() => Health::Serving,
+            _ if books.is_complete() && self.worker.has_caught_up() => Health::Serving,
             _ => Health::CatchingUp,
         };
         let (run, books_missing, log_height) =

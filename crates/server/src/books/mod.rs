@@ -10,6 +10,7 @@ mod tend;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use futures::FutureExt;
@@ -38,7 +39,7 @@ pub struct Books {
     /// Books on disk of which the log has not been told.
     unlogged: Watched<Vec<Summary>>,
     /// Whether every book admitted before this server started is on its disk.
-    is_complete: Watched<bool>,
+    is_complete: AtomicBool,
 }
 
 /// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
@@ -94,12 +95,7 @@ impl Books {
 
     /// Whether this server has caught up with the log and holds all that was admitted before it started.
     pub fn is_complete(&self) -> bool {
-        *self.is_complete.read()
-    }
-
-    /// Waits for [`Self::is_complete`].
-    pub async fn complete(&self) {
-        self.is_complete.when(|is_complete| *is_complete).await;
+        self.is_complete.load(Ordering::Acquire)
     }
 
     /// How many admitted books have yet to be fetched.

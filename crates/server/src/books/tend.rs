@@ -1,6 +1,7 @@
 //! Compares the shelf with the ledger, one firm at a time: signs receipts, erases, and lists repairs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
@@ -50,8 +51,8 @@ impl Books {
                 backlog.pop();
             }
         }
-        tracing::info!("serving");
-        self.is_complete.update(|is_complete| *is_complete = true);
+        tracing::info!("holding all books, and answering");
+        self.is_complete.store(true, Ordering::Release);
     }
 
     /// Looks at some of the touched firms. True if there may be more.

@@ -1,1 +1,208 @@
+use gridlock_charter::{CutoffRule, Digest, Limits, Schedule};
+use gridlock_clearing::History;
+use gridlock_runner::{Stage, Vote};
+use jiff::Timestamp;
+use jiff::civil::Time;
 
+use super::*;
+use crate::fixtures;
+
+const ALL: [ServerId; 7] = ServerId::ALL;
+
+/// A ledger with firms 0 and 1, in which books last three runs and statements two.
+struct Desk {
+    charter: Charter,
+    ledger: Ledger,
+}
+
+impl Desk {
+    fn new() -> Self {
+        let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::UntilOptimal });
+        let limits = Limits {
+            book_expiry_runs: 3,
+            statement_retention_runs: 2,
+            max_books_a_run: 3,
+            ..Limits::default()
+        };
+        let charter = fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, limits);
+        let mut desk = Self { charter, ledger: Ledger::default() };
+        desk.enrol(0, 0);
+        desk.enrol(1, 0);
+        desk
+    }
+
+    fn say(&mut self, authors: &[ServerId], motion: Motion) {
+        for &author in authors {
+            self.ledger.apply(&self.charter, author, motion.clone());
+        }
+    }
+
+    fn enrol(&mut self, firm: u8, generation: u8) {
+        let batch = fixtures::enrolment(&self.charter, vec![fixtures::firm(firm, generation).0]);
+        self.say(&ALL[..1], Motion::Enrol(batch));
+    }
+
+    /// A book by the firm's first key. `accounts_for` is 0 for no run.
+    fn book(&self, firm: u8, sequence: u64, accounts_for: u64) -> Summary {
+        let (owner, accounts_for) =
+            (fixtures::firm(firm, 0).1, (accounts_for > 0).then_some(RunId(accounts_for)));
+        Summary::of(fixtures::book(&self.charter, &owner, sequence, accounts_for, 4).header(), 0)
+    }
+
+    /// The run for which the book is admitted after these servers have stored it.
+    fn store(&mut self, servers: &[ServerId], book: Summary) -> Result<Option<u64>, Refusal> {
+        self.say(servers, Motion::Stored(vec![book]));
+        Ok(self.ledger.verdict(&self.charter, &book)?.map(|admission| admission.run.0))
+    }
+
+    fn save(&mut self, firm: u8, sequence: u64, accounts_for: u64) -> Result<Option<u64>, Refusal> {
+        self.store(&ALL[..5], self.book(firm, sequence, accounts_for))
+    }
+
+    fn close(&mut self) {
+        self.say(&ALL[..1], Motion::Close(fixtures::early_close(&self.charter, self.ledger.open_run())));
+    }
+
+    /// Publishes the run in progress, and gives for each firm in it whether its book was standing and
+    /// which earlier statements it needed.
+    fn publish(&mut self) -> Vec<(bool, Vec<u64>)> {
+        let run = self.ledger.runs().active().unwrap().run;
+        let roster = self.ledger.roster(&self.charter, run).unwrap();
+        let outcome = fixtures::outcome(run, Digest([0; 32]));
+        for server in ALL.into_iter().cycle() {
+            let Some(active) = self.ledger.runs().active().filter(|active| active.run == run) else { break };
+            let vote = match active.stage {
+                Stage::RollCall(_) => Vote::Ready { nonce: [0; 32] },
+                Stage::Computing(_) => Vote::Finish(outcome.clone()),
+                Stage::Releasing(_) => fixtures::release(&self.charter, server, &outcome),
+            };
+            self.say(&[server], Motion::Run(active.entry(vote)));
+        }
+        let firms = roster.job.firms.iter().zip(&roster.sources);
+        let runs = |earlier: &[RunId]| earlier.iter().map(|run| run.0).collect();
+        firms.map(|(firm, sources)| (firm.history == History::Standing, runs(&sources.earlier))).collect()
+    }
+
+    fn night(&mut self) -> Vec<(bool, Vec<u64>)> {
+        self.close();
+        self.publish()
+    }
+
+    fn kept_runs(&self) -> Vec<u64> {
+        self.ledger.runs().published().keys().map(|run| run.0).collect()
+    }
+
+    fn tell_time(&mut self, servers: &[ServerId], time: &str) {
+        self.say(servers, Motion::Clock(time.parse::<Timestamp>().unwrap().as_millisecond()));
+    }
+}
+
+#[test]
+fn it_takes_five_different_servers_who_say_the_same_to_admit_a_book() {
+    let mut desk = Desk::new();
+    let book = desk.book(0, 1, 0);
+    assert_eq!(desk.store(&[ALL[0], ALL[1], ALL[2], ALL[3], ALL[3]], book), Ok(None));
+    assert_eq!(desk.store(&ALL[4..6], Summary { sequence: 2, ..book }), Ok(None));
+    assert_eq!(desk.store(&ALL[6..], book), Ok(Some(1)));
+}
+
+#[test]
+fn a_restarted_servers_word_no_longer_counts() {
+    let mut desk = Desk::new();
+    let book = desk.book(0, 1, 0);
+    desk.store(&ALL[..4], book).unwrap();
+    desk.ledger.readmit(ALL[0]);
+    assert_eq!(desk.store(&ALL[4..5], book), Ok(None));
+    assert_eq!(desk.store(&ALL[5..6], book), Ok(Some(1)));
+}
+
+#[test]
+fn books_that_never_reach_five_do_not_pile_up_or_displace_other_servers_word() {
+    let mut desk = Desk::new();
+    let real = desk.book(0, 1, 0);
+    desk.store(&ALL[..4], real).unwrap();
+    let size_after = |desk: &mut Desk, phantoms: std::ops::Range<u64>| {
+        phantoms.for_each(|sequence| _ = desk.store(&ALL[5..], desk.book(0, sequence, 0)));
+        gridlock_charter::encode(&desk.ledger).len()
+    };
+    assert_eq!(size_after(&mut desk, 2..10), size_after(&mut desk, 10..100));
+    assert_eq!(desk.store(&ALL[4..5], real), Ok(Some(1)));
+}
+
+#[test]
+fn a_replaced_key_voids_its_pending_books_and_cannot_be_brought_back() {
+    let mut desk = Desk::new();
+    let book = desk.book(0, 1, 0);
+    desk.store(&ALL[..4], book).unwrap();
+    desk.enrol(0, 1);
+    desk.enrol(0, 0);
+    assert_eq!(desk.store(&ALL, book), Err(Refusal::Unauthorised));
+}
+
+#[test]
+fn a_firm_has_only_so_many_books_a_run() {
+    let mut desk = Desk::new();
+    (1..=3).for_each(|sequence| assert_eq!(desk.save(0, sequence, 0), Ok(Some(1))));
+    assert_eq!(desk.save(0, 4, 0), Err(Refusal::TooManyBooks));
+    assert_eq!(desk.ledger.books_in_open_run(), 1);
+    desk.close();
+    assert_eq!(desk.save(0, 4, 0), Ok(Some(2)));
+}
+
+#[test]
+fn a_book_stands_until_it_expires_and_is_erased_with_its_last_statement() {
+    let mut desk = Desk::new();
+    desk.save(0, 1, 0).unwrap();
+    assert_eq!(desk.night(), [(false, vec![])]);
+    assert_eq!(desk.night(), [(true, vec![1])]);
+    assert_eq!(desk.night(), [(true, vec![2])]);
+    assert_eq!(desk.night(), []);
+    let books = |desk: &Desk| desk.ledger.firms().values().map(|firm| firm.books.len()).sum::<usize>();
+    assert_eq!((desk.kept_runs(), books(&desk)), (vec![3, 4], 1));
+    desk.night();
+    assert_eq!((desk.kept_runs(), books(&desk)), (vec![4, 5], 0));
+    assert_eq!(desk.save(0, 2, 2), Err(Refusal::TooFarBehind { run: RunId(3) }));
+    assert_eq!(desk.save(0, 2, 3), Ok(Some(6)));
+    assert_eq!(desk.night(), [(false, vec![])]);
+}
+
+#[test]
+fn a_stale_book_is_cleared_net_of_what_it_missed_which_is_kept_that_long() {
+    let mut desk = Desk::new();
+    desk.save(0, 1, 0).unwrap();
+    desk.night();
+    desk.night();
+    desk.close();
+    assert_eq!(desk.save(0, 2, 3), Err(Refusal::NotPublished));
+    assert_eq!(desk.save(0, 2, 0), Ok(Some(4)));
+    desk.close();
+    assert_eq!(desk.publish(), [(true, vec![2])]);
+    assert_eq!(desk.kept_runs(), [1, 2, 3]);
+    assert_eq!(desk.publish(), [(false, vec![1, 2, 3])]);
+    assert_eq!(desk.kept_runs(), [3, 4]);
+    assert_eq!(desk.save(0, 3, 1), Err(Refusal::TooFarBehind { run: RunId(2) }));
+}
+
+#[test]
+fn a_replayed_close_does_not_close_the_next_run() {
+    let mut desk = Desk::new();
+    desk.say(&ALL, Motion::Close(fixtures::early_close(&desk.charter, RunId::FIRST)));
+    assert_eq!(desk.ledger.open_run(), RunId(2));
+}
+
+#[test]
+fn two_false_clocks_neither_close_a_run_nor_move_a_cutoff() {
+    let mut desk = Desk::new();
+    let next =
+        |desk: &Desk| (desk.ledger.open_run().0, desk.ledger.calendar().next().unwrap().at.to_string());
+    desk.tell_time(&ALL[..2], "1970-01-01T00:00:00Z");
+    desk.tell_time(&ALL[2..], "2027-03-01T12:00:00Z");
+    assert_eq!(next(&desk), (1, "2027-03-02T00:00:00Z".into()));
+
+    desk.tell_time(&ALL[..2], "2999-01-01T00:00:00Z");
+    desk.tell_time(&ALL[2..], "2027-03-01T23:59:59Z");
+    desk.tell_time(&ALL[2..4], "2027-03-02T00:00:00Z");
+    assert_eq!(next(&desk).0, 1);
+    desk.tell_time(&ALL[4..5], "2027-03-02T00:00:01Z");
+    assert_eq!(next(&desk), (2, "2027-03-03T00:00:00Z".into()));
+}

@@ -18,8 +18,9 @@ use futures::future::BoxFuture;
 use gridlock_charter::{QUORUM, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::snapshot::Manifest;
-use super::{Log, Query, Standing, simplex};
+use super::patience::Patience;
+use super::snapshot::{self, Manifest};
+use super::{Finality, Log, Query, Standing, simplex};
 use crate::peers;
 use crate::platform::Runtime;
 use crate::store::{Batch, Store, StoreError};
@@ -32,6 +33,8 @@ const PROBE_EVERY_WHILE_STARTING: Duration = Duration::from_millis(100);
 const LAST_REPORTS_GRACE: Duration = Duration::from_millis(300);
 /// How long to give the others to finish the views that we voted in.
 const JOURNAL_GRACE: Duration = Duration::from_secs(2);
+/// Lets the library's tasks end and close their files before new ones start.
+const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
 /// A peer's answer to [`Query::Report`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,10 +57,11 @@ impl Log {
     pub(super) async fn probe(&self, peer: ServerId) {
         loop {
             let query = peers::Query::Log(Query::Report);
-            if let Some(report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
+            if let Some(mut report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
                 if let Some(certificate) = &report.certificate {
                     self.hear_certificate(certificate);
                 }
+                report.snapshots.truncate(snapshot::KEPT);
                 self.reports.update(|reports| reports[peer.index()] = Some(report));
             }
             let is_settled = *self.standing.read() == Standing::Readmitted;
@@ -92,23 +96,26 @@ impl Log {
             self.standing.update(|standing| *standing = Standing::Voting);
         }
 
-        // The journal of our votes matters only in views that are still open. If the others can finish
-        // those without us, we need not trust it. If they cannot, as when all restart, we must.
-        let mut may_use_journal = simplex::has_journal(&runtime, &self.journal).await;
+        let mut patience = Patience::LEAST;
         loop {
             let Some(mark) = self.mark() else {
                 return self.halt.because(StoreError::Damaged("the record of votes is gone".into()));
             };
-            if !may_use_journal {
+            // The journal of our votes matters only in views that are still open. If the others can
+            // finish those without us, we need not trust it. If they cannot, as when all restart, we must.
+            if !simplex::has_journal(&runtime, &self.journal).await {
                 self.final_through(mark).await;
             }
             if self.platform.within(JOURNAL_GRACE, self.final_through(mark)).await.is_some() {
                 self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
             }
-            simplex::vote(&self, &runtime, mark).await;
-            tracing::error!("the journal of votes failed: voting again once the others have moved on");
-            may_use_journal = false;
-            self.platform.sleep(JOURNAL_GRACE).await;
+            match simplex::vote(&self, &runtime, mark, patience, self.better_patience(patience)).await {
+                Some(better) => patience = better,
+                None => {
+                    tracing::error!("the journal of votes failed, and is dropped once the others move on")
+                }
+            }
+            self.platform.sleep(RESTART_PAUSE).await;
         }
     }
 
@@ -128,7 +135,7 @@ impl Log {
         votes.filter_map(|vote| self.keys.view_of_own_vote(vote, &self.platform)).max().unwrap_or(0)
     }
 
-    async fn final_through(&self, view: u64) {
-        self.finality.when(|newest| newest.as_ref().map_or(0, |finality| finality.block.view) >= view).await;
+    pub(super) async fn final_through(&self, view: u64) {
+        self.finality.when(|newest| Finality::view(newest) >= view).await;
     }
 }

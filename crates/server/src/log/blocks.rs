@@ -17,6 +17,8 @@ use crate::peers;
 use crate::store::Batch;
 
 const MAX_BLOCK_BYTES: usize = 2 << 20;
+/// Bounds the signatures that a lying leader can make the others check.
+const MAX_ENTRIES: usize = 256;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
 const FETCH_LIMIT: Duration = Duration::from_secs(5);
@@ -106,7 +108,8 @@ impl Log {
             Some(mempool.select(cursors, self.me, MAX_BLOCK_BYTES - 128))
                 .filter(|entries| !entries.is_empty())
         });
-        let entries = self.platform.within(IDLE_PACE, any).await.unwrap_or_default();
+        let mut entries = self.platform.within(IDLE_PACE, any).await.unwrap_or_default();
+        entries.truncate(MAX_ENTRIES);
         let block = Arc::new(Block::new(view, parent, entries));
         self.peers.tell(self.peers.all(), &Gossip::Block(block.bytes.clone()));
         self.keep(&block).await;
@@ -117,8 +120,13 @@ impl Log {
     /// entries that make no sense are ignored later, by all alike.
     pub(super) async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
         let block = self.obtain(id).await;
-        let is_valid =
-            block.parent == parent && block.entries.iter().all(|entry| entry.is_genuine(&self.charter));
+        // A readmission makes the ledger look at every firm, so a liar gets one a block like anyone else.
+        let readmissions =
+            |author| block.entries.iter().filter(|it| it.author == author && it.index == 0).count();
+        let is_valid = block.parent == parent
+            && block.entries.len() <= MAX_ENTRIES
+            && ServerId::ALL.into_iter().all(|author| readmissions(author) <= 1)
+            && block.entries.iter().all(|entry| entry.is_genuine(&self.charter));
         if is_valid {
             self.keep(&block).await;
         }

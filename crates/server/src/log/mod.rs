@@ -1,13 +1,15 @@
 //! The log: one order of signed entries on which all honest servers agree, whatever two others do.
 //!
 //! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
-//! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, and `amnesia`
-//! decides when a server that has just started may vote. Nothing here knows what entries mean.
+//! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `amnesia`
+//! decides when a server that has just started may vote, and `patience` how long it waits for a leader.
+//! Nothing here knows what entries mean.
 
 mod amnesia;
 mod blocks;
 mod entry;
 mod follow;
+mod patience;
 mod queue;
 mod simplex;
 mod snapshot;
@@ -108,6 +110,13 @@ struct Position {
 struct Finality {
     block: BlockId,
     certificate: Bytes,
+}
+
+impl Finality {
+    /// Before the first final block, that is view 0.
+    fn view(newest: &Option<Self>) -> u64 {
+        newest.as_ref().map_or(0, |finality| finality.block.view)
+    }
 }
 
 /// What a [`Log`] is made of.
@@ -285,7 +294,7 @@ impl Log {
     }
 
     fn hear_certificate(&self, certificate: &Bytes) {
-        let known_view = self.finality.read().as_ref().map_or(0, |known| known.block.view);
+        let known_view = Finality::view(&self.finality.read());
         if let Some(finality) = self.keys.finality(certificate, known_view, &self.platform) {
             self.learn(finality);
         }
@@ -293,7 +302,7 @@ impl Log {
 
     fn learn(&self, finality: Finality) {
         self.finality.update(|known| {
-            if known.as_ref().is_none_or(|known| known.block.view < finality.block.view) {
+            if Finality::view(known) < finality.block.view {
                 *known = Some(finality);
             }
         });

@@ -33,14 +33,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::blocks::BlockId;
+use super::patience::Patience;
 use super::{Finality, Gossip, Log};
 use crate::platform::{Platform, Runtime};
 use crate::store::StoreError;
 
-/// What a dead leader costs, until the others notice its silence and skip its turns.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(1200);
-const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
-const SKIP_AFTER_SILENCE: Duration = Duration::from_secs(3);
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
@@ -131,8 +128,14 @@ pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), S
     }
 }
 
-/// Votes in the views after the newest final block. Returns only if the library gives up.
-pub async fn vote(log: &Arc<Log>, runtime: &impl Runtime, mark: u64) {
+/// Votes in the views after the newest final block, until `stop` resolves. `None` if the library gives up.
+pub async fn vote<T>(
+    log: &Arc<Log>,
+    runtime: &impl Runtime,
+    mark: u64,
+    patience: Patience,
+    stop: impl Future<Output = T>,
+) -> Option<T> {
     let newest = log.finality.read().clone();
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
@@ -154,11 +157,11 @@ pub async fn vote(log: &Arc<Log>, runtime: &impl Runtime, mark: u64) {
         replay_buffer: NZUsize!(1 << 16),
         write_buffer: NZUsize!(1 << 16),
         page_cache: CacheRef::new(NZU16!(1024), NZUsize!(64)),
-        leader_timeout: LEADER_TIMEOUT,
-        certification_timeout: VIEW_TIMEOUT,
+        leader_timeout: patience.with_leader(),
+        certification_timeout: patience.with_view(),
         timeout_retry: Duration::from_secs(1),
         view_retention: ViewDelta::new(16),
-        skip: SkipPolicy::Enabled { timeout: SKIP_AFTER_SILENCE, budget: SkipBudget::Participants },
+        skip: SkipPolicy::Enabled { timeout: patience.with_silence(), budget: SkipBudget::Participants },
         fetch_timeout: NZDuration!(Duration::from_secs(1)),
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,
@@ -175,12 +178,17 @@ pub async fn vote(log: &Arc<Log>, runtime: &impl Runtime, mark: u64) {
             )
         });
     *log.inboxes.0.lock() = inboxes;
-    let engine = simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
-    tokio::select! {
+    let mut engine =
+        simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
+    let stopped = tokio::select! {
         biased;
-        _ = engine => {}
-        () = send_behind_mark(log, to_send, mark) => {}
-    }
+        _ = &mut engine => return None,
+        () = send_behind_mark(log, to_send, mark) => None,
+        stopped = stop => Some(stopped),
+    };
+    engine.abort();
+    let _ = engine.await;
+    stopped
 }
 
 /// Lets nothing out about a view until the mark on disk has reached it. See [`super::amnesia`].

@@ -17,7 +17,7 @@ use crate::store::{Batch, StoreError};
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
-const KEPT: usize = 2;
+pub const KEPT: usize = 2;
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
 
@@ -99,7 +99,7 @@ impl Log {
     pub(super) fn snapshots_ahead(&self, view: u64) -> Vec<Manifest> {
         let reports = self.reports.read();
         let lists = || reports.iter().flatten().map(|report| &report.snapshots);
-        let ahead = lists().flat_map(|list| list.iter().take(KEPT)).filter(|manifest| manifest.view() > view);
+        let ahead = lists().flatten().filter(|manifest| manifest.view() > view);
         let vouched =
             ahead.filter(|manifest| lists().filter(|list| list.contains(manifest)).count() >= WITNESSES);
         vouched

@@ -136,7 +136,8 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         };
         let runner = Runner::start(config, Arc::new(node.clone()));
         let runner = runner.map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
-        let api = Api { node: node.clone(), worker: Arc::new(worker::Blocking(Arc::new(runner))) };
+        let worker = Arc::new(worker::Blocking::new(runner));
+        let api = Api { node: node.clone(), worker: worker.clone() };
 
         tokio::spawn(links::serve_peers(register(private)?, node.clone()));
         {
@@ -146,9 +147,10 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
                 tokio::spawn(monitor::serve(register(socket)?, api));
             }
         }
-        let (books, dir) = (node.books.clone(), dir.clone());
+        let dir = dir.clone();
         tokio::spawn(async move {
-            books.complete().await;
+            worker.catch_up().await;
+            tracing::info!("caught up");
             dir.erase_set_aside();
         });
         Err(ServerError::Halted(node.run(runtime.child("log")).await))

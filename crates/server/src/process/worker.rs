@@ -2,6 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -36,14 +38,29 @@ impl Host for Node {
 }
 
 /// The runner reads its disk as it answers, so it is asked from threads that may block.
-pub struct Blocking(pub Arc<Runner>);
+pub struct Blocking {
+    runner: Arc<Runner>,
+    has_caught_up: AtomicBool,
+}
 
 impl Blocking {
+    pub fn new(runner: Runner) -> Self {
+        Self { runner: Arc::new(runner), has_caught_up: AtomicBool::new(false) }
+    }
+
+    /// Returns once the runner holds all that it should.
+    pub async fn catch_up(&self) {
+        while self.ask(|runner| Ok(runner.holds_all())).await != Ok(true) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        self.has_caught_up.store(true, Ordering::Relaxed);
+    }
+
     fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Runner) -> Result<T, Refusal> + Send + 'static,
     ) -> BoxFuture<'static, Result<T, Refusal>> {
-        let runner = self.0.clone();
+        let runner = self.runner.clone();
         tokio::task::spawn_blocking(move || question(&runner))
             .map(|it| it.unwrap_or(Err(Refusal::Busy)))
             .boxed()
@@ -60,6 +77,10 @@ impl Worker for Blocking {
     }
 
     fn status(&self) -> Option<RunStatus> {
-        self.0.status()
+        self.runner.status()
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed)
     }
 }

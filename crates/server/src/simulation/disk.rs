@@ -18,6 +18,8 @@ use crate::store::{Batch, Store, StoreError};
 pub struct Platter {
     pub records: BTreeMap<Vec<u8>, Bytes>,
     pub is_full: bool,
+    /// Added to every sync.
+    pub delay_ms: u64,
 }
 
 pub type Disk = Arc<Mutex<Platter>>;
@@ -47,7 +49,8 @@ impl Mounted {
             let (mut group, mut outcome) = (Vec::new(), Ok(()));
             while queued.recv_many(&mut group, 64).await > 0 {
                 let slowest_ms = if dice.one_in(100) { 300 } else { 6 };
-                dice.pause(1..slowest_ms).await;
+                let delay_ms = disk.lock().delay_ms;
+                dice.pause(delay_ms + 1..delay_ms + slowest_ms).await;
                 let mut replies = Vec::new();
                 for (batch, done) in group.drain(..) {
                     let mut platter = disk.lock();

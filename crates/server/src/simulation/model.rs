@@ -81,4 +81,8 @@ impl Worker for NoResults {
     fn status(&self) -> Option<RunStatus> {
         None
     }
+
+    fn has_caught_up(&self) -> bool {
+        true
+    }
 }

@@ -134,6 +134,19 @@ fn four_servers_pause_and_say_why_and_a_fifth_resumes() {
 }
 
 #[test]
+fn books_are_saved_although_every_sync_takes_two_seconds() {
+    simulate(8, 0, async |world| {
+        start_with_books(world).await;
+        let disks: Vec<_> = ServerId::ALL.into_iter().flat_map(|server| world.disks(server)).collect();
+        disks.iter().for_each(|disk| disk.lock().delay_ms = 2_000);
+        let book = fixtures::book(&world.charter, &fixtures::firm(1, 0).1, 2, None, 4);
+        within_limit(world, "a receipt", clients::save(world, &ServerId::ALL, &book)).await.unwrap();
+        disks.iter().for_each(|disk| disk.lock().delay_ms = 0);
+        settle(world).await;
+    });
+}
+
+#[test]
 fn a_full_disk_gives_no_receipt() {
     simulate(4, 0, async |world| {
         start_with_books(world).await;

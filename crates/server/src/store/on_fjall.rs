@@ -126,3 +126,47 @@ impl From<fjall::Error> for StoreError {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+
+    #[test]
+    fn writes_apply_in_order_even_within_one_group_and_survive_reopening() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(dir.path()).unwrap();
+        for round in 0..100 {
+            drop(store.write(Batch::put("a/kept", vec![round; 5000].into())));
+            drop(store.write(Batch::put("a/gone", vec![round].into())));
+            drop(store.write(Batch::remove([b"a/gone".to_vec()])));
+        }
+        block_on(store.write(Batch::put("b", Bytes::new()))).unwrap();
+        drop(store);
+
+        let store = FjallStore::open(dir.path()).unwrap();
+        assert_eq!(store.keys(b"a/").unwrap(), [b"a/kept"]);
+        assert_eq!(store.get(b"a/kept").unwrap().unwrap(), vec![99; 5000]);
+    }
+
+    #[test]
+    #[ignore = "writes 3 GB"]
+    fn replaced_books_give_their_space_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(dir.path()).unwrap();
+        let key =
+            |night: u32, firm: u32| [firm.wrapping_mul(0x9e37_79b9), night].map(u32::to_be_bytes).concat();
+        for night in 1..=30 {
+            for firms in (0..25_000).collect::<Vec<_>>().chunks(500) {
+                let mut batch = Batch::remove(firms.iter().map(|&firm| key(night - 1, firm)));
+                batch.0.extend(firms.iter().map(|&firm| (key(night, firm), Some(vec![1; 4000].into()))));
+                block_on(store.write(batch)).unwrap();
+            }
+            let du = std::process::Command::new("du").arg("-sm").arg(dir.path()).output().unwrap().stdout;
+            let megabytes: u64 = String::from_utf8(du).unwrap().split('\t').next().unwrap().parse().unwrap();
+            println!("night {night}: {megabytes} MB for 100 MB of books");
+            assert!(megabytes < 1000);
+        }
+    }
+}
