@@ -56,6 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    ignore_a_closed_stdout();
     let Cli { json, command } = Cli::parse();
     let outcome = match command {
         Command::Demo(args) => demo::run(args, json),
@@ -75,4 +76,18 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// In `gridlock demo | head`, printing panics. The unwinding is wanted, since it stops the servers,
+/// but the message is not.
+fn ignore_a_closed_stdout() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !panic
+            .payload_as_str()
+            .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
+        {
+            usual(panic);
+        }
+    }));
 }

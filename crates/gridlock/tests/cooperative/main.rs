@@ -1,0 +1,78 @@
+//! The whole service, as seven real processes. Economies are tiny, since a run's time is its round trips.
+
+mod commands;
+mod cutoff;
+mod demo;
+mod nights;
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use gridlock_firm::{Client, Options};
+use gridlock_testbed::Watch;
+use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
+/// Only there to turn a hang into a failure.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// `gridlock` with these words, in `dir`.
+fn command(dir: &Path, words: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(dir).args(words.split_whitespace());
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+fn gridlock(dir: &Path, words: &str) -> String {
+    let Output { status, stdout, stderr } = command(dir, words).output().unwrap();
+    assert!(status.success(), "gridlock {words}: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+fn read(dir: &Path, file: &str) -> String {
+    std::fs::read_to_string(dir.join(file)).unwrap()
+}
+
+fn json(text: &str) -> serde_json::Value {
+    serde_json::from_str(text).unwrap()
+}
+
+/// A cooperative that is serving.
+struct Cooperative {
+    cluster: Cluster,
+    client: Client,
+    dir: TempDir,
+}
+
+impl Cooperative {
+    async fn start(founding: &Founding) -> Self {
+        let dir = TempDir::new().unwrap();
+        Cluster::found(dir.path(), founding).unwrap();
+        let cluster = Cluster::open(BINARY.as_ref(), dir.path(), Lifetime::WithUs).unwrap();
+        cluster.start_all().unwrap();
+        let options = Options { patience: PATIENCE, ..Options::default() };
+        let cooperative = Self {
+            client: Client::with_options(cluster.operators().charter().clone(), options),
+            cluster,
+            dir,
+        };
+        Watch::start(&cooperative.client).until_serving(PATIENCE).await.unwrap();
+        cooperative
+    }
+
+    async fn until_published(&self, run: gridlock_charter::RunId) {
+        let mut watch = Watch::start(&self.client);
+        tokio::time::timeout(PATIENCE, watch.until_published(run, |_, _| {})).await.unwrap();
+    }
+}
+
+impl Drop for Cooperative {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.cluster.last_words(10));
+        }
+    }
+}
