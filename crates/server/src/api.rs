@@ -72,6 +72,7 @@ impl Api {
             None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
         signed.verify(core.charter.id(), core.me, session, &asker).map_err(|_| Refusal::Unauthorised)?;
+        signed.question.firm().map_or(Ok(()), |firm| books.ration(firm))?;
         match signed.question {
             Question::Account(firm) => Ok(Response::Account(Box::new(self.account(firm)?))),
             Question::Book(firm, id) => {

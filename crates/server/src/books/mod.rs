@@ -5,6 +5,7 @@
 //! the ledger no longer needs, and lists what it needs and we lack, which `repair` fetches.
 
 mod intake;
+mod ration;
 mod repair;
 mod tend;
 
@@ -40,6 +41,7 @@ pub struct Books {
     unlogged: Watched<Vec<Summary>>,
     /// Whether every book admitted before this server started is on its disk.
     is_complete: AtomicBool,
+    rations: Mutex<ration::Rations>,
 }
 
 /// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
@@ -74,8 +76,8 @@ impl Books {
     /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let keys = store.keys(KEY_PREFIX)?;
-        let (shelf, unlogged, is_complete) = Default::default();
-        let books = Self { core, store, shelf, unlogged, is_complete };
+        let (shelf, unlogged, is_complete, rations) = Default::default();
+        let books = Self { core, store, shelf, unlogged, is_complete, rations };
         let check = |stored_under: &Vec<u8>| Ok(books.load(stored_under)?.map(|(key, _)| key));
         let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
         let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
