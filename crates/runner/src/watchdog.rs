@@ -46,7 +46,7 @@ pub(crate) struct Watchdog {
     clock: Duration,
     /// In timeouts.
     credit: f64,
-    earned: f64,
+    bytes_counted: u64,
     pauses: VecDeque<(Duration, ServerId)>,
     lateness: VecDeque<(Duration, ServerId, Duration)>,
 }
@@ -54,7 +54,7 @@ pub(crate) struct Watchdog {
 impl Watchdog {
     pub fn new(timeout: Duration) -> Self {
         let (pauses, lateness) = Default::default();
-        Self { timeout, clock: Duration::ZERO, credit: CREDIT_TIMEOUTS, earned: 0.0, pauses, lateness }
+        Self { timeout, clock: Duration::ZERO, credit: CREDIT_TIMEOUTS, bytes_counted: 0, pauses, lateness }
     }
 
     pub fn tick(&mut self, tick: Duration, silences: &[Silence], meter: &Meter) -> Result<(), Complaint> {
@@ -73,10 +73,11 @@ impl Watchdog {
         self.lateness.retain(|&(at, ..)| at >= oldest);
 
         // Only what this server sends earns credit, and the circuit fixes how much that is in all.
-        let earned = meter.bytes_sent() as f64 / FLOOR_BYTES + meter.most_messages() as f64 / FLOOR_MESSAGES;
+        let bytes = meter.bytes_sent() - self.bytes_counted;
+        self.bytes_counted += bytes;
+        let earned = bytes as f64 / FLOOR_BYTES + meter.take_most_messages() as f64 / FLOOR_MESSAGES;
         let spent = if meter.is_waiting() { tick.div_duration_f64(self.timeout) } else { 0.0 };
-        self.credit = (self.credit + earned - self.earned - spent).min(CREDIT_TIMEOUTS);
-        self.earned = earned;
+        self.credit = (self.credit + earned - spent).min(CREDIT_TIMEOUTS);
         if self.credit < 0.0 { Err(Fault::Crawling.by_someone()) } else { Ok(()) }
     }
 
@@ -100,6 +101,8 @@ impl Watchdog {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::Ordering;
+
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(5);
@@ -124,8 +127,8 @@ mod tests {
         Ok(watchdog.stragglers().into())
     }
 
-    fn brisk(meter: &Meter, tick: u32) {
-        meter.count_message(1 << 20, tick.into());
+    fn brisk(meter: &Meter, _: u32) {
+        meter.count_bytes(1 << 20);
     }
 
     #[test]
@@ -163,8 +166,13 @@ mod tests {
 
     #[test]
     fn heartbeats_and_a_drip_do_not_keep_a_committee_in_office() {
+        // A different channel is at work in each tick.
         let messages_a_second = |rate: u32| {
-            watch(1000, |_, _| false, |meter, tick| meter.count_message(100, (tick * rate / 10).into()))
+            let send = |meter: &Meter, tick: u32| {
+                let due = (tick + 1) * rate / 10 - tick * rate / 10;
+                meter.message_counter().store(due.into(), Ordering::Relaxed);
+            };
+            watch(1000, |_, _| false, send)
         };
         assert_eq!(messages_a_second(5), Err(Fault::Crawling.by_someone()));
         assert_eq!(messages_a_second(25), Ok(vec![]));

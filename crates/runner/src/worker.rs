@@ -22,7 +22,7 @@ use crate::{
 
 /// Once five are ready, the others get this part of a timeout to make a better committee.
 const GRACE: f64 = 0.2;
-/// How long to wait for files or books that are still being repaired.
+/// How long to wait for files or books that are still being repaired, or as long as looking took.
 const RETRY: Duration = Duration::from_millis(250);
 
 /// What a server keeps in memory throughout a run.
@@ -48,6 +48,7 @@ pub(crate) fn run(cx: &Context) {
             books = None;
             continue;
         };
+        let began = Instant::now();
         let outcome = match &active.stage {
             Stage::RollCall(_) => take_part(cx, &state, active, &mut books),
             // Whatever we knew of this attempt is gone. To join it again could reuse its masks.
@@ -59,7 +60,7 @@ pub(crate) fn run(cx: &Context) {
             Stage::Releasing(release) => hand_in(cx, active, release),
         };
         cx.report.set_obstacle(outcome.as_ref().err());
-        let until = Instant::now() + RETRY;
+        let until = Instant::now() + RETRY.max(began.elapsed());
         while outcome.is_err() && Instant::now() < until && cx.pause() {}
     }
 }

@@ -6,7 +6,10 @@
 
 use std::{
     io::IoSlice,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -27,7 +30,7 @@ pub(crate) struct Channel {
     ends: Vec<End>,
     meter: Arc<Meter>,
     scratch: Vec<u8>,
-    messages_sent: u64,
+    messages_sent: Arc<AtomicU64>,
 }
 
 struct End {
@@ -45,7 +48,7 @@ fn header(step: u32, bytes: usize) -> [u8; 8] {
 impl Channel {
     pub(super) fn new(wires: Vec<(ServerId, Wire)>, meter: Arc<Meter>) -> Self {
         let ends = wires.into_iter().map(|(peer, wire)| End { peer, wire, broken: false }).collect();
-        Self { ends, meter, scratch: vec![0; READ_BYTES], messages_sent: 0 }
+        Self { ends, messages_sent: meter.message_counter(), meter, scratch: vec![0; READ_BYTES] }
     }
 
     pub fn peers(&self) -> Vec<ServerId> {
@@ -58,8 +61,8 @@ impl Channel {
         let header = header(step, message.len());
         let queued = self.ends[end].wire.queue(&[IoSlice::new(&header), IoSlice::new(message)]);
         self.ends[end].broken |= queued.is_err();
-        self.messages_sent += 1;
-        self.meter.count_message(header.len() + message.len(), self.messages_sent);
+        self.messages_sent.fetch_add(1, Ordering::Relaxed);
+        self.meter.count_bytes(header.len() + message.len());
         self.wait_until(end, PollFlags::OUT, |end| {
             let flushed = end.wire.flush();
             end.broken |= flushed.is_err();

@@ -9,6 +9,7 @@ use std::{
 };
 
 use gridlock_sharing::ServerId;
+use parking_lot::Mutex;
 
 use crate::{Complaint, Fault};
 
@@ -23,8 +24,8 @@ pub(crate) struct Meter {
     bytes_sent: AtomicU64,
     /// The same for the whole server, which outlives the attempt.
     total_bytes_sent: Arc<AtomicU64>,
-    /// Messages sent by the busiest channel, which tracks the number of sequential flights.
-    most_messages: AtomicU64,
+    /// For each channel, the messages that it has sent since the watchdog last looked.
+    messages: Mutex<Vec<Arc<AtomicU64>>>,
     waiting_threads: AtomicUsize,
     lateness_ns: [AtomicU64; ServerId::COUNT],
 }
@@ -63,8 +64,10 @@ impl Meter {
         self.bytes_sent.load(Relaxed)
     }
 
-    pub fn most_messages(&self) -> u64 {
-        self.most_messages.load(Relaxed)
+    /// How many messages the busiest channel has sent since the last call. Channels work side by side,
+    /// so this and not the sum tracks the number of flights.
+    pub fn take_most_messages(&self) -> u64 {
+        self.messages.lock().iter().map(|count| count.swap(0, Relaxed)).max().unwrap_or(0)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -76,11 +79,15 @@ impl Meter {
         Duration::from_nanos(self.lateness_ns[peer.index()].swap(0, Relaxed))
     }
 
-    pub fn count_message(&self, bytes: usize, nth_on_its_channel: u64) {
+    /// Where a new channel counts its messages.
+    pub fn message_counter(&self) -> Arc<AtomicU64> {
+        self.messages.lock().push_mut(Arc::default()).clone()
+    }
+
+    pub fn count_bytes(&self, bytes: usize) {
         let on_the_wire = bytes + bytes.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES;
         self.bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
         self.total_bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
-        self.most_messages.fetch_max(nth_on_its_channel, Relaxed);
     }
 
     pub fn count_lateness(&self, peer: ServerId, lateness: Duration) {
