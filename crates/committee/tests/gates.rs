@@ -180,6 +180,17 @@ fn no_mask_is_used_twice_in_any_lane_or_attempt() {
     assert!(seen.len() > 50_000);
 }
 
+/// An announcement has no random sharing in it, so this sees the sharing of zero alone.
+#[test]
+fn every_part_of_a_sum_is_masked() {
+    let (harness, log) = recorded(small(1));
+    harness.run_honestly(|_, member| member.open(&Column::zeros(PLANES, 64 * 500)));
+    let log = log.lock().unwrap();
+    let parts = log.iter().filter(|message| message.tag == Step::OpenWide.into());
+    let words: HashSet<_> = parts.flat_map(|part| part.payload.as_chunks::<8>().0).collect();
+    assert_eq!(words.len(), 4 * 500);
+}
+
 /// Unblinded, the claim about gates on shares of zero would be zero.
 #[test]
 fn the_last_claim_is_blinded_before_it_is_opened() {
