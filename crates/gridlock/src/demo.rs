@@ -10,11 +10,11 @@ use gridlock_charter::{RunId, ScheduleMode, ServerId};
 use gridlock_firm::Client;
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 use gridlock_testbed::generate::{Kind, Recipe, Twists};
-use gridlock_testbed::{Books, Crowd, Economy, RunCosts, Told, Visit, Watch, check, optimum};
+use gridlock_testbed::{Books, Crowd, Economy, RunCosts, Told, Visit, check, optimum};
 use serde::Serialize;
 
 use crate::outcome::{Circuit, Options, Outcome, grouped, money};
-use crate::progress::Progress;
+use crate::progress::{Progress, follow_run};
 
 const RUN: RunId = RunId::FIRST;
 /// Somebody may be killing servers on purpose, and the demo waits for them to come back.
@@ -195,17 +195,14 @@ impl Night<'_> {
 
     async fn clear(&self, client: &Client) -> anyhow::Result<RunCosts> {
         let mode = if self.options.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
-        let (progress, mut written, mut watch) =
-            (Progress::start("Clearing on shares"), 0.0, Watch::start(client));
-        let report = |done: f64, doing: &str| {
-            progress.set(done);
-            progress.describe(doing);
+        let mut written = 0.0;
+        let report = |done: f64| {
             // A write that fails is tried again with the next news.
             if done > written && write_progress(self.dir, done).is_ok() {
                 written = done;
             }
         };
-        let published = async { Ok(watch.until_published(RUN, report).await) };
+        let published = async { Ok(follow_run(client, RUN, report).await) };
         Ok(tokio::try_join!(self.cluster.operators().close(client, RUN, mode), published)?.1)
     }
 

@@ -1,10 +1,15 @@
 //! A progress bar on stderr. It draws nothing unless that is a terminal.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use gridlock_charter::RunId;
+use gridlock_firm::Client;
+use gridlock_testbed::{RunCosts, Watch};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 const STEPS: u64 = 10_000;
+/// A pause that lasts this long is worth a line, also where there is no bar to show it.
+const LONG_PAUSE: Duration = Duration::from_secs(10);
 
 /// One stage of long work. It disappears when dropped.
 pub struct Progress(ProgressBar);
@@ -30,4 +35,24 @@ impl Progress {
     pub fn describe(&self, detail: &str) {
         self.0.set_message(detail.to_owned());
     }
+}
+
+/// Shows a run until it is published, and passes its progress on.
+pub async fn follow_run(client: &Client, run: RunId, mut on_progress: impl FnMut(f64)) -> RunCosts {
+    let progress = Progress::start("Clearing on shares");
+    let mut warn_at = Some(Instant::now() + LONG_PAUSE);
+    let report = |done: f64, doing: &str| {
+        progress.set(done);
+        progress.describe(doing);
+        on_progress(done);
+        if !doing.starts_with(Watch::PAUSED) {
+            warn_at = Some(Instant::now() + LONG_PAUSE);
+        } else if warn_at.take_if(|at| *at < Instant::now()).is_some() {
+            let warn = || {
+                eprintln!("Run {run} is {doing}. It goes on when five are back: see `gridlock server run`.")
+            };
+            progress.0.suspend(warn);
+        }
+    };
+    Watch::start(client).until_published(run, report).await
 }

@@ -43,6 +43,9 @@ pub struct RunCosts {
 }
 
 impl Watch {
+    /// How [`Self::until_published`] begins its report while too few servers answer.
+    pub const PAUSED: &'static str = "paused";
+
     /// Starts asking, until it is dropped.
     pub fn start(client: &Client) -> Self {
         let (tell, news) = mpsc::channel(1);
@@ -131,7 +134,7 @@ impl Watch {
         let views = self.statuses().filter_map(|status| status.run.as_ref());
         let furthest = views.filter(|view| view.run == run).max_by(|a, b| a.progress.total_cmp(&b.progress));
         let doing = match (self.count(|_| true), furthest) {
-            (answering @ ..QUORUM, _) => format!("paused: only {answering} of 7 servers answer"),
+            (answering @ ..QUORUM, _) => format!("{}: only {answering} of 7 servers answer", Self::PAUSED),
             (_, None) => format!("waiting for run {run} to close"),
             (_, Some(view)) => view.phase.clone(),
         };

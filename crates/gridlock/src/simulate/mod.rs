@@ -15,7 +15,7 @@ use gridlock_testbed::{Books, Crowd, Economy, Edition, Operators, Pace, RunCosts
 use serde::Serialize;
 
 use self::tally::{History, Summary, Tally};
-use crate::progress::Progress;
+use crate::progress::{Progress, follow_run};
 
 /// Whom to play, and how.
 #[derive(clap::Args)]
@@ -190,7 +190,7 @@ async fn play(
         operators.close(&client, run, mode).await?;
     }
     if steps.contains(&Step::Fetch) {
-        let costs = wait_for_publication(&client, run).await;
+        let costs = follow_run(&client, run, |_| {}).await;
         report.run_seconds = closed_at.map(|closed_at| (costs.published_at - closed_at).as_secs_f64());
         report.costs = Some(costs);
         report.fetch = Some(fetch(&client, &crowd, run, args.out.as_deref(), history).await?);
@@ -223,15 +223,6 @@ async fn open_run(client: &Client, patience: Duration) -> anyhow::Result<RunId> 
     let mut runs: Vec<RunId> = watch.statuses().filter_map(|status| status.open_run).collect();
     runs.sort();
     Ok(runs[runs.len() / 2])
-}
-
-async fn wait_for_publication(client: &Client, run: RunId) -> RunCosts {
-    let progress = Progress::start("Waiting for the run");
-    let report = |done, doing: &str| {
-        progress.set(done);
-        progress.describe(doing);
-    };
-    Watch::start(client).until_published(run, report).await
 }
 
 async fn fetch(
