@@ -3,6 +3,8 @@
 mod commands;
 mod cutoff;
 mod demo;
+mod founding;
+mod hostile_requests;
 mod nights;
 
 use std::path::Path;

@@ -1,6 +1,5 @@
 //! Strangers and ill-meaning firms against seven real servers: each is told why not, and nothing changes.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,34 +12,34 @@ use gridlock_charter::{
 use gridlock_firm::{Client, Draft, Error, Owner, SealedBook};
 use gridlock_net::Link;
 use gridlock_server::ServerDir;
-use gridlock_testbed::Watch;
-use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
+use gridlock_testbed::cluster::Founding;
+
+use crate::Cooperative;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
-struct Cooperative {
-    cluster: Cluster,
+struct Target {
+    cooperative: Cooperative,
     client: Client,
-    _dir: tempfile::TempDir,
 }
 
-impl Cooperative {
+impl Target {
     async fn start(limits: Limits) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        Cluster::found(dir.path(), &Founding { audited: true, limits, ..Founding::default() }).unwrap();
-        let cluster =
-            Cluster::open(Path::new(env!("CARGO_BIN_EXE_gridlock")), dir.path(), Lifetime::WithUs).unwrap();
-        cluster.start_all().unwrap();
-        let client = Client::new(cluster.operators().charter().clone()).with_patience(PATIENCE);
-        Watch::start(&client).until_serving(PATIENCE).await.unwrap();
-        Self { cluster, client, _dir: dir }
+        let cooperative =
+            Cooperative::start(&Founding { audited: true, limits, ..Founding::default() }).await;
+        Self { client: cooperative.client.with_patience(PATIENCE), cooperative }
     }
 
     async fn enrol(&self, id: &str, generation: u32, max_slots: u32) -> (Owner, Member) {
         let (id, key) = (FirmId::new(id).unwrap(), SecretKey::generate());
         let member = Member { id, key: key.public(), generation, max_slots };
         assert_eq!(
-            self.cluster.operators().enrol(&self.client, std::slice::from_ref(&member)).await.unwrap(),
+            self.cooperative
+                .cluster
+                .operators()
+                .enrol(&self.client, std::slice::from_ref(&member))
+                .await
+                .unwrap(),
             []
         );
         (Owner { tag: member.id.tag(), key }, member)
@@ -62,7 +61,9 @@ impl Cooperative {
     fn endorse<T: gridlock_charter::Signable>(&self, message: T, signers: usize) -> Endorsed<T> {
         let mut endorsed = Endorsed::new(message);
         for &server in &ServerId::ALL[..signers] {
-            let key = SecretKey::load(&ServerDir::new(self.cluster.server_dir(server)).key_path()).unwrap();
+            let key =
+                SecretKey::load(&ServerDir::new(self.cooperative.cluster.server_dir(server)).key_path())
+                    .unwrap();
             endorsed.endorse(self.client.charter(), &key).unwrap();
         }
         endorsed
@@ -115,7 +116,7 @@ fn neighbour(server: ServerId) -> ServerId {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bad_requests_are_refused_and_change_nothing() {
-    let it = Cooperative::start(Limits { max_books_a_run: 3, ..Limits::default() }).await;
+    let it = Target::start(Limits { max_books_a_run: 3, ..Limits::default() }).await;
     let ((thief, stolen), (other, _)) = tokio::join!(it.enrol("VICTIM", 0, 64), it.enrol("OTHER", 0, 64));
     let (victim, _) = it.enrol("VICTIM", 1, 64).await;
     let [old, current] = [1, 2].map(|sequence| it.book(&victim, sequence, None, 4));
@@ -183,7 +184,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
 
     // Once there is something to steal.
     it.client.close(&close(5)).await.unwrap();
-    Watch::start(&it.client).until_published(RunId::FIRST, |_, _| {}).await;
+    it.cooperative.until_published(RunId::FIRST).await;
     it.client.close(&close(5)).await.unwrap();
     assert_eq!(
         it.client.account(&victim).await.unwrap().open_run,
@@ -205,7 +206,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_that_asks_for_its_large_book_a_thousand_times_at_once_is_put_off() {
-    let it = Cooperative::start(Limits::default()).await;
+    let it = Target::start(Limits::default()).await;
     let ((greedy, _), (modest, _)) = tokio::join!(it.enrol("GREEDY", 0, 1 << 20), it.enrol("MODEST", 0, 64));
     let large = it.book(&greedy, 1, None, 250_000);
     it.client.save(&large).await.unwrap();

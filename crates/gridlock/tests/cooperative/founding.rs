@@ -1,0 +1,120 @@
+//! The life of a cooperative by the command line alone, as in `docs/found-a-cooperative.md` and
+//! `docs/enrol-a-firm.md`. No command is ever given two operators' keys, except where it says so.
+
+use std::fs;
+use std::path::Path;
+
+use gridlock_charter::{RunId, ServerId};
+use gridlock_firm::Client;
+use gridlock_testbed::Watch;
+use gridlock_testbed::cluster::{Cluster, Founding, Lifetime, read_operators};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{BINARY, PATIENCE, command, gridlock};
+
+const CHARTER: &str = "--charter charter.toml";
+
+fn answer(dir: &Path, words: &str) -> Value {
+    crate::json(&gridlock(dir, &format!("{words} --json")))
+}
+
+fn complaint(dir: &Path, words: &str) -> String {
+    let output = command(dir, words).output().unwrap();
+    assert!(!output.status.success(), "gridlock {words} should fail");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Operator 1 proposes, and the others sign in turn. Only the last signature may submit it.
+fn pass_round(dir: &Path, proposal: &str, signers: u8) {
+    let mut outcome =
+        answer(dir, &format!("charter {proposal} {CHARTER} --key server-1/identity.key --out p.json"));
+    for signer in 2..=signers {
+        assert_eq!(outcome["signatures_missing"], signers + 1 - signer);
+        outcome = answer(dir, &format!("charter sign p.json {CHARTER} --key server-{signer}/identity.key"));
+    }
+    assert_eq!(outcome["submitted"], true);
+}
+
+fn found(dir: &Path) -> Cluster {
+    // Another cooperative is founded only to find free ports.
+    Cluster::found(&dir.join("ports"), &Founding::default()).unwrap();
+    let ports = read_operators(&dir.join("ports")).unwrap();
+    for server in ServerId::ALL {
+        let (_, port) = ports.charter().operator(server).address.split_once(':').unwrap();
+        gridlock(dir, &format!("server init --dir server-{server} --port {port}"));
+    }
+    let auditor = gridlock(dir, "charter auditor-key --out auditor.key");
+    let entries = ServerId::ALL.map(|server| format!("server-{server}/operator.toml"));
+    let assemble = |entries: &[String]| {
+        format!("charter assemble --name Test --auditor {auditor} --out charter.toml {}", entries.join(" "))
+    };
+    assert!(complaint(dir, &assemble(&entries[1..])).contains("exactly seven"));
+    let id = answer(dir, &assemble(&entries))["id"].take();
+    for server in ServerId::ALL {
+        fs::copy(dir.join("charter.toml"), dir.join(format!("server-{server}/charter.toml"))).unwrap();
+        assert_eq!(answer(dir, &format!("charter show --charter server-{server}/charter.toml"))["id"], id);
+    }
+    let cluster = Cluster::open(BINARY.as_ref(), dir, Lifetime::WithUs).unwrap();
+    cluster.start_all().unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seven_operators_found_a_cooperative_enrol_firms_and_replace_a_key() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    let cluster = found(dir);
+    let client = Client::new(cluster.operators().charter().clone());
+    Watch::start(&client).until_serving(PATIENCE).await.unwrap();
+    let init = |folder: &str, id: &str| {
+        let made = answer(dir, &format!("firm init --dir {folder} {CHARTER} --id {id}"));
+        made["key"].as_str().unwrap().to_owned()
+    };
+
+    let page = include_str!("../../../../docs/enrol-a-firm.md");
+    let sample = page.split_once("```csv\n").and_then(|(_, rest)| rest.split_once("   ```")).unwrap().0;
+    let firms = format!("{sample}si-1,{},\nde.2,{},\n", init("a", "SI1"), init("b", "DE2"));
+    fs::write(dir.join("firms.csv"), format!("{firms}SI 1,{},\n", init("c", "SI1"))).unwrap();
+    assert!(
+        complaint(dir, &format!("charter enrol {CHARTER} --firms firms.csv"))
+            .contains("firms.csv:6: SI 1 is listed twice")
+    );
+    fs::write(dir.join("firms.csv"), firms).unwrap();
+    pass_round(dir, "enrol --firms firms.csv", 3);
+
+    // From here on one server is dead and one is frozen.
+    cluster.kill(&[ServerId::ALL[0]]);
+    cluster.pause(ServerId::ALL[4]);
+    let send = |folder: &str, rows: &str| {
+        fs::write(dir.join("book.csv"), format!("side,counterparty,number,amount\n{rows}")).unwrap();
+        gridlock(dir, &format!("firm send --dir {folder} book.csv"));
+    };
+    send("a", "payable,DE 2,INV-7,100.00\nreceivable,DE 2,8,60.00\n");
+    send("b", "receivable,si1,7,100.00\npayable,si1,0008,60.00\n");
+    pass_round(dir, "close", 5);
+    tokio::time::timeout(PATIENCE, Watch::start(&client).until_published(RunId::FIRST, |_, _| {}))
+        .await
+        .unwrap();
+    let audit = answer(dir, &format!("charter audit {CHARTER} --key auditor.key --run 1"));
+    assert_eq!((&audit["total_cents"], &audit["fell_back"]), (&json!(12_000), &json!(false)));
+    let statement = answer(dir, "firm statement --dir a");
+    assert_eq!(
+        statement["payables"],
+        json!({"open_cents": 10_000, "setoff_cents": 6_000, "remainder_cents": 4_000})
+    );
+
+    // Even three operators at once cannot change a key by enrolling the firm again.
+    let key = init("heir", "SI1");
+    let three = [2, 3, 4].map(|signer| format!("--key server-{signer}/identity.key")).join(" ");
+    assert!(
+        complaint(dir, &format!("charter enrol {CHARTER} --id SI1 --firm-key {key} {three}"))
+            .contains("replace-key")
+    );
+    pass_round(dir, &format!("replace-key --id SI1 --firm-key {key}"), 3);
+    assert!(complaint(dir, "firm send --dir a").contains("not signed by the enrolled key"));
+    gridlock(dir, "firm recover --dir heir");
+    assert_eq!(answer(dir, "firm statement --dir heir --offline")["invoices"], statement["invoices"]);
+    gridlock(dir, "firm send --dir heir");
+    gridlock(dir, "firm verify --dir heir");
+}
