@@ -1,8 +1,11 @@
 //! The bytes of a book and of a statement: all that a firm and the circuit must agree on.
 //!
 //! A book is a list of *slots*, payables first and then receivables. Each slot is three
-//! little-endian words: counterparty, reference and amount. A statement has two words for each slot
-//! of the book: the amount that was open, and its setoff. Padding slots are all zero.
+//! little-endian words: counterparty, reference and amount. Each side is in strictly ascending order
+//! of counterparty and reference, and the slots of one counterparty are an *account*. The circuit
+//! ignores a side that is out of order or has more accounts than its [`Shape`] says.
+//!
+//! A statement has two words for each slot of the book: the amount that was open, and its setoff.
 
 mod invoice;
 
@@ -38,8 +41,18 @@ pub struct ReferenceTag(pub u64);
 
 impl ReferenceTag {
     /// The tag of exactly this text. Normalise the number first.
+    ///
+    /// An account's setoff goes to its invoices in the order of their tags. So that this is mostly
+    /// the oldest first, a tag begins with the number that the text's digits make, modulo 2^24.
     pub fn of(reference: &str) -> Self {
-        Self(tag("gridlock v1 reference tag", reference))
+        let digits = reference.chars().filter_map(|symbol| symbol.to_digit(10));
+        let number = digits.fold(0, |number, digit| (10 * number + u64::from(digit)) % (1 << 24));
+        Self(number << 39 | tag("gridlock v1 reference tag", reference) >> 25)
+    }
+
+    /// A tag that sorts after every real one, and that no honest book has on its other side.
+    fn unmatchable(side: Side, serial: usize) -> Self {
+        Self(1 << 63 | (side as u64) << 62 | serial as u64)
     }
 }
 
@@ -81,27 +94,25 @@ pub struct Entry {
 /// All that servers learn about a book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape {
-    payables: u32,
-    receivables: u32,
+    /// Payables, then receivables.
+    slots: [u32; 2],
+    accounts: [u32; 2],
 }
 
 impl Shape {
     /// The number of slots on one side, padding included.
     pub fn slots_on(&self, side: Side) -> usize {
-        match side {
-            Side::Payable => self.payables as usize,
-            Side::Receivable => self.receivables as usize,
-        }
+        self.slots[side as usize] as usize
+    }
+
+    /// The most counterparties that one side can name.
+    pub fn accounts_on(&self, side: Side) -> usize {
+        self.accounts[side as usize] as usize
     }
 
     /// The number of slots, padding included.
     pub fn slots(&self) -> usize {
         self.slots_on(Side::Payable) + self.slots_on(Side::Receivable)
-    }
-
-    /// The side of each slot.
-    pub fn sides(self) -> impl Iterator<Item = Side> {
-        Side::BOTH.into_iter().flat_map(move |side| std::iter::repeat_n(side, self.slots_on(side)))
     }
 
     /// The length of a book of this shape, a multiple of 8.
@@ -116,7 +127,8 @@ impl Shape {
 
     /// Whether the circuit takes this shape. Servers must check every shape that they receive.
     pub fn is_valid(&self) -> bool {
-        [self.payables, self.receivables].iter().all(|slots| (1..=MAX_SLOTS_A_SIDE).contains(slots))
+        let mut sides = self.slots.into_iter().zip(self.accounts);
+        sides.all(|(slots, accounts)| slots <= MAX_SLOTS_A_SIDE && (1..=slots).contains(&accounts))
     }
 }
 
@@ -125,7 +137,7 @@ impl Shape {
 pub struct Padding {
     /// Pad each side to at least this many slots.
     pub min_slots_a_side: u32,
-    /// Let the shape depend on the number of slots alone, never on the number of trading partners.
+    /// Claim an account for every slot, so that the shape says nothing of the number of partners.
     pub hide_partners: bool,
 }
 
@@ -145,34 +157,50 @@ pub struct Book {
 }
 
 impl Book {
-    /// Groups the entries by side and by counterparty. Within a group it keeps their order, which
-    /// should be oldest first.
+    /// Sorts and pads the entries. Where several have one side, counterparty and reference, none of
+    /// them can be matched.
     pub fn lay_out(entries: &[Entry], padding: Padding) -> Result<Self, BookError> {
         if let Some(entry) = entries.iter().position(|entry| entry.amount_cents > MAX_AMOUNT_CENTS) {
             return Err(BookError::AmountTooLarge { entry });
         }
-        let mut order: Vec<usize> = (0..entries.len()).collect();
-        order.sort_by_key(|&i| (entries[i].side, entries[i].counterparty));
-        let (payables, receivables) =
-            order.split_at(order.partition_point(|&i| entries[i].side == Side::Payable));
-        let slots = |side: &[usize]| {
-            u32::try_from(padded(side.len().max(padding.min_slots_a_side as usize))).unwrap_or(u32::MAX)
-        };
-        let shape = Shape { payables: slots(payables), receivables: slots(receivables) };
-        if !shape.is_valid() {
-            return Err(BookError::TooManyInvoices);
-        }
+        let shape = Shape { slots: [0; 2], accounts: [0; 2] };
+        let mut book = Self { shape, bytes: Vec::new(), slot_of: vec![0; entries.len()] };
+        for side in Side::BOTH {
+            let sorted = sorted_side(entries, side);
+            let slots = padded(sorted.len().max(padding.min_slots_a_side as usize));
+            if slots > MAX_SLOTS_A_SIDE as usize {
+                return Err(BookError::TooManyInvoices);
+            }
+            let partners = sorted.chunk_by(|a, b| a.0 == b.0).count();
+            book.shape.slots[side as usize] = slots as u32;
+            book.shape.accounts[side as usize] = if padding.hide_partners { slots } else { padded(partners) } as u32;
 
-        let mut book = Self { shape, bytes: vec![0; shape.book_bytes()], slot_of: vec![0; entries.len()] };
-        for (slot, &i) in (0..).zip(payables).chain((shape.payables..).zip(receivables)) {
-            let Entry { counterparty, reference, amount_cents, .. } = entries[i];
-            let words = [counterparty.0, reference.0, amount_cents].map(u64::to_le_bytes);
-            let bytes = words.as_flattened();
-            book.bytes[slot as usize * bytes.len()..][..bytes.len()].copy_from_slice(bytes);
-            book.slot_of[i] = slot;
+            for &(counterparty, reference, entry) in &sorted {
+                book.slot_of[entry] = (book.bytes.len() / (8 * BOOK_SLOT_WORDS)) as u32;
+                book.push(counterparty, reference, entries[entry].amount_cents);
+            }
+            // Padding joins the last account, so that it needs none of its own.
+            let last = sorted.last().map_or(FirmTag(0), |last| last.0);
+            (sorted.len()..slots).for_each(|serial| book.push(last, ReferenceTag::unmatchable(side, serial), 0));
         }
         Ok(book)
     }
+
+    fn push(&mut self, counterparty: FirmTag, reference: ReferenceTag, amount_cents: u64) {
+        self.bytes.extend([counterparty.0, reference.0, amount_cents].map(u64::to_le_bytes).as_flattened());
+    }
+}
+
+/// The counterparty, reference and place of each entry on one side, strictly ascending.
+fn sorted_side(entries: &[Entry], side: Side) -> Vec<(FirmTag, ReferenceTag, usize)> {
+    let on_side = entries.iter().enumerate().filter(|(_, entry)| entry.side == side);
+    let real = |reference: ReferenceTag| ReferenceTag(reference.0 & u64::MAX >> 1);
+    let mut sorted: Vec<_> = on_side.map(|(i, entry)| (entry.counterparty, real(entry.reference), i)).collect();
+    sorted.sort_unstable();
+    let repeats = sorted.chunk_by_mut(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|same| same.len() > 1);
+    repeats.flatten().enumerate().for_each(|(serial, repeat)| repeat.1 = ReferenceTag::unmatchable(side, serial));
+    sorted.sort_unstable();
+    sorted
 }
 
 /// Reads a book back: one entry for each slot. Padding has amount 0.

@@ -46,6 +46,7 @@ impl Clear {
         let pieces: Vec<Vec<Column>> = ranges.into_par_iter().map(piece).collect();
         (0..table.len())
             .into_par_iter()
+            .with_min_len(table.len().div_ceil(pieces.len()))
             .map(|i| Column::concat(1, pieces.iter().map(|piece| &piece[i])))
             .collect()
     }

@@ -125,15 +125,27 @@ impl Column {
 
     /// Copies `range` of `from` to the positions from `at`, which must be zero.
     fn paste(&mut self, at: usize, from: &Self, range: Range<usize>) {
+        // A few bits bring the target to a word boundary, then come whole words, then the rest.
+        let head = (at.next_multiple_of(64) - at).min(range.len());
+        let (words, tail) = ((range.len() - head) / 64, (range.len() - head) % 64);
+        let (first, start) = ((at + head) / 64, range.start + head);
         for plane in 0..from.planes {
             let (source, target) = (from.plane(plane), self.plane_mut(plane));
             let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
-            let (mut read, mut written) = (range.start, at);
-            while read < range.end {
-                let count = (64 - written % 64).min(range.end - read);
-                let bits = ((word(read / 64) | word(read / 64 + 1) << 64) >> (read % 64)) as u64;
-                target[written / 64] |= (bits & u64::MAX >> (64 - count)) << (written % 64);
-                (read, written) = (read + count, written + count);
+            let few = |at: usize, count: usize| ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1);
+            if head > 0 {
+                target[at / 64] |= few(range.start, head) << (at % 64);
+            }
+            let (middle, source, shift) = (&mut target[first..][..words], &source[start / 64..], start % 64);
+            if shift == 0 {
+                middle.copy_from_slice(&source[..words]);
+            } else {
+                for ((word, low), high) in middle.iter_mut().zip(source).zip(&source[1..]) {
+                    *word = low >> shift | high << (64 - shift);
+                }
+            }
+            if tail > 0 {
+                target[first + words] |= few(start + 64 * words, tail);
             }
         }
     }

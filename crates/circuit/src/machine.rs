@@ -85,7 +85,7 @@ impl<'a> Machine<'a> {
 
     /// Each column in one piece, cut or padded with zeros to `len` rows.
     fn flatten(&mut self, table: &[Bits], len: usize) -> Result<Vec<Column>, Abort> {
-        Ok(self.freeze(table)?.par_iter().map(|frozen| frozen.column(len)).collect())
+        Ok(self.freeze(table)?.par_iter().with_min_len(grain(len)).map(|frozen| frozen.column(len)).collect())
     }
 
     /// Moves a table to another span: row `i` of the result is row `i + offset`, or zero.
@@ -229,7 +229,7 @@ impl Frozen {
             span: Span::new([len]),
             pieces: Arc::new([whole.window((i * len) as isize, len)]),
         };
-        (0..vectors).into_par_iter().map(vector).collect()
+        (0..vectors).into_par_iter().with_min_len(grain(len)).map(vector).collect()
     }
 
     /// In one piece, cut or padded with zeros to `len` bits.
@@ -254,6 +254,11 @@ impl Frozen {
     }
 }
 
+/// How many columns of this length are worth waking another thread for.
+fn grain(len: usize) -> usize {
+    (1usize << 22).div_ceil(len.max(1))
+}
+
 fn pieces(bits: &Bits) -> Arc<[Column]> {
     match &*bits.0.state.borrow() {
         State::Known(pieces) => pieces.clone(),
@@ -272,6 +277,6 @@ fn cut(column: &Column, offset: isize, span: &Span) -> Arc<[Column]> {
 }
 
 fn split(columns: Vec<Column>, offset: isize, span: &Span) -> Vec<Bits> {
-    let table: Vec<_> = columns.into_par_iter().map(|column| cut(&column, offset, span)).collect();
+    let table: Vec<_> = columns.into_par_iter().with_min_len(grain(span.len())).map(|column| cut(&column, offset, span)).collect();
     table.into_iter().map(|pieces| Bits::known(span, false, pieces)).collect()
 }

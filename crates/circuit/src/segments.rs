@@ -22,6 +22,26 @@ struct Level {
     paired: Selection,
 }
 
+/// Pairs each position with the one a fixed distance later in its segment.
+pub struct Shift {
+    /// The positions that have such a successor.
+    pub early: Selection,
+    /// The successors.
+    pub late: Selection,
+}
+
+impl Shift {
+    /// Each position gets the bit that was before it, or zero.
+    pub fn later(&self, bits: &Bits) -> Bits {
+        bits.compress(&self.early).expand(&self.late)
+    }
+
+    /// Each position gets the bit that was after it, or zero.
+    pub fn earlier(&self, bits: &Bits) -> Bits {
+        bits.compress(&self.late).expand(&self.early)
+    }
+}
+
 impl Segments {
     /// Segments of the given lengths, lane by lane.
     pub fn new(lengths: Vec<Vec<usize>>) -> Self {
@@ -68,6 +88,21 @@ impl Segments {
         &self.starts
     }
 
+    /// The positions for which `keep(place in its segment, the segment's length)` holds.
+    pub fn select(&self, keep: impl Fn(usize, usize) -> bool + Sync) -> Selection {
+        select(&self.lengths, |len| len, keep)
+    }
+
+    /// Moves bits by `distance` places within their segments.
+    pub fn shift(&self, distance: usize) -> Shift {
+        Shift { early: self.select(|i, len| i + distance < len), late: self.select(|i, _| i >= distance) }
+    }
+
+    /// The length of the longest segment.
+    pub fn longest(&self) -> usize {
+        self.lengths.iter().flatten().copied().max().unwrap_or(1)
+    }
+
     /// Gives each segment's bit to all its positions. This is free.
     pub fn spread_bits(&self, bits: &Bits) -> Bits {
         bits.spread(&self.starts)
@@ -95,8 +130,12 @@ impl Segments {
 
     /// Keeps only the first set bit of each segment.
     pub fn first(&self, bits: &Bits) -> Bits {
-        let lefts = self.up(&bits.into(), or).1;
-        bits & !self.down(&Int::constant(self.outer(), 0), &lefts, or).bit(0)
+        bits & !self.scan(&Int::constant(self.outer(), 0), &bits.into(), or).bit(0)
+    }
+
+    /// For each position, `start` combined with all the values before it in its segment.
+    pub fn scan(&self, start: &Int, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> Int {
+        self.down(start, &self.up(values, &combine).1, &combine)
     }
 
     /// For each position, `start` plus the values before it in its segment; and each segment's sum.

@@ -65,7 +65,12 @@ pub struct Selection {
 impl Selection {
     /// The positions for which `keep` holds.
     pub fn from_fn(span: &Span, keep: impl Fn(usize) -> bool + Sync) -> Self {
-        Self::from_masks(span.ranges().into_par_iter().map(|range| range.map(&keep).collect()).collect())
+        Self::from_lanes(span, |positions| positions.map(&keep))
+    }
+
+    /// A selection whose mask in each lane is made from that lane's positions in some other span.
+    pub fn from_lanes<I: Iterator<Item = bool>>(span: &Span, mask: impl Fn(Range<usize>) -> I + Sync) -> Self {
+        Self::from_masks(span.ranges().into_par_iter().map(|positions| mask(positions).collect()).collect())
     }
 
     /// The positions set in each lane's one-plane mask.

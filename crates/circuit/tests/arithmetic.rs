@@ -1,6 +1,6 @@
 //! Every operation against its plain meaning, on any number of lanes.
 
-use gridlock_circuit::{Bits, Clear, Int, Machine, Segments, Span};
+use gridlock_circuit::{Bits, Clear, Compaction, Int, Machine, Segments, Span};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -61,6 +61,12 @@ proptest! {
         assert_eq!(reveal(machine, &first), wanted);
         let spread: Vec<i64> = groups.iter().zip(wanted).flat_map(|(group, x)| vec![x; group.len()]).collect();
         assert_eq!(reveal(machine, &segments.spread(&first)), spread);
+
+        let compaction = Compaction::new(&segments, &x.is_positive());
+        let front = compaction.gather(&x);
+        let positives_first = |group: &Vec<i64>| group.iter().copied().filter(|&x| x > 0).chain([0; 90]).take(group.len()).collect::<Vec<_>>();
+        assert_eq!(reveal(machine, &front), groups.iter().flat_map(positives_first).collect::<Vec<_>>());
+        assert_eq!(reveal(machine, &compaction.scatter(&front)), reveal(machine, &x.positive_part()));
 
         let (total, prefixes) = (machine.total(&x).unwrap(), machine.prefix_sums(&x).unwrap());
         assert_eq!(reveal(machine, &total), vec![all.iter().sum::<i64>(); lanes.len()]);

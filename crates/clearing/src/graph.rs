@@ -3,8 +3,7 @@
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Route, Segments, Span};
 
-use crate::Job;
-use crate::layout::{Layout, Sides, opposite, segments};
+use crate::layout::{Layout, Sides, opposite};
 
 /// Slots in a block, of which one can push at a time.
 const BLOCK: usize = 16;
@@ -30,13 +29,12 @@ pub struct GraphSide {
 impl Graph {
     pub fn new(
         machine: &mut Machine,
-        job: &Job,
         layout: &Layout,
         capacity: &Sides<Int>,
         mates: &Sides<Int>,
     ) -> Result<Self, Abort> {
         let mut side = |side: Side| {
-            let slots = segments(job, &layout.firms, |firm| firm.shape.slots_on(side));
+            let slots = layout.accounts(side);
             let (blocks, firm_blocks) = slots.blocks(BLOCK);
             let to_mates = machine.route(&mates[side], capacity[opposite(side)].span())?;
             Ok(GraphSide { slots, blocks, firm_blocks, capacity: capacity[side].clone(), to_mates })

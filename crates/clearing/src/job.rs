@@ -22,7 +22,7 @@ impl Job {
 
     pub(crate) fn is_valid(&self) -> bool {
         self.firms.is_sorted_by(|a, b| a.tag < b.tag)
-            && self.firms.iter().all(|firm| firm.shape.is_valid())
+            && self.firms.iter().all(|firm| firm.shape.is_valid() && firm.missed().iter().all(Shape::is_valid))
             && self.firms.iter().map(Participant::input_bytes).sum::<usize>() / 8 < u32::MAX as usize
     }
 }
@@ -70,6 +70,13 @@ pub enum History {
 }
 
 impl Participant {
+    pub(crate) fn missed(&self) -> &[Shape] {
+        match &self.history {
+            History::New { missed } => missed,
+            History::Standing => &[],
+        }
+    }
+
     /// The length of this firm's part of the run's input. See [`History`] for what it holds.
     pub fn input_bytes(&self) -> usize {
         self.shape.book_bytes()

@@ -1,52 +1,48 @@
-//! Which invoices both sides confirmed, and the secret permutation between their two slots.
+//! Which invoices both sides confirmed, and the secret permutation between the firms' accounts.
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 
-use crate::books::Slots;
+use crate::books::Names;
 use crate::layout::{Layout, Sides};
-use crate::meeting::{Records, Twins};
+use crate::meeting::Records;
 
 /// One record for each slot. A payable and a receivable are twins if they name the same debtor,
-/// creditor, reference and amount, and no other slot names that debtor, creditor and reference.
-pub fn records(layout: &Layout, slots: Slots, open: &Int) -> Records {
-    let Slots { owner, is_receivable, counterparty, reference, .. } = slots;
+/// creditor, reference and amount. Each tells the other its account's number.
+pub fn records(layout: &Layout, names: Names, open: &Int, account: &Int) -> Records {
+    let Names { owner, is_receivable, counterparty, reference, spoiler, .. } = names;
     let firm = |if_receivable: &[Bits], if_payable: &[Bits]| -> Vec<Bits> {
         if_receivable.iter().zip(if_payable).map(|(yes, no)| is_receivable.choose(yes, no)).collect()
     };
     // Only the payable of a self-billed invoice gets this mark, so its two slots never agree.
-    let payables =
-        |table: &[Bits]| table.iter().map(|bit| bit.compress(&layout.on_side[Payable])).collect::<Vec<_>>();
-    let self_billed =
-        (!Bits::differ(&payables(&owner), &payables(&counterparty))).expand(&layout.on_side[Payable]);
-
-    let [payable, receivable] =
-        layout.on_side.0.each_ref().map(|side| Int::positions(side.chosen()).expand(side));
+    let payables = |table: &[Bits]| Int::unsigned(table).compress(&layout.on_side[Payable]);
+    let self_billed = !Bits::differ(payables(&owner).bits(), payables(&counterparty).bits());
     Records {
-        key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty)].concat(),
-        terms: [open.bits(), &[self_billed]].concat(),
-        payload: payable.merge(&receivable).bits().to_vec(),
+        key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler].concat(),
+        terms: [open.bits(), &[self_billed.expand(&layout.on_side[Payable])]].concat(),
+        payload: account.bits().to_vec(),
         party: is_receivable,
     }
 }
 
-/// For each slot of each side, its mate's place on the other side.
+/// An account, as far as its invoices have shown.
+pub struct Link {
+    /// Whether any of them is confirmed.
+    pub found: Bits,
+    /// If so, the number of the counterparty's account.
+    pub mate: Int,
+}
+
+/// For each account of each side, its mate's place on the other side.
 ///
-/// Both sides are padded to one length, and the slots without a twin are paired off in order, so
+/// Both sides are padded to one length, and the accounts without a link are paired off in order, so
 /// that the result is a permutation whatever the books hold.
-pub fn mates(machine: &mut Machine, layout: &Layout, twins: &Twins) -> Result<Sides<Int>, Abort> {
-    let span = mate_span(machine.lanes(), Sides::from_fn(|side| layout.on_side[side].chosen()));
+pub fn mates(machine: &mut Machine, links: &Sides<Link>) -> Result<Sides<Int>, Abort> {
+    let span = mate_span(machine.lanes(), Sides::from_fn(|side| links[side].found.span()));
     let places = Int::positions(&span);
-    let mut padded = |bits: &[Bits], side| {
-        machine.regroup(
-            &bits.iter().map(|bit| bit.compress(&layout.on_side[side])).collect::<Vec<_>>(),
-            0,
-            &span,
-        )
-    };
-    let twin = places.with_bits(&padded(&twins.payload, Payable)?);
-    let found = std::slice::from_ref(&twins.found);
-    let found = Sides([padded(found, Payable)?.remove(0), padded(found, Receivable)?.remove(0)]);
+    let twin = places.with_bits(&machine.regroup(links[Payable].mate.bits(), 0, &span)?);
+    let mut padded = |side| machine.regroup(std::slice::from_ref(&links[side].found), 0, &span);
+    let found: Sides<Bits> = Sides([padded(Payable)?.remove(0), padded(Receivable)?.remove(0)]);
 
     let payables = lonely_first(machine, &found[Payable])?;
     let receivables = lonely_first(machine, &found[Receivable])?;

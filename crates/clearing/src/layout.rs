@@ -2,10 +2,10 @@
 
 use std::ops::{Index, IndexMut};
 
+use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
 
-use crate::{Job, Participant};
 
 /// One thing for the payable side and one for the receivable side.
 #[derive(Clone)]
@@ -38,39 +38,64 @@ pub fn opposite(side: Side) -> Side {
     }
 }
 
-/// Whole firms are dealt to the lanes in order, so that sums within a firm stay in one lane.
+/// Whole books are dealt to the lanes in order, so that sums within a firm stay in one lane.
 pub struct Layout {
-    /// One position for each firm.
+    shapes: Vec<Shape>,
+    /// One position for each book.
     pub firms: Span,
-    /// All slots in the order of the books, by firm.
-    pub books: Segments,
+    /// All slots, with one segment for each side of each book.
+    pub slots: Segments,
     /// The slots of each side, among all slots.
     pub on_side: Sides<Selection>,
 }
 
 impl Layout {
-    pub fn new(job: &Job, lanes: usize) -> Self {
-        let (mut firms_in_lane, mut before, slots) = (vec![0; lanes], 0, job.slots());
-        for firm in &job.firms {
-            firms_in_lane[(before + firm.shape.slots() / 2) * lanes / slots] += 1;
-            before += firm.shape.slots();
+    pub fn new(shapes: Vec<Shape>, lanes: usize) -> Self {
+        // Most of the work is done on accounts.
+        let work = |shape: &Shape| shape.slots() + 8 * (shape.accounts_on(Payable) + shape.accounts_on(Receivable));
+        let (mut firms_in_lane, mut before, all) = (vec![0; lanes], 0, shapes.iter().map(work).sum::<usize>());
+        for shape in &shapes {
+            firms_in_lane[(before + work(shape) / 2) * lanes / all] += 1;
+            before += work(shape);
         }
         let firms = Span::new(firms_in_lane);
-        let books = segments(job, &firms, |firm| firm.shape.slots());
-        let sides: Vec<Side> = job.firms.iter().flat_map(|firm| firm.shape.sides()).collect();
-        let on_side = Sides::from_fn(|side| Selection::from_fn(books.inner(), |slot| sides[slot] == side));
-        Self { firms, books, on_side }
+        let slots = segments(&shapes, &firms, |shape| Side::BOTH.map(|side| shape.slots_on(side)));
+        let on_side = Sides::from_fn(|wanted| select(&shapes, &firms, |_, side, _| side == wanted));
+        Self { shapes, firms, slots, on_side }
     }
 
-    /// The slots of the firms that `keep` accepts, among all slots.
-    pub fn slots_of(&self, job: &Job, keep: impl Fn(&Participant) -> bool) -> Selection {
-        let kept: Vec<bool> =
-            job.firms.iter().flat_map(|firm| vec![keep(firm); firm.shape.slots()]).collect();
-        Selection::from_fn(self.books.inner(), |slot| kept[slot])
+    /// The slots for which `keep(book, side, place on that side)` holds.
+    pub fn select(&self, keep: impl Fn(usize, Side, usize) -> bool + Sync) -> Selection {
+        select(&self.shapes, &self.firms, keep)
+    }
+
+    /// Each side of each book in turn, with its shape.
+    pub fn sides(&self) -> impl Iterator<Item = (Shape, Side)> {
+        self.shapes.iter().flat_map(|&shape| Side::BOTH.map(|side| (shape, side)))
+    }
+
+    /// The accounts of one side, by firm.
+    pub fn accounts(&self, side: Side) -> Segments {
+        segments(&self.shapes, &self.firms, |shape| [shape.accounts_on(side)])
+    }
+
+    /// As many slots at the front of one side of each book as it has accounts there.
+    pub fn fronts(&self, wanted: Side) -> Selection {
+        self.select(|book, side, place| side == wanted && place < self.shapes[book].accounts_on(side))
+    }
+
+    /// The slots of one side, by firm.
+    pub fn slots_on(&self, side: Side) -> Segments {
+        segments(&self.shapes, &self.firms, |shape| [shape.slots_on(side)])
     }
 }
 
-/// One segment for each firm.
-pub fn segments(job: &Job, firms: &Span, len: impl Fn(&Participant) -> usize) -> Segments {
-    Segments::new(firms.ranges().into_iter().map(|lane| job.firms[lane].iter().map(&len).collect()).collect())
+fn segments<const N: usize>(shapes: &[Shape], firms: &Span, lengths: impl Fn(&Shape) -> [usize; N]) -> Segments {
+    Segments::new(firms.ranges().into_iter().map(|lane| shapes[lane].iter().flat_map(&lengths).collect()).collect())
+}
+
+fn select(shapes: &[Shape], firms: &Span, keep: impl Fn(usize, Side, usize) -> bool + Sync) -> Selection {
+    let keep = &keep;
+    let side = move |book: usize, side| (0..shapes[book].slots_on(side)).map(move |place| keep(book, side, place));
+    Selection::from_lanes(firms, |books| books.flat_map(move |book| side(book, Payable).chain(side(book, Receivable))))
 }

@@ -3,7 +3,9 @@
 //! It finds whole-cent setoffs, each within its invoice, that balance at every firm and have the
 //! largest sum: a maximum circulation. `stages.rs` lists the steps in order.
 
+mod accounts;
 mod books;
+mod catch_up;
 mod certificate;
 mod cost;
 mod fallback;

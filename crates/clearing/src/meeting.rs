@@ -9,14 +9,18 @@ use serde::{Deserialize, Serialize};
 use crate::sort::Sort;
 use crate::vault::Vault;
 
-/// Two of 2^25 different keys collide with probability 2^-31. That can only hide a pair of twins.
-const KEY_BITS: usize = 80;
-/// Records with different keys pass as twins with probability 2^-79 in all.
+/// Two of 2^25 different keys collide with probability 2^-23: once in 20,000 years of nights. It can
+/// keep one invoice out of that night's run, and do nothing else.
+const KEY_BITS: usize = 72;
+/// Records with different keys or terms pass as twins with probability 2^-71 in all.
 const CHECK_BITS: usize = 48;
+/// The sort looks at a record's party and key.
+const SORT_BITS: usize = 1 + KEY_BITS;
 const TABLE: &str = "shuffled records";
 
-/// A table of records. Two are twins if they alone have their key, their parties differ, and their
-/// terms are the same.
+/// A table of records. Two are twins if they have the same key and the same terms.
+///
+/// No two records of one party may have the same key, on any input: the sort would show the tie.
 pub struct Records {
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
@@ -60,13 +64,12 @@ impl Meeting {
                 .filter(|(_, coin)| coin & 1 == 1)
                 .fold(start.clone(), |sum, (bit, _)| sum ^ bit)
         };
-        // The position makes every key distinct, which the sort's secrecy needs.
-        let mut table = Int::positions(party.span()).bits().to_vec();
+        let mut table = vec![party.clone()];
         table.extend(key[..KEY_BITS].iter().map(&mut fingerprint));
         let zero = Bits::constant(party.span(), false);
         table.extend((0..CHECK_BITS).map(|i| fingerprint(terms.get(i).unwrap_or(&zero))));
-        table.push(party);
         table.extend(payload);
+        table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
         vault.put_rows(TABLE, machine.shuffle(table)?);
@@ -87,15 +90,11 @@ impl Meeting {
     ) -> Result<Option<Twins>, Abort> {
         let table = vault.rows(TABLE);
         let Some(order) = self.sort.sorted() else {
-            self.sort.advance(machine, &table, self.position_bits() + KEY_BITS)?;
+            self.sort.advance(machine, &table, SORT_BITS)?;
             return Ok(None);
         };
         vault.remove(TABLE);
         self.introduce(machine, &table, order, span).map(Some)
-    }
-
-    fn position_bits(&self) -> usize {
-        width_of(&(0..=self.records as i128 - 1))
     }
 
     fn introduce(
@@ -106,30 +105,23 @@ impl Meeting {
         span: &Span,
     ) -> Result<Twins, Abort> {
         let sorted = Span::even(machine.lanes(), self.records);
-        let key = self.position_bits()..self.position_bits() + KEY_BITS;
-        let (check, party) = (key.end..key.end + CHECK_BITS, key.end + CHECK_BITS);
-        let payload = party + 1..party + 1 + self.payload_bits;
-        // The last row is its own successor. It cannot be its own twin, and is no duplicate of itself.
-        let [this, next] = [0, 1].map(|ahead| {
-            table.pick(&sorted, payload.end, |i| order[(i + ahead).min(order.len() - 1)] as usize)
-        });
-        let has_next = Int::positions(&sorted).is_below(&Int::constant(&sorted, self.records as i128 - 1));
+        let payload = SORT_BITS + CHECK_BITS..SORT_BITS + CHECK_BITS + self.payload_bits;
+        let width = payload.end + width_of(&(0..=self.records as i128 - 1));
+        let row = |i: usize| order[i.min(order.len() - 1)] as usize;
+        let (this, next) = (table.pick(&sorted, width, row), table.pick(&sorted, payload.end, |i| row(i + 1)));
 
-        let same_key = has_next & !Bits::differ(&this[key.clone()], &next[key.clone()]);
-        let agree = (&this[party] ^ &next[party]) & !Bits::differ(&this[check.clone()], &next[check]);
-        let same_before = machine.regroup(std::slice::from_ref(&same_key), -1, &sorted)?.remove(0);
-        let same_after = machine.regroup(std::slice::from_ref(&same_key), 1, &sorted)?.remove(0);
-        let first_twin = same_key & agree & !(same_before | same_after);
+        // Party 0 sorts first, so no record can be the first of one pair and the second of another.
+        let first_twin = !&this[0] & &next[0] & !Bits::differ(&this[1..payload.start], &next[1..payload.start]);
 
         // XORing the difference of their payloads into both twins swaps them.
         let mut change: Vec<Bits> = payload.clone().map(|i| &first_twin & (&this[i] ^ &next[i])).collect();
         change.push(first_twin);
         drop(next);
         let from_before = machine.regroup(&change, -1, &sorted)?;
-        let own = this[payload].iter().cloned().chain([Bits::constant(&sorted, false)]);
+        let own = this[payload.clone()].iter().cloned().chain([Bits::constant(&sorted, false)]);
         let answer: Vec<Bits> =
             own.zip(change).zip(from_before).map(|((own, here), before)| own ^ here ^ before).collect();
-        let position = Int::unsigned(&this[..key.start]);
+        let position = Int::unsigned(&this[payload.end..]);
         drop(this);
 
         let mut payload = machine.scatter(&answer, &position, span)?;

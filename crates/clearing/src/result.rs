@@ -3,25 +3,16 @@
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
-use crate::graph::Graph;
 use crate::layout::{Layout, Sides};
 
-/// The setoff of every slot, and whether the flow was refused.
+/// The setoffs, and whether they were refused.
 ///
-/// This trusts nothing that the solver did. Unless every setoff is within both its slots' confirmed
-/// amounts and every firm balances, at full width, all setoffs are zero.
-pub fn checked_setoffs(
-    machine: &mut Machine,
-    layout: &Layout,
-    graph: &Graph,
-    flow: &Int,
-) -> Result<(Int, Bits), Abort> {
-    let flows: Sides<Int> = graph.share(machine, flow)?;
-    let too_much = graph.any(|side| graph.capacity(side).is_below(&flows[side]));
-    let refused = machine.any(&(too_much | graph.imbalance(&flows).is_nonzero()))?;
-    let setoffs = flows[Payable]
-        .expand(&layout.on_side[Payable])
-        .merge(&flows[Receivable].expand(&layout.on_side[Receivable]));
+/// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
+/// every firm balances, at full width, all setoffs are zero.
+pub fn check(machine: &mut Machine, layout: &Layout, confirmed: &Int, setoffs: &Int) -> Result<(Int, Bits), Abort> {
+    let sums = Sides::from_fn(|side| layout.slots_on(side).sum(&setoffs.compress(&layout.on_side[side])));
+    let unbalanced = (&sums[Payable] - &sums[Receivable]).is_nonzero();
+    let refused = machine.any(&unbalanced)? | machine.any(&confirmed.is_below(setoffs))?;
     Ok((setoffs.when(&!refused.fill(setoffs.span())), refused))
 }
 

@@ -1,10 +1,11 @@
 //! The whole computation, as a chain of short steps. Read this file first.
 
-use gridlock_book::Side::Payable;
+use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::books::{CatchUp, Slots};
+use crate::books::Reader;
+use crate::catch_up::CatchUp;
 use crate::certificate::{self, LEVEL_BITS};
 use crate::graph::Graph;
 use crate::layout::{Layout, Sides};
@@ -13,13 +14,15 @@ use crate::relaxation::{self, Direction, PRICE_BITS, Solution};
 use crate::schedule::{Schedule, WARM_PASSES_A_STEP, WEIGHT};
 use crate::vault::Vault;
 use crate::warm_start::Ascent;
-use crate::{Job, Mode, fallback, join, result};
+use crate::{Job, Mode, accounts, fallback, join, result};
 
 // The names of the secrets that outlive a step.
 pub const INPUT: &str = "input";
 pub const STATEMENTS: &str = "statements";
 pub const AUDIT: &str = "audit";
 const OPEN: &str = "open amounts";
+const CONFIRMED: &str = "confirmed";
+const ENDS_ACCOUNT: &str = "ends of accounts";
 const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
 const VELOCITY: &str = "velocities";
@@ -126,13 +129,13 @@ impl Step<'_, '_> {
 
     fn read(&mut self) -> Result<Stage, Abort> {
         let input = self.vault.rows(INPUT);
-        let open = Slots::current(&input, self.job, self.layout).open();
+        let open = Reader::current(&input, self.layout, self.job).open();
         self.vault.put(self.machine, &[(OPEN, &open)])?;
         Ok(match CatchUp::new(self.job, self.machine.lanes()) {
             Some(catch_up) => Stage::CatchUp(Meeting::convene(
                 self.machine,
                 self.vault,
-                catch_up.records(&input, self.job),
+                catch_up.records(&input),
             )?),
             None => Stage::Convene,
         })
@@ -140,7 +143,7 @@ impl Step<'_, '_> {
 
     fn catch_up(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
         let catch_up = CatchUp::new(self.job, self.machine.lanes()).expect("the job has not changed");
-        let Some(twins) = meeting.advance(self.machine, self.vault, &catch_up.records)? else {
+        let Some(twins) = meeting.advance(self.machine, self.vault, catch_up.span())? else {
             return Ok(Stage::CatchUp(meeting));
         };
         let open = self.open();
@@ -150,31 +153,33 @@ impl Step<'_, '_> {
     }
 
     fn convene(&mut self) -> Result<Stage, Abort> {
-        let slots = Slots::current(&self.vault.rows(INPUT), self.job, self.layout);
+        let names = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).names();
         self.vault.remove(INPUT);
-        let records = join::records(self.layout, slots, &self.open());
+        let (ends_account, account) = (Int::from(&names.ends_account), accounts::numbers(self.layout, &names.ends_account));
+        self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
+        self.vault.put(self.machine, &[(ENDS_ACCOUNT, &ends_account)])?;
+        let records = join::records(self.layout, names, &self.open(), &account);
         Ok(Stage::Join(Meeting::convene(self.machine, self.vault, records)?))
     }
 
     fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let Some(twins) = meeting.advance(self.machine, self.vault, self.layout.books.inner())? else {
+        let Some(twins) = meeting.advance(self.machine, self.vault, self.layout.slots.inner())? else {
             return Ok(Stage::Join(meeting));
         };
-        let confirmed = self.open().when(&twins.found);
-        let mates = join::mates(self.machine, self.layout, &twins)?;
-        for side in gridlock_book::Side::BOTH {
-            let capacity = confirmed.compress(&self.layout.on_side[side]);
-            self.vault.put(self.machine, &[(CAPACITY[side], &capacity), (MATES[side], &mates[side])])?;
-        }
+        self.vault.put(self.machine, &[(CONFIRMED, &Int::from(&twins.found))])?;
+        let (capacity, links) = accounts::merge(self.layout, &self.ends_account(), &self.confirmed(), &twins);
+        let mates = join::mates(self.machine, &links)?;
+        let parts = Side::BOTH.map(|side| [(CAPACITY[side], &capacity[side]), (MATES[side], &mates[side])]);
+        drop(links);
+        self.vault.put(self.machine, parts.as_flattened())?;
         Ok(Stage::WarmStart { pass: 0 })
     }
 
     fn graph(&mut self) -> Result<Graph, Abort> {
-        let sides = Sides::from_fn(|side| self.layout.on_side[side].chosen());
-        let capacity = Sides::from_fn(|side| self.vault.get(CAPACITY[side], sides[side]));
-        let span = join::mate_span(self.machine.lanes(), sides);
+        let capacity = Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
+        let span = join::mate_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
         let mates = Sides::from_fn(|side| self.vault.get(MATES[side], &span));
-        Graph::new(self.machine, self.job, self.layout, &capacity, &mates)
+        Graph::new(self.machine, self.layout, &capacity, &mates)
     }
 
     fn warm_start(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
@@ -279,8 +284,10 @@ impl Step<'_, '_> {
     }
 
     fn finish(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
-        let (best, open) = (self.best(graph), self.open());
-        let (setoffs, refused) = result::checked_setoffs(self.machine, self.layout, graph, &best)?;
+        let (best, open, confirmed) = (self.best(graph), self.open(), self.confirmed());
+        let (flow, capacity) = (graph.share(self.machine, &best)?, Sides::from_fn(|side| graph.capacity(side).clone()));
+        let setoffs = accounts::distribute(self.layout, &self.ends_account(), &confirmed, &capacity, &flow);
+        let (setoffs, refused) = result::check(self.machine, self.layout, &confirmed, &setoffs)?;
         let total = self.machine.total(&setoffs.compress(&self.layout.on_side[Payable]))?;
         let upper_bound = match ending.certified {
             Some(true) => self.machine.total(&best)?,
@@ -302,7 +309,16 @@ impl Step<'_, '_> {
     }
 
     fn open(&mut self) -> Int {
-        self.vault.get(OPEN, self.layout.books.inner())
+        self.vault.get(OPEN, self.layout.slots.inner())
+    }
+
+    /// The open amounts of the invoices that both sides confirmed, and zero for the rest.
+    fn confirmed(&mut self) -> Int {
+        self.open().when(&self.vault.get(CONFIRMED, self.layout.slots.inner()).bit(0))
+    }
+
+    fn ends_account(&mut self) -> Bits {
+        self.vault.get(ENDS_ACCOUNT, self.layout.slots.inner()).bit(0)
     }
 
     fn best(&mut self, graph: &Graph) -> Int {

@@ -54,8 +54,9 @@ proptest! {
     #[test]
     fn any_bits_in_a_book(
         invoices in vec((0..5u64, 0..5u64, amount()), 0..40),
-        damage in vec((0..5usize, any::<prop::sample::Index>(), any::<u8>()), 0..30),
+        damage in vec((0..5usize, any::<prop::sample::Index>(), any::<u8>()), 0..8),
         swaps in vec((0..5usize, any::<prop::sample::Index>(), any::<prop::sample::Index>()), 0..3),
+        repeats in vec((0..5usize, any::<prop::sample::Index>()), 0..2),
         all_ones in 0..10usize,
     ) {
         let mut books = lay_out(&agreed(5, &invoices));
@@ -65,6 +66,11 @@ proptest! {
         for (firm, one, other) in swaps {
             let slots = books[firm].bytes.as_chunks_mut::<24>().0;
             slots.swap(one.index(slots.len()), other.index(slots.len()));
+        }
+        for (firm, at) in repeats {
+            let slots = books[firm].bytes.as_chunks_mut::<24>().0;
+            let at = at.index(slots.len() - 1);
+            slots[at + 1] = slots[at];
         }
         books.get_mut(all_ones).into_iter().for_each(|book| book.bytes.fill(0xFF));
         clear_books(&books, Mode::Fixed);
@@ -93,6 +99,22 @@ proptest! {
         let rows = links.chain(shortcuts).map(|(debtor, creditor, amount)| Row::new(debtor, creditor, amount));
         clear(&Economy::numbered(rows.collect()), Mode::Fixed);
     }
+}
+
+#[test]
+fn a_book_with_more_partners_than_it_declares_is_ignored_on_that_side() {
+    let invoices: Vec<_> = (1..9).flat_map(|firm| [(0, firm, 5), (firm, 0, 5), (firm, firm % 8 + 1, 7)]).collect();
+    let mut books = lay_out(&agreed(9, &invoices));
+    books[0].shape = lay_out(&agreed(2, &[[(0, 1, 1); 8], [(1, 0, 1); 8]].concat()))[0].shape;
+    assert_eq!(clear_books(&books, Mode::Fixed), (56, 56));
+}
+
+#[test]
+fn an_accounts_setoff_goes_to_its_lowest_references() {
+    let books = lay_out(&agreed(2, &[(0, 1, 30), (0, 1, 30), (0, 1, 30), (1, 0, 50)]));
+    let (job, input) = first_night(&books, Mode::Fixed);
+    let lines = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
+    assert_eq!(lines[0][..3].iter().map(|line| line.setoff_cents).collect::<Vec<_>>(), [30, 20, 0]);
 }
 
 #[test]

@@ -54,7 +54,16 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
     let mut by_key: HashMap<_, Vec<(Side, Line)>> = HashMap::new();
     for (owner, (book, lines)) in (0..).zip(books.iter().zip(lines)) {
         let mut net = 0i128;
-        for (entry, line) in read_book(book.shape, &book.bytes).unwrap().iter().zip(lines) {
+        let entries = read_book(book.shape, &book.bytes).unwrap();
+        let well_formed = Side::BOTH.map(|side| {
+            let names: Vec<_> = entries.iter().filter(|entry| entry.side == side).map(|entry| (entry.counterparty, entry.reference)).collect();
+            names.is_sorted_by(|a, b| a < b) && names.chunk_by(|a, b| a.0 == b.0).count() <= book.shape.accounts_on(side)
+        });
+        for (entry, line) in entries.iter().zip(lines) {
+            if !well_formed[entry.side as usize] {
+                assert_eq!(line.setoff_cents, 0, "a malformed side was set off");
+                continue;
+            }
             let (other, setoff) = (entry.counterparty.0, i128::from(line.setoff_cents));
             let (debtor, creditor, signed) =
                 if entry.side == Side::Payable { (owner, other, setoff) } else { (other, owner, -setoff) };
