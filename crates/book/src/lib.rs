@@ -173,7 +173,8 @@ impl Book {
             }
             let partners = sorted.chunk_by(|a, b| a.0 == b.0).count();
             book.shape.slots[side as usize] = slots as u32;
-            book.shape.accounts[side as usize] = if padding.hide_partners { slots } else { padded(partners) } as u32;
+            book.shape.accounts[side as usize] =
+                if padding.hide_partners { slots } else { padded(partners) } as u32;
 
             for &(counterparty, reference, entry) in &sorted {
                 book.slot_of[entry] = (book.bytes.len() / (8 * BOOK_SLOT_WORDS)) as u32;
@@ -181,7 +182,8 @@ impl Book {
             }
             // Padding joins the last account, so that it needs none of its own.
             let last = sorted.last().map_or(FirmTag(0), |last| last.0);
-            (sorted.len()..slots).for_each(|serial| book.push(last, ReferenceTag::unmatchable(side, serial), 0));
+            (sorted.len()..slots)
+                .for_each(|serial| book.push(last, ReferenceTag::unmatchable(side, serial), 0));
         }
         Ok(book)
     }
@@ -195,10 +197,14 @@ impl Book {
 fn sorted_side(entries: &[Entry], side: Side) -> Vec<(FirmTag, ReferenceTag, usize)> {
     let on_side = entries.iter().enumerate().filter(|(_, entry)| entry.side == side);
     let real = |reference: ReferenceTag| ReferenceTag(reference.0 & u64::MAX >> 1);
-    let mut sorted: Vec<_> = on_side.map(|(i, entry)| (entry.counterparty, real(entry.reference), i)).collect();
+    let mut sorted: Vec<_> =
+        on_side.map(|(i, entry)| (entry.counterparty, real(entry.reference), i)).collect();
     sorted.sort_unstable();
     let repeats = sorted.chunk_by_mut(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|same| same.len() > 1);
-    repeats.flatten().enumerate().for_each(|(serial, repeat)| repeat.1 = ReferenceTag::unmatchable(side, serial));
+    repeats
+        .flatten()
+        .enumerate()
+        .for_each(|(serial, repeat)| repeat.1 = ReferenceTag::unmatchable(side, serial));
     sorted.sort_unstable();
     sorted
 }

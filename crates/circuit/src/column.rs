@@ -132,7 +132,9 @@ impl Column {
         for plane in 0..from.planes {
             let (source, target) = (from.plane(plane), self.plane_mut(plane));
             let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
-            let few = |at: usize, count: usize| ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1);
+            let few = |at: usize, count: usize| {
+                ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1)
+            };
             if head > 0 {
                 target[at / 64] |= few(range.start, head) << (at % 64);
             }

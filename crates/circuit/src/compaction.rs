@@ -30,12 +30,16 @@ impl Compaction {
 
     /// The chosen values at the front of each segment, and zeros behind them.
     pub fn gather(&self, values: &Int) -> Int {
-        values.when(&self.chosen).moved(|bit| self.stages.iter().fold(bit.clone(), |bit, (shift, moves)| advance(shift, moves, &bit)))
+        values.when(&self.chosen).moved(|bit| {
+            self.stages.iter().fold(bit.clone(), |bit, (shift, moves)| advance(shift, moves, &bit))
+        })
     }
 
     /// Undoes [`Compaction::gather`]. The values behind the front must be zero.
     pub fn scatter(&self, values: &Int) -> Int {
-        let retreat = |bit: Bits, (shift, moves): &(Shift, Bits)| carry(shift, &(bit.compress(&shift.early) & moves), &bit);
+        let retreat = |bit: Bits, (shift, moves): &(Shift, Bits)| {
+            carry(shift, &(bit.compress(&shift.early) & moves), &bit)
+        };
         values.moved(|bit| self.stages.iter().rfold(bit.clone(), retreat))
     }
 }

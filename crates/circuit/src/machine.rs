@@ -277,6 +277,10 @@ fn cut(column: &Column, offset: isize, span: &Span) -> Arc<[Column]> {
 }
 
 fn split(columns: Vec<Column>, offset: isize, span: &Span) -> Vec<Bits> {
-    let table: Vec<_> = columns.into_par_iter().with_min_len(grain(span.len())).map(|column| cut(&column, offset, span)).collect();
+    let table: Vec<_> = columns
+        .into_par_iter()
+        .with_min_len(grain(span.len()))
+        .map(|column| cut(&column, offset, span))
+        .collect();
     table.into_iter().map(|pieces| Bits::known(span, false, pieces)).collect()
 }

@@ -26,8 +26,12 @@ impl Rows {
         let (planes, rows, row_words) = (table[0].planes(), table[0].len(), table.len().div_ceil(64));
         let mut column = Column::zeros(planes, 64 * row_words * rows);
         for plane in 0..planes {
-            column.plane_mut(plane).par_chunks_mut(BATCH_ROWS * row_words).with_min_len(64).enumerate().for_each(
-                |(batch, out)| {
+            column
+                .plane_mut(plane)
+                .par_chunks_mut(BATCH_ROWS * row_words)
+                .with_min_len(64)
+                .enumerate()
+                .for_each(|(batch, out)| {
                     let mut words = vec![0u64; out.len() / row_words];
                     let range = batch * BATCH_ROWS / 64..(batch * BATCH_ROWS + words.len()).div_ceil(64);
                     for (word, group) in table.chunks(64).enumerate() {
@@ -36,8 +40,7 @@ impl Rows {
                         to_rows(&sources, &mut words);
                         out.chunks_mut(row_words).zip(&words).for_each(|(row, &value)| row[word] = value);
                     }
-                },
-            );
+                });
         }
         Self { column, row_words }
     }

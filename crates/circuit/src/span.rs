@@ -69,7 +69,10 @@ impl Selection {
     }
 
     /// A selection whose mask in each lane is made from that lane's positions in some other span.
-    pub fn from_lanes<I: Iterator<Item = bool>>(span: &Span, mask: impl Fn(Range<usize>) -> I + Sync) -> Self {
+    pub fn from_lanes<I: Iterator<Item = bool>>(
+        span: &Span,
+        mask: impl Fn(Range<usize>) -> I + Sync,
+    ) -> Self {
         Self::from_masks(span.ranges().into_par_iter().map(|positions| mask(positions).collect()).collect())
     }
 

@@ -23,7 +23,12 @@ pub fn numbers(layout: &Layout, ends_account: &Bits) -> Int {
 }
 
 /// Each account's confirmed sum, and its link to the counterparty's account.
-pub fn merge(layout: &Layout, ends_account: &Bits, confirmed: &Int, twins: &Twins) -> (Sides<Int>, Sides<Link>) {
+pub fn merge(
+    layout: &Layout,
+    ends_account: &Bits,
+    confirmed: &Int,
+    twins: &Twins,
+) -> (Sides<Int>, Sides<Link>) {
     let (slots, compaction) = (&layout.slots, Compaction::new(&layout.slots, ends_account));
     let zero = Int::constant(slots.outer(), 0);
     let (before, sums) = slots.prefix_sums(&zero, confirmed);
@@ -31,7 +36,8 @@ pub fn merge(layout: &Layout, ends_account: &Bits, confirmed: &Int, twins: &Twin
 
     // The latest word on the account: a confirmed slot's link, or no link at the account's start.
     let speaks = &twins.found | slots.shift(1).later(ends_account);
-    let word = Int::unsigned(&[std::slice::from_ref(&twins.found), &twins.payload].concat()).when(&twins.found);
+    let word =
+        Int::unsigned(&[std::slice::from_ref(&twins.found), &twins.payload].concat()).when(&twins.found);
     let word = Int::unsigned(&[&[speaks], word.bits()].concat());
     let latest = |earlier: &Int, later: &Int| Int::choose(&later.bit(0), later, earlier);
     let links = compaction.gather(&(&latest(&slots.scan(&zero, &word, latest), &word) >> 1));
@@ -50,7 +56,13 @@ pub fn merge(layout: &Layout, ends_account: &Bits, confirmed: &Int, twins: &Twin
 
 /// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
 /// firms list the same invoices in the same order, so both arrive at the same setoffs.
-pub fn distribute(layout: &Layout, ends_account: &Bits, confirmed: &Int, capacity: &Sides<Int>, flow: &Sides<Int>) -> Int {
+pub fn distribute(
+    layout: &Layout,
+    ends_account: &Bits,
+    confirmed: &Int,
+    capacity: &Sides<Int>,
+    flow: &Sides<Int>,
+) -> Int {
     // A slot is set off as far as the running sum of its side stays below its account's waterline.
     let changes = Sides::from_fn(|side: Side| {
         let accounts = layout.accounts(side);

@@ -53,7 +53,9 @@ pub struct Names {
 
 impl<'a> Reader<'a> {
     pub fn new(input: &'a Rows, layout: &'a Layout, books: Vec<Place>) -> Self {
-        let slots = (0..).zip(&books).flat_map(|(book, place)| (0..place.shape.slots() as u32).map(move |slot| (book, slot)));
+        let slots = (0..)
+            .zip(&books)
+            .flat_map(|(book, place)| (0..place.shape.slots() as u32).map(move |slot| (book, slot)));
         Self { input, layout, slots: slots.collect(), books }
     }
 
@@ -76,22 +78,29 @@ impl<'a> Reader<'a> {
 
     pub fn names(&self) -> Names {
         let (sides, next) = (&self.layout.slots, self.layout.slots.shift(1));
-        let [counterparty, reference] = [0, 1].map(|word| self.pick(64, |book, slot| book.book + slot * BOOK_SLOT_WORDS + word));
+        let [counterparty, reference] =
+            [0, 1].map(|word| self.pick(64, |book, slot| book.book + slot * BOOK_SLOT_WORDS + word));
 
         let name = Int::unsigned(&counterparty);
         let (this, following) = (name.compress(&next.early), name.compress(&next.late));
         let changes = Bits::differ(this.bits(), following.bits());
         let number = Int::unsigned(&reference);
-        let ascends = changes.choose(&this.is_below(&following), &number.compress(&next.early).is_below(&number.compress(&next.late)));
+        let ascends = changes.choose(
+            &this.is_below(&following),
+            &number.compress(&next.early).is_below(&number.compress(&next.late)),
+        );
         let ends_account = !(!changes).expand(&next.early);
 
-        let allowed: Vec<i64> = self.layout.sides().map(|(shape, side)| shape.accounts_on(side) as i64).collect();
+        let allowed: Vec<i64> =
+            self.layout.sides().map(|(shape, side)| shape.accounts_on(side) as i64).collect();
         let allowed = Int::public(sides.outer(), 0..=sides.longest() as i128, |side| allowed[side]);
-        let malformed = sides.any(&(!ascends).expand(&next.early)) | allowed.is_below(&sides.sum(&Int::from(&ends_account)));
+        let malformed = sides.any(&(!ascends).expand(&next.early))
+            | allowed.is_below(&sides.sum(&Int::from(&ends_account)));
         let serial = Int::public(sides.inner(), 0..=sides.inner().len() as i128, |slot| slot as i64 + 1);
 
         let books = &self.books;
-        let owner = sides.spread(&Int::public(sides.outer(), 0..=u64::MAX.into(), |side| books[side / 2].owner.0 as i64));
+        let owner = sides
+            .spread(&Int::public(sides.outer(), 0..=u64::MAX.into(), |side| books[side / 2].owner.0 as i64));
         Names {
             owner: owner.bits().to_vec(),
             is_receivable: Bits::marking(&self.layout.on_side[Side::Receivable]),
@@ -112,6 +121,8 @@ impl<'a> Reader<'a> {
 
     fn pick(&self, width: usize, word: impl Fn(&Place, usize) -> usize + Sync) -> Vec<Bits> {
         let (books, slots) = (&self.books, &self.slots);
-        self.input.pick(self.layout.slots.inner(), width, |i| word(&books[slots[i].0 as usize], slots[i].1 as usize))
+        self.input.pick(self.layout.slots.inner(), width, |i| {
+            word(&books[slots[i].0 as usize], slots[i].1 as usize)
+        })
     }
 }

@@ -42,9 +42,18 @@ impl CatchUp {
         let (books, sides) = (&self.books, &self.layout.slots);
         let reader = Reader::new(input, &self.layout, books.iter().map(|&(place, _)| place).collect());
         let names = reader.names();
-        let turn = sides.spread(&Int::public(sides.outer(), 0..=self.turns as i128, |side| books[side / 2].1 as i64));
+        let turn = sides
+            .spread(&Int::public(sides.outer(), 0..=self.turns as i128, |side| books[side / 2].1 as i64));
         Records {
-            key: [&names.reference[..], &names.counterparty, &names.owner, &names.spoiler, &[names.is_receivable], turn.bits()].concat(),
+            key: [
+                &names.reference[..],
+                &names.counterparty,
+                &names.owner,
+                &names.spoiler,
+                &[names.is_receivable],
+                turn.bits(),
+            ]
+            .concat(),
             party: Bits::marking(&self.layout.select(|book, _, _| book >= books.len() / 2)),
             terms: Vec::new(),
             payload: reader.setoff().bits().to_vec(),
@@ -52,7 +61,14 @@ impl CatchUp {
     }
 
     /// Takes the setoffs that were found from the open amounts. None goes below zero.
-    pub fn subtract(&self, machine: &mut Machine, job: &Job, layout: &Layout, twins: &Twins, mut open: Int) -> Result<Int, Abort> {
+    pub fn subtract(
+        &self,
+        machine: &mut Machine,
+        job: &Job,
+        layout: &Layout,
+        twins: &Twins,
+        mut open: Int,
+    ) -> Result<Int, Abort> {
         let mut start = 0;
         for turn in 0..self.turns {
             let slots = layout.select(|firm, _, _| turn < job.firms[firm].missed().len());

@@ -22,7 +22,10 @@ impl Job {
 
     pub(crate) fn is_valid(&self) -> bool {
         self.firms.is_sorted_by(|a, b| a.tag < b.tag)
-            && self.firms.iter().all(|firm| firm.shape.is_valid() && firm.missed().iter().all(Shape::is_valid))
+            && self
+                .firms
+                .iter()
+                .all(|firm| firm.shape.is_valid() && firm.missed().iter().all(Shape::is_valid))
             && self.firms.iter().map(Participant::input_bytes).sum::<usize>() / 8 < u32::MAX as usize
     }
 }

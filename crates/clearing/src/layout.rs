@@ -6,7 +6,6 @@ use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
 
-
 /// One thing for the payable side and one for the receivable side.
 #[derive(Clone)]
 pub struct Sides<T>(pub [T; 2]);
@@ -52,8 +51,10 @@ pub struct Layout {
 impl Layout {
     pub fn new(shapes: Vec<Shape>, lanes: usize) -> Self {
         // Most of the work is done on accounts.
-        let work = |shape: &Shape| shape.slots() + 8 * (shape.accounts_on(Payable) + shape.accounts_on(Receivable));
-        let (mut firms_in_lane, mut before, all) = (vec![0; lanes], 0, shapes.iter().map(work).sum::<usize>());
+        let work =
+            |shape: &Shape| shape.slots() + 8 * (shape.accounts_on(Payable) + shape.accounts_on(Receivable));
+        let (mut firms_in_lane, mut before, all) =
+            (vec![0; lanes], 0, shapes.iter().map(work).sum::<usize>());
         for shape in &shapes {
             firms_in_lane[(before + work(shape) / 2) * lanes / all] += 1;
             before += work(shape);
@@ -90,12 +91,21 @@ impl Layout {
     }
 }
 
-fn segments<const N: usize>(shapes: &[Shape], firms: &Span, lengths: impl Fn(&Shape) -> [usize; N]) -> Segments {
-    Segments::new(firms.ranges().into_iter().map(|lane| shapes[lane].iter().flat_map(&lengths).collect()).collect())
+fn segments<const N: usize>(
+    shapes: &[Shape],
+    firms: &Span,
+    lengths: impl Fn(&Shape) -> [usize; N],
+) -> Segments {
+    Segments::new(
+        firms.ranges().into_iter().map(|lane| shapes[lane].iter().flat_map(&lengths).collect()).collect(),
+    )
 }
 
 fn select(shapes: &[Shape], firms: &Span, keep: impl Fn(usize, Side, usize) -> bool + Sync) -> Selection {
     let keep = &keep;
-    let side = move |book: usize, side| (0..shapes[book].slots_on(side)).map(move |place| keep(book, side, place));
-    Selection::from_lanes(firms, |books| books.flat_map(move |book| side(book, Payable).chain(side(book, Receivable))))
+    let side =
+        move |book: usize, side| (0..shapes[book].slots_on(side)).map(move |place| keep(book, side, place));
+    Selection::from_lanes(firms, |books| {
+        books.flat_map(move |book| side(book, Payable).chain(side(book, Receivable)))
+    })
 }

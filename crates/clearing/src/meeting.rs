@@ -108,10 +108,12 @@ impl Meeting {
         let payload = SORT_BITS + CHECK_BITS..SORT_BITS + CHECK_BITS + self.payload_bits;
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
         let row = |i: usize| order[i.min(order.len() - 1)] as usize;
-        let (this, next) = (table.pick(&sorted, width, row), table.pick(&sorted, payload.end, |i| row(i + 1)));
+        let (this, next) =
+            (table.pick(&sorted, width, row), table.pick(&sorted, payload.end, |i| row(i + 1)));
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
-        let first_twin = !&this[0] & &next[0] & !Bits::differ(&this[1..payload.start], &next[1..payload.start]);
+        let first_twin =
+            !&this[0] & &next[0] & !Bits::differ(&this[1..payload.start], &next[1..payload.start]);
 
         // XORing the difference of their payloads into both twins swaps them.
         let mut change: Vec<Bits> = payload.clone().map(|i| &first_twin & (&this[i] ^ &next[i])).collect();

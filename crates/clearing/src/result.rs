@@ -9,7 +9,12 @@ use crate::layout::{Layout, Sides};
 ///
 /// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
 /// every firm balances, at full width, all setoffs are zero.
-pub fn check(machine: &mut Machine, layout: &Layout, confirmed: &Int, setoffs: &Int) -> Result<(Int, Bits), Abort> {
+pub fn check(
+    machine: &mut Machine,
+    layout: &Layout,
+    confirmed: &Int,
+    setoffs: &Int,
+) -> Result<(Int, Bits), Abort> {
     let sums = Sides::from_fn(|side| layout.slots_on(side).sum(&setoffs.compress(&layout.on_side[side])));
     let unbalanced = (&sums[Payable] - &sums[Receivable]).is_nonzero();
     let refused = machine.any(&unbalanced)? | machine.any(&confirmed.is_below(setoffs))?;

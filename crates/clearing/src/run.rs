@@ -96,7 +96,9 @@ impl Run {
     pub fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         let stage = self.stage.take().ok_or(Error::Failed)?;
         let (phase, machine) = (stage.phase(), &mut Machine::new(backend)?);
-        let layout = self.layout.get_or_insert_with(|| Layout::new(self.job.firms.iter().map(|firm| firm.shape).collect(), machine.lanes()));
+        let layout = self.layout.get_or_insert_with(|| {
+            Layout::new(self.job.firms.iter().map(|firm| firm.shape).collect(), machine.lanes())
+        });
         self.vault.step += 1;
         let mut step =
             Step { machine, job: &self.job, schedule: &self.schedule, layout, vault: &mut self.vault };

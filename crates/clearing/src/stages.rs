@@ -132,11 +132,9 @@ impl Step<'_, '_> {
         let open = Reader::current(&input, self.layout, self.job).open();
         self.vault.put(self.machine, &[(OPEN, &open)])?;
         Ok(match CatchUp::new(self.job, self.machine.lanes()) {
-            Some(catch_up) => Stage::CatchUp(Meeting::convene(
-                self.machine,
-                self.vault,
-                catch_up.records(&input),
-            )?),
+            Some(catch_up) => {
+                Stage::CatchUp(Meeting::convene(self.machine, self.vault, catch_up.records(&input))?)
+            }
             None => Stage::Convene,
         })
     }
@@ -155,7 +153,8 @@ impl Step<'_, '_> {
     fn convene(&mut self) -> Result<Stage, Abort> {
         let names = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).names();
         self.vault.remove(INPUT);
-        let (ends_account, account) = (Int::from(&names.ends_account), accounts::numbers(self.layout, &names.ends_account));
+        let (ends_account, account) =
+            (Int::from(&names.ends_account), accounts::numbers(self.layout, &names.ends_account));
         self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
         self.vault.put(self.machine, &[(ENDS_ACCOUNT, &ends_account)])?;
         let records = join::records(self.layout, names, &self.open(), &account);
@@ -176,7 +175,8 @@ impl Step<'_, '_> {
     }
 
     fn graph(&mut self) -> Result<Graph, Abort> {
-        let capacity = Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
+        let capacity =
+            Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
         let span = join::mate_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
         let mates = Sides::from_fn(|side| self.vault.get(MATES[side], &span));
         Graph::new(self.machine, self.layout, &capacity, &mates)
@@ -285,7 +285,8 @@ impl Step<'_, '_> {
 
     fn finish(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
         let (best, open, confirmed) = (self.best(graph), self.open(), self.confirmed());
-        let (flow, capacity) = (graph.share(self.machine, &best)?, Sides::from_fn(|side| graph.capacity(side).clone()));
+        let (flow, capacity) =
+            (graph.share(self.machine, &best)?, Sides::from_fn(|side| graph.capacity(side).clone()));
         let setoffs = accounts::distribute(self.layout, &self.ends_account(), &confirmed, &capacity, &flow);
         let (setoffs, refused) = result::check(self.machine, self.layout, &confirmed, &setoffs)?;
         let total = self.machine.total(&setoffs.compress(&self.layout.on_side[Payable]))?;

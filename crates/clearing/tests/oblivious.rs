@@ -118,7 +118,8 @@ fn economies_of_one_shape_make_the_same_calls() {
 /// as likely for padding, for twins, and for hostile books in which every slot is the same.
 #[test]
 fn the_sorts_outcomes_are_those_of_a_random_order() {
-    let [empty, twins] = [vec![], vec![(0, 1, 5), (1, 0, 5)]].map(|invoices| first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed));
+    let [empty, twins] = [vec![], vec![(0, 1, 5), (1, 0, 5)]]
+        .map(|invoices| first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed));
     let all_the_same = (empty.0.clone(), vec![7; empty.1.len()]);
     for (job, input) in [empty, twins, all_the_same] {
         let mut seen = BTreeMap::new();

@@ -103,7 +103,8 @@ proptest! {
 
 #[test]
 fn a_book_with_more_partners_than_it_declares_is_ignored_on_that_side() {
-    let invoices: Vec<_> = (1..9).flat_map(|firm| [(0, firm, 5), (firm, 0, 5), (firm, firm % 8 + 1, 7)]).collect();
+    let invoices: Vec<_> =
+        (1..9).flat_map(|firm| [(0, firm, 5), (firm, 0, 5), (firm, firm % 8 + 1, 7)]).collect();
     let mut books = lay_out(&agreed(9, &invoices));
     books[0].shape = lay_out(&agreed(2, &[[(0, 1, 1); 8], [(1, 0, 1); 8]].concat()))[0].shape;
     assert_eq!(clear_books(&books, Mode::Fixed), (56, 56));

@@ -56,8 +56,13 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
         let mut net = 0i128;
         let entries = read_book(book.shape, &book.bytes).unwrap();
         let well_formed = Side::BOTH.map(|side| {
-            let names: Vec<_> = entries.iter().filter(|entry| entry.side == side).map(|entry| (entry.counterparty, entry.reference)).collect();
-            names.is_sorted_by(|a, b| a < b) && names.chunk_by(|a, b| a.0 == b.0).count() <= book.shape.accounts_on(side)
+            let names: Vec<_> = entries
+                .iter()
+                .filter(|entry| entry.side == side)
+                .map(|entry| (entry.counterparty, entry.reference))
+                .collect();
+            names.is_sorted_by(|a, b| a < b)
+                && names.chunk_by(|a, b| a.0 == b.0).count() <= book.shape.accounts_on(side)
         });
         for (entry, line) in entries.iter().zip(lines) {
             if !well_formed[entry.side as usize] {
