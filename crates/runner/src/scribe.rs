@@ -45,12 +45,14 @@ impl<'a> Scribe<'a> {
 
     pub fn run(mut self, queue: Receiver<Work>) -> Result<(), Complaint> {
         for work in queue {
-            let mut pin = self.office.cx.store.pin();
+            let (began, mut pin) = (Instant::now(), self.office.cx.store.pin());
             let vote = self.write(work, &mut pin).map_err(|error| {
                 tracing::error!(%error, "cannot store what the committee has sealed");
                 self.office.local_fault()
             })?;
+            let stored_in = began.elapsed();
             self.vouch(vote)?;
+            tracing::debug!(?stored_in, logged_in = ?began.elapsed(), "vouched");
             self.next_number += 1;
         }
         Ok(())

@@ -134,6 +134,7 @@ impl Computer<'_> {
     fn seal_result(mut self, run: Run) -> Result<results::Sealed, Complaint> {
         let Office { cx, active, attempt, books, .. } = self.office;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
+        tracing::info!(and_gates, layers, "sealing the result");
         let output = run.finish();
         let release_keys = keys::deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
         let audit_keys = keys::deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;

@@ -75,6 +75,7 @@ fn take_part(
     let books = load(cx, active.run, books)?;
     let (start, sealed) = get_ready(cx, state, active, books)?;
     cx.report.set_obstacle(None);
+    tracing::info!(run = %active.run, round = active.round, took = ?began.elapsed(), "ready");
     // The nonce lives in this call alone, so it seats us once at most.
     let nonce = *Seed::random().expose();
     let seated = answer_roll_call(cx, active, nonce, began.elapsed());
