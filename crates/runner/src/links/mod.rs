@@ -7,6 +7,8 @@ mod channel;
 mod meter;
 mod port;
 mod pulse;
+#[cfg(feature = "testing")]
+pub(crate) mod shared;
 #[cfg(test)]
 mod tests;
 mod transport;
