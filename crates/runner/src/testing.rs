@@ -94,13 +94,7 @@ pub fn with_member<T>(
 ) -> io::Result<T> {
     let (port, meter) = (Port::new(charter, &key(me), listener)?, Arc::new(Meter::default()));
     let links = connect(&port, members, tuning.channels(), &meter)?;
-    let transport: Arc<dyn Transport> = if std::env::var_os("GRIDLOCK_SHARED_LINKS").is_some() {
-        let (up, down) = (links.control, links.lanes.first());
-        Arc::new(crate::links::shared::Shared::new(me, up, down, tuning.channels(), meter.clone()))
-    } else {
-        Arc::new(links.lanes)
-    };
-    let member = Member::new(me, seating(members), &[0; 32], tuning, transport);
+    let member = Member::new(me, seating(members), &[0; 32], tuning, Arc::new(links.lanes));
     Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
 }
 

@@ -51,11 +51,6 @@ impl Channel {
         Self { ends, messages_sent: meter.message_counter(), meter, scratch: vec![0; READ_BYTES] }
     }
 
-    #[cfg(feature = "testing")]
-    pub(super) fn into_wires(self) -> impl Iterator<Item = (ServerId, Wire)> {
-        self.ends.into_iter().map(|end| (end.peer, end.wire))
-    }
-
     pub fn peers(&self) -> Vec<ServerId> {
         self.ends.iter().map(|end| end.peer).collect()
     }

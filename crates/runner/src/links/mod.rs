@@ -7,8 +7,6 @@ mod channel;
 mod meter;
 mod port;
 mod pulse;
-#[cfg(feature = "testing")]
-pub(crate) mod shared;
 #[cfg(test)]
 mod tests;
 mod transport;

@@ -16,11 +16,6 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    #[cfg(feature = "testing")]
-    pub fn first(self) -> Channel {
-        self.channels.into_inner().remove(0).expect("not yet taken")
-    }
-
     pub(super) fn new(channels: Vec<Channel>, meter: Arc<Meter>) -> Self {
         Self { channels: Mutex::new(channels.into_iter().map(Some).collect()), meter }
     }

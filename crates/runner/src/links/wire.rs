@@ -154,7 +154,7 @@ impl Wire {
         }
     }
 
-    pub(super) fn wait(&self, event: PollFlags, deadline: Instant) -> io::Result<()> {
+    fn wait(&self, event: PollFlags, deadline: Instant) -> io::Result<()> {
         let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
         wait_for_any(&mut [PollFd::new(&*self.socket, event)], left)
     }
