@@ -56,7 +56,8 @@ Client certificates would do the same, but allow only one firm on a connection, 
 
 A deposit needs none of this. Its header is signed once for all seven, a server lacks five of the seeds that another
 expects, and the sequence number makes an old book worthless. A sequence number may jump by 2^20 at most: otherwise a
-thief's last act could be to use the largest one.
+thief's last act could be to use the largest one. For a like reason a new key gets a new allowance of books for the open
+run, or the thief's last book could not be replaced in time.
 
 ## One firm must not exhaust a server
 

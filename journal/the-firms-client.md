@@ -52,12 +52,16 @@ means: 100 may be the invoice as issued, of which 30 was set off, or what is lef
 Totals, and not each night's figure, because statements are erased. A statement gives what was open as well as what was set
 off, and the annex gives the total when the book was sent, so the last statement of a book makes up for all before it. If
 even that is gone the client refuses those invoices, since any amount would be a guess. With the subtraction taken out,
-7 of the 10 tests in `tests/client/nights.rs` fail.
+7 of the first 10 tests in `tests/client/nights.rs` failed.
 
 **A wrong first version** read setoffs by the rows of the annex. A thief of the key, or merely other software, could then
 send a book with a rubbish annex, and the firm's client would stop at it for ever, or with an empty one, and its setoffs
 would be neither shown nor counted. Found by rereading it with a stolen key in mind. The accounting now works on the slots
 themselves, and the annex only adds names.
+
+**It also refused too much.** A firm that sent a book during a run and then stayed away until that run's statement was
+erased was told that its invoices were lost, though the servers had bridged that run and later statements showed it. Found
+by working through the cases by hand, and confirmed by a test before the fix.
 
 ## Two leaks that were not made
 

@@ -1,13 +1,15 @@
 //! Turning the list into a book that offers no cent twice, and saving it.
 
+use std::collections::HashSet;
+
 use gridlock_book::{Book, Entry};
-use gridlock_charter::{Account, Receipt, Refusal, RunId, Saved};
+use gridlock_charter::{Account, Admission, Receipt, Refusal, RunId, Saved};
 
 use super::Firm;
 use crate::{
-    Draft, Error, Listed, SealedBook,
+    Basis, Draft, Error, Listed, SealedBook,
     annex::{self, OpenBook, Row},
-    history::History,
+    history::{History, key},
 };
 
 /// How often a book is made anew because a run was published, or another book saved, meanwhile.
@@ -78,13 +80,23 @@ impl Firm {
         let (limits, here) = (self.charter().limits(), self.runs()?);
         let last_erased =
             account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
-        for (i, Saved { admission, .. }) in receipts.iter().enumerate() {
+        let mut successor: Option<&Admission> = None;
+        for Saved { admission, .. } in receipts.iter().rev() {
             let expires = admission.run.0 + u64::from(limits.book_expiry_runs);
-            let end = receipts.get(i + 1).map_or(expires, |next| next.admission.run.0.min(expires));
-            let last = RunId(end - 1);
-            if admission.run <= last && last.0 <= last_erased && !here.contains(&last) {
-                history.add_loss(last, OpenBook::of(&self.directory.book(admission.book)?)?.slots);
+            let last = RunId(successor.map_or(expires, |next| next.run.0.min(expires)) - 1);
+            if last < admission.run {
+                continue;
             }
+            if last.0 <= last_erased && !here.contains(&last) {
+                // The servers took that run's setoffs off the next book, whose statements so include them.
+                let next =
+                    successor.map(|next| OpenBook::of(&self.directory.book(next.book)?)).transpose()?;
+                let bridged = next.filter(|next| next.basis < Basis::AfterRun(last));
+                let carried: HashSet<_> = bridged.iter().flat_map(|next| &next.slots).map(key).collect();
+                let slots = OpenBook::of(&self.directory.book(admission.book)?)?.slots;
+                history.add_loss(last, slots.into_iter().filter(|slot| !carried.contains(&key(slot))));
+            }
+            successor = Some(admission);
         }
         let has_receipts = receipts.iter().any(|saved| saved.admission.sequence == account.sequence);
         if account.sequence > 0 && account.book.is_none() && !has_receipts {

@@ -98,6 +98,22 @@ async fn the_last_statement_makes_up_for_erased_ones() {
 }
 
 #[tokio::test]
+async fn an_erased_statement_is_missed_only_for_invoices_that_the_next_book_left_out() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    cooperative.close();
+    for firm in &firms {
+        send(firm, mutual(firm, 100, 150)[..1].into(), Basis::AsIssued).await;
+    }
+    assert_eq!([cooperative.publish(30), cooperative.night(30), cooperative.night(30)], [30, 0, 0]);
+    let [a, _] = firms;
+    a.send(|_| {}).await.unwrap();
+    assert_eq!(open_amounts(&a), [70]);
+    a.replace_invoices(mutual(&a, 100, 150), Basis::AsIssued).unwrap();
+    assert!(matches!(a.send(|_| {}).await, Err(Error::StatementsLost { number, .. }) if number == "2"));
+}
+
+#[tokio::test]
 async fn a_firm_that_has_lost_track_must_say_what_is_open() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
     let ([a, _], [_, b_key]) = two_firms(&cooperative).await;

@@ -164,10 +164,12 @@ impl Firm {
         self.pending.shrink_to_fit();
     }
 
-    /// Takes a new key or quota. What the old key still had under way is void.
+    /// Takes a new key or quota. What the old key still had under way is void, and a thief who used up
+    /// the firm's books for this run does not keep it from replacing the last of them.
     pub(super) fn re_enrol(&mut self, member: Member) {
         self.member = member;
         self.pending.clear();
+        self.replacements = 0;
     }
 
     /// Drops the books that were in no run from `oldest_kept` on.

@@ -150,6 +150,14 @@ fn a_firm_has_only_so_many_books_a_run() {
 }
 
 #[test]
+fn a_new_key_can_replace_the_book_of_a_thief_who_sent_all_that_a_run_allows() {
+    let mut desk = Desk::new();
+    (1..=3).for_each(|sequence| assert_eq!(desk.save(0, sequence, 0), Ok(Some(1))));
+    desk.enrol(0, 1);
+    assert_eq!(desk.store(&ALL, Summary { generation: 1, ..desk.book(0, 4, 0) }), Ok(Some(1)));
+}
+
+#[test]
 fn a_book_stands_until_it_expires_and_is_erased_with_its_last_statement() {
     let mut desk = Desk::new();
     desk.save(0, 1, 0).unwrap();
