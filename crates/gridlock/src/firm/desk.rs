@@ -10,8 +10,16 @@ use gridlock_charter::RunId;
 use gridlock_firm::{Basis, Firm};
 use gridlock_ledgers::{Heading, Import, Item, Money, Settings, Source, Statement};
 use jiff::{Timestamp, tz::TimeZone};
+use serde::{Deserialize, Serialize};
 
 const SETTINGS: &str = "import.json";
+const SETTINGS_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u8,
+    contents: Settings,
+}
 
 /// A firm, with the contacts and column mappings that it keeps in its directory.
 pub struct Desk {
@@ -58,7 +66,10 @@ impl Desk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))
+        let stored: Stored =
+            serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+        ensure!(stored.version == SETTINGS_VERSION, "{} was written by another release", path.display());
+        Ok(stored.contents)
     }
 
     /// Keeps all of a change or none of it.
@@ -66,7 +77,10 @@ impl Desk {
         let mut settings = self.settings()?;
         let outcome = change(&mut settings)?;
         let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-        file.write_all(&serde_json::to_vec_pretty(&settings)?)?;
+        file.write_all(&serde_json::to_vec_pretty(&Stored {
+            version: SETTINGS_VERSION,
+            contents: settings,
+        })?)?;
         file.as_file().sync_all()?;
         file.persist(self.dir.join(SETTINGS))?;
         Ok(outcome)

@@ -85,10 +85,13 @@ pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
         out.print(&report, describe(&import, desk.currency())?)?;
     }
     ensure!(
-        !import.items.is_empty(),
+        errors == 0 || args.despite_errors,
+        "nothing was sent. Put the errors right, or give --despite-errors"
+    );
+    ensure!(
+        !is_refused,
         "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`"
     );
-    ensure!(!is_refused, "nothing was sent. Put the errors right, or give --despite-errors");
 
     desk.firm.fetch_statements().await.context("not saved")?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
@@ -153,8 +156,18 @@ fn summary(import: &Import) -> Value {
 
 fn describe(import: &Import, currency: &str) -> Result<String> {
     let mut text = String::new();
-    for file in &import.files {
-        writeln!(text, "{}: {}, {}", file.name, file.format, count(file.invoices, "invoice"))?;
+    let (einvoices, others): (Vec<_>, Vec<_>) =
+        import.files.iter().partition(|file| file.format.starts_with("e-invoice"));
+    for file in others {
+        write!(text, "{}: {}, {} to send", file.name, file.format, count(file.invoices, "invoice"))?;
+        match file.other_lines.len() {
+            0 | 1 => writeln!(text)?,
+            lines => writeln!(text, ", {lines} lines of headings, totals or further items")?,
+        }
+    }
+    if !einvoices.is_empty() {
+        let used: usize = einvoices.iter().map(|file| file.invoices).sum();
+        writeln!(text, "{}, {used} to send", count(einvoices.len(), "e-invoice"))?;
     }
     for findings in import.findings.chunk_by(|a, b| a.problem.severity() == b.problem.severity()) {
         text += match findings[0].problem.severity() {

@@ -46,7 +46,10 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("answer").requires("name"))]
+#[command(
+    group = clap::ArgGroup::new("answer").requires("name"),
+    override_usage = "gridlock firm contact [NAME <ID|--not-a-member|--forget> | --from FILE]"
+)]
 pub struct Contact {
     /// The name, as your accounts have it.
     #[arg(requires = "answer")]

@@ -56,12 +56,12 @@ pub async fn add_file(State(app): Shared, Query(Named { name }): Query<Named>, b
     let mut draft = app.draft.lock().await;
     let sources = draft.change();
     if let Some(contacts) = read_contacts(&source) {
-        app.desk.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
-    } else {
-        sources.retain(|old| old.name != source.name);
-        sources.push(source);
+        let learnt = app.desk.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+        return Ok(Json(json!({"contacts": learnt})));
     }
-    Ok(Json(Value::Null))
+    sources.retain(|old| old.name != source.name);
+    sources.push(source);
+    Ok(Json(json!({"contacts": null})))
 }
 
 pub async fn remove_file(app: Shared, Query(Named { name }): Query<Named>) -> Answer {

@@ -84,7 +84,7 @@ function bookView(book) {
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
   return [
     el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
-    quiet("What remains of it is carried forward to later runs."),
+    quiet("What remains of it is cleared again in later runs. So send again when an invoice is paid."),
   ];
 }
 
@@ -102,10 +102,11 @@ function statementRow({ run, date, setoff }) {
 async function showStanding() {
   const standing = await call("GET", "standing");
   fill($("cutoff"), cutoffView(standing));
-  fill($("enrolment"), standing.trouble).hidden = standing.trouble === null;
-  // Redrawing what has not changed would take the keyboard's focus from a link.
-  const [lasting, runs] = [[standing.book, standing.statements], standing.statements.map(({ run }) => run)].map((part) => JSON.stringify(part));
+  // Redrawing what has not changed would take the focus from a link, or the selection from a key.
+  const lasting = JSON.stringify([standing.trouble, standing.book, standing.statements]);
+  const runs = standing.statements.length;
   if (lasting !== shownStanding) {
+    fill($("enrolment"), standing.trouble).hidden = standing.trouble === null;
     fill($("book"), bookView(standing.book));
     fill($("statements"), standing.statements.length > 0 ? standing.statements.map(statementRow) : quiet("The first comes after your first run."));
   }

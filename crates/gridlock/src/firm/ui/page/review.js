@@ -8,6 +8,9 @@ const FIELDS = {
 };
 const SEVERITIES = { error: "To put right", left_out: "Left out", note: "Notes" };
 
+/** The titles of the lists that the user has opened. */
+const unfolded = new Set();
+
 /** Fires `change`, with the review as its detail. */
 export const reviews = new EventTarget();
 
@@ -24,7 +27,12 @@ export async function change(method, path, body) {
 const filePath = (name) => `file?name=${encodeURIComponent(name)}`;
 
 async function add(files) {
-  for (const [name, file] of files) await call("PUT", filePath(name), file);
+  $("learnt").hidden = true;
+  for (const [name, file] of files) {
+    const { contacts } = await call("PUT", filePath(name), file);
+    if (contacts === null) continue;
+    fill($("learnt"), `${name} is a list of contacts. Remembered: ${plural(contacts, "id")}.`).hidden = false;
+  }
   await change("GET", "review");
 }
 
@@ -42,9 +50,9 @@ async function filesIn(entry) {
 function fileRow(file) {
   const chooseSide = guarded((event) => change("POST", "side", { name: file.name, side: event.target.value || null }));
   const sides = { "": "Payables or receivables?", Payable: "Payables", Receivable: "Receivables" };
-  const otherLines = file.other_lines.length > 1 && ` · ${plural(file.other_lines.length, "line")} of headings, totals or items`;
+  const title = file.other_lines.length > 0 ? `Lines read as headings, totals or further items: ${file.other_lines.slice(0, 99).join(", ")}` : "";
   return el("li", {},
-    el("div", {}, file.name, quiet(file.format, ` · ${plural(file.invoices, "invoice")}`, otherLines)),
+    el("div", { title }, file.name, quiet(`${file.format} · ${plural(file.invoices, "invoice")} to send`)),
     (file.needs_side || file.side !== null) && el("select", { ariaLabel: `Side of ${file.name}`, onchange: chooseSide },
       Object.entries(sides).map(([value, text]) => option(value, text, value === file.side))),
     file.preview && (file.needs_columns
@@ -96,7 +104,10 @@ function showContactQuestions(unknown) {
 function showLists(review) {
   const findings = Object.entries(SEVERITIES).map(([severity, title]) => {
     const { count, first } = review.findings[severity];
-    return list(`findings ${severity}`, title, count, null, first.map(({ file, line, message }) => [`${file}, line ${line}`, message]));
+    const rows = first.map(({ file, line, message }) => [`${file}, line ${line}`, `${message}.`]);
+    // Unknown contacts have a form of their own.
+    const isPressing = severity === "error" && first.some(({ code }) => code !== "unknown_contact");
+    return list(`findings ${severity}`, title, count, null, rows, isPressing);
   });
   const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
   const forget = (name) => link("Forget", guarded(() => change("DELETE", `contact?name=${encodeURIComponent(name)}`)));
@@ -106,12 +117,16 @@ function showLists(review) {
     list("remembered", "Remembered contacts", contacts.length, null, contacts));
 }
 
-/** A folding table, which stays as the user left it. Errors start unfolded. */
-function list(className, title, count, header, rows) {
-  const open = $("lists").getElementsByClassName(className)[0]?.open ?? className.endsWith("error");
+/** A folding table. */
+function list(className, title, count, header, rows, isPressing = false) {
+  const open = isPressing || unfolded.has(title);
+  const onclick = ({ currentTarget }) => {
+    if (currentTarget.parentElement.open) unfolded.delete(title);
+    else unfolded.add(title);
+  };
   const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
   return count > 0 && el("details", { className, open },
-    el("summary", {}, title, el("span", { className: "count" }, count.toLocaleString("en"))),
+    el("summary", { onclick }, title, el("span", { className: "count" }, count.toLocaleString("en"))),
     el("div", { className: "scroll" },
       el("table", {}, header && row("th", header), rows.map((cells) => row("td", cells))),
       rows.length < count && quiet(`These are the first ${rows.length}. “gridlock firm check --json” lists them all.`)));
@@ -119,6 +134,7 @@ function list(className, title, count, header, rows) {
 
 $("browse").onclick = () => $("picker").click();
 $("mapping-cancel").onclick = () => $("mapping").close();
+$("mapping-form").onchange = () => ($("mapping-alert").hidden = true);
 $("picker").onchange = guarded(async () => {
   await add([...$("picker").files].map((file) => [file.name, file]));
   $("picker").value = "";
