@@ -126,6 +126,7 @@ async function bookkeeping(page, link, bakery) {
     await statement.getByText(SETOFF).waitFor();
     assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["3,400.00", "3,400.00"]);
     await screenshot(statement, "5-statement");
+    if (process.env.SCREENSHOTS) await statement.pdf({ path: path.join(process.env.SCREENSHOTS, "5-statement.pdf"), format: "A4" });
     await statement.close();
 
     const download = async (text) => {

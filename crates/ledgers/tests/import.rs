@@ -248,3 +248,10 @@ proptest! {
         prop_assert!(accounted == filled || is_refused, "{file}");
     }
 }
+
+#[test]
+fn the_guides_sample() {
+    let guide = include_str!("../../../docs/bookkeeper.md");
+    let import = read(guide.split("```csv").nth(1).unwrap().split("```").next().unwrap());
+    assert_eq!((import.items.len(), findings(&import)), (2, String::new()));
+}

@@ -70,7 +70,7 @@ function timeLeft(until) {
 function cutoffView({ servers_up, open_run, next_cutoff, running }) {
   if (open_run === null) return el("p", { className: "bad" }, "The servers cannot be reached. Still trying.");
   const at = next_cutoff && new Date(next_cutoff);
-  const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" };
+  const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
   return [
     el("p", { className: "figure" }, at ? at.toLocaleString("en-GB", format) : "On request"),
     quiet(at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),

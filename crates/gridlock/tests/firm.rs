@@ -1,0 +1,80 @@
+//! `gridlock firm` as accounting software would drive it, against seven real servers.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
+const CHARTER: &str = "--charter coop/charter.toml";
+
+struct Office<'a>(&'a Path);
+
+impl Office<'_> {
+    /// What a command printed as JSON, or its error.
+    fn run(&self, line: &str) -> Result<Value, String> {
+        let mut command = Command::new(BINARY);
+        let output = command.arg("--json").args(line.split(' ')).current_dir(self.0).output().unwrap();
+        if output.status.success() {
+            Ok(serde_json::from_slice(&output.stdout).unwrap())
+        } else {
+            Err(String::from_utf8_lossy(&output.stderr).into_owned())
+        }
+    }
+
+    fn as_operators(&self, line: &str) {
+        let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
+        self.run(&format!("charter {line} {CHARTER}{keys}")).unwrap();
+    }
+
+    fn send(&self, firm: &str, rows: &str, flags: &str) -> Result<Value, String> {
+        std::fs::write(self.0.join("open.csv"), format!("side,counterparty,number,amount\n{rows}")).unwrap();
+        self.run(&format!("firm send --dir {firm} open.csv{flags}"))
+    }
+
+    /// Closes a run, and returns the totals of firm A's payables in it.
+    fn clear(&self, run: u64) -> Value {
+        self.as_operators(&format!("close --run {run}"));
+        for _ in 0..1200 {
+            if let Ok(statement) = self.run(&format!("firm statement --dir A --run {run}")) {
+                return statement["payables"].clone();
+            }
+            std::thread::sleep(Duration::from_millis(250));
+        }
+        panic!("run {run} was not published");
+    }
+}
+
+/// A owes B 100, of which 30 is set off. A pays the other 70, and neither books the setoff. Both
+/// ledgers now show 30, and no amount can tell that this 30 is gone.
+#[test]
+fn an_unbooked_setoff_is_not_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (office, coop) = (Office(dir.path()), dir.path().join("coop"));
+    Cluster::found(&coop, &Founding::default()).unwrap();
+    let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
+    cluster.start_all().unwrap();
+    for firm in ["A", "B"] {
+        let made = office.run(&format!("firm init --dir {firm} --id {firm} {CHARTER}")).unwrap();
+        office.as_operators(&format!("enrol --id {firm} --firm-key {}", made["key"].as_str().unwrap()));
+    }
+
+    let first = "payable,b,INV-001,100.00\nreceivable,b,7,30.00";
+    let error = office.send("A", &format!("{first}\npayable,b,8,ten"), "").unwrap_err();
+    assert!(error.contains("nothing was sent"), "{error}");
+    assert_eq!(office.run("firm receipts --dir A").unwrap(), json!([]));
+    assert_eq!(office.send("A", first, "").unwrap()["saved"]["run"], 1);
+    office.send("B", "receivable,a,1,100.00\npayable,a,#7,30.00", "").unwrap();
+    assert_eq!(office.clear(1), json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000}));
+
+    let error = office.send("A", first, " --booked-through 1").unwrap_err();
+    assert!(error.contains("has not been booked"), "{error}");
+    let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
+    let error = office.send("A", second, "").unwrap_err();
+    assert!(error.contains("--booked-through"), "{error}");
+    office.send("A", second, " --booked-through 0").unwrap();
+    office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0").unwrap();
+    assert_eq!(office.clear(2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
+}

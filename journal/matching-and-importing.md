@@ -1,0 +1,94 @@
+# Matching and importing
+
+An invoice is cleared only if two books, kept by different people in different programs, hash to the same tags and
+amount. The circuit forgives nothing, and by design nobody learns that a match failed. So every harmless difference must
+be removed by each firm alone, and every doubt must be raised before sending, since there is no later chance.
+
+## One spelling for a number
+
+Fuzzy matching inside the circuit would multiply the join's cost, and was not built. The choice is of a normal form.
+`tools/number-rules.py` retypes six made-up numbering schemes (5,760 numbers) in seven ways. The figures show what a rule
+can forgive, not how often people do these things: we had no pairs of real ledgers.
+
+| Rule | case | other separator | no separator | label added | label dropped | first zeros dropped | inner zeros dropped | numbers that collide |
+|---|---|---|---|---|---|---|---|---|
+| exact | 0% | 0% | 0% | 0% | 0% | 0% | 0% | 0 of 5760 |
+| letters and digits | 100% | 100% | 100% | 0% | 0% | 0% | 0% | 72 of 5760 |
+| parts, each without zeros | 100% | 100% | 40% | 67% | 100% | 100% | 100% | 0 of 5760 |
+| joined, then without zeros | 100% | 100% | 100% | 67% | 100% | 100% | 0% | 72 of 5760 |
+| digits only | 100% | 100% | 100% | 100% | 100% | 100% | 0% | 1032 of 5760 |
+
+**Chosen: joined, then without zeros** (`gridlock_book::normalise_number`). None of these forgives both
+`2026-0012` = `20260012` and `2026-0012` = `2026-12`, so it is one or the other. We guess that separators are
+dropped more often than inner zeros, because payment references and older programs refuse them. Its collisions (`2026-1-12`
+and `2026-11-2`) matter only between the same two firms, where the importer sees both and reports them. "Digits only"
+forgives most, but merges whole series such as `A-1` and `B-1`. A label is dropped only before a digit, so that `NOV12` stays
+whole, which is why "Invoice no. RE-1" is not forgiven.
+
+A generous rule is safe because a false match also needs the same two firms and the same amount, and then both have
+confirmed that debt. The rule is part of the protocol, so test vectors pin it. Firm ids keep their zeros, and lose only
+case, punctuation and national variants (`GR` for `EL`, Swiss and Norwegian suffixes, the old Belgian length). A mistyped
+id cannot be detected, because asking a server whether it is enrolled would show who trades with whom. VAT check digits
+would catch most such slips, and are not checked yet.
+
+## Amounts: refuse rather than guess
+
+Amounts go from text to whole cents with no float and no rounding. `1,250` is out by a thousand if misread. Three options:
+take the machine's locale (the file may come from elsewhere), ask every time, or let the file prove its mark. We do the
+last. One `19,99` settles it; with no proof or with conflicting proofs, the ambiguous rows are errors. `12.345` proves
+nothing, though it cannot be cents with a point: it may be a price with three decimals. Xero writes four decimals, so
+trailing zeros are allowed. Excel files are not read, partly because their readers hand over floats.
+
+## Nothing is dropped silently
+
+Readers turn files into records and judge nothing. One review applies the same rules to all formats. Every line ends as an
+invoice, a finding, or a listed heading or total, and a property test damages the reports at random and checks that count.
+Traps that shaped the reader:
+
+- A stray quotation mark makes a CSV parser swallow the following rows into one cell, which then looks like a heading. An
+  unquoted `1,234.50` reads as 1. Both are errors now, by counting quotation marks and cells.
+- A supplier may be called "Total Energy". A row is a sum only if it also lacks a number and dates.
+- A report's grand total is compared with its rows, which catches a cut file and most misreadings of ours.
+- Xero's export repeats an invoice on each of its items. In QuickBooks, "Amount" is the original and "Open Balance" is what
+  counts. In Xero, "Total" is the open amount in the aged report and the original elsewhere, so that layout needs its title.
+- The side is never remembered with a column mapping. Payables and receivables often have the same headers.
+
+The layouts' fixtures are our own, written from public descriptions and from memory. **No export from a live Xero or
+QuickBooks account has been tried.** A layout that differs falls back on the user's mapping.
+
+## Credit notes
+
+Netting an unallocated credit against some invoice needs both firms to choose the same invoice, or neither matches. So
+credits are left out and reported. In a folder of e-invoices that is not enough: both firms hold the same cancelled invoice,
+it matches, and it is set off. So an invoice that a credit note or a correction names is left out too.
+
+## What real e-invoices showed
+
+We read six invoices of the public XRechnung test suite, each in UBL and CII. Both syntaxes gave the same outcome for all
+six: four usable, one payable to a third party, one whose seller has no VAT id. None gives its
+buyer's VAT id, so e-invoices need the contact mapping as much as CSV does. A national tax number stands in the same element as the
+VAT id, and only the scheme tells them apart. The invoice with another payee is left out, since a factored claim is not the
+seller's to set off.
+
+## Has the setoff been booked?
+
+An export may or may not show last night's setoffs. If both firms resend stale amounts as current, they match, and the same
+cents are set off twice.
+
+Our first idea was to ask nothing, and send the smaller of the exported amount and the last remainder. It is wrong. Of 100,
+let 30 be set off and not booked, and the other 70 be paid. Both ledgers show 30, which is under the remainder, and a debt
+that no longer exists is cleared. No rule on amounts can tell this from a booked setoff and a payment of 40.
+
+So the user says up to which run the files are booked, with no default, whenever a past setoff touches an invoice in them.
+The answer is checked as far as it can be: an amount above the remainder refutes "booked", and nothing is sent. The
+opposite error subtracts twice and only clears too little. E-invoices never show a setoff, whatever the answer.
+`crates/gridlock/tests/firm.rs` plays this case against seven servers.
+
+Two gaps remain. If both firms falsely answer "booked" in just that case, nothing can notice. And a standing book knows
+nothing of payments, so an invoice paid by bank is still set off unless one of its firms sends again. The page, the statement
+and the guide all say so.
+
+## Size
+
+A CSV of 500,000 invoices (43 MB) took 3.0 s to check and 8.2 s to read, split and save with five receipts: one run each,
+development build, seven servers on the same heavily loaded machine.
