@@ -72,7 +72,7 @@ fn reversal(rows: usize) -> Vec<Column> {
     index
 }
 
-/// Counts traffic, and holds a sender back until both ends' links have had time for its message.
+/// Counts traffic. A message waits its turn on the sender's link, and then queues for the receiver's.
 struct Links {
     mbit_s: Option<usize>,
     sent_bytes: AtomicUsize,
@@ -89,20 +89,18 @@ impl Links {
         }
     }
 
-    fn carry(&self, message: &Message) -> Fate {
+    fn carry(&self, message: &mut Message) -> Fate {
         self.sent_bytes.fetch_add(message.payload.len(), Ordering::Relaxed);
         let Some(mbit_s) = self.mbit_s else { return Fate::Deliver };
         let time = Duration::from_nanos((8000 * message.payload.len() / mbit_s) as u64);
         // A little slack makes up for sleeping too long.
-        let (now, slack) = (Instant::now(), Duration::from_micros(300));
-        let mut idle_at = self.idle_at.lock().expect("no panic");
-        let [out, into] = [(message.from, 0), (message.to, 1)].map(|(server, way)| {
-            let idle_at = &mut idle_at[server.index()][way];
-            *idle_at = (now - slack).max(*idle_at) + time;
-            *idle_at
-        });
-        drop(idle_at);
-        thread::sleep(out.max(into).saturating_duration_since(now));
+        let book = |server: ServerId, way: usize| {
+            let idle_at = &mut self.idle_at.lock().expect("no panic")[server.index()][way];
+            *idle_at = (Instant::now() - Duration::from_micros(300)).max(*idle_at) + time;
+            idle_at.saturating_duration_since(Instant::now())
+        };
+        thread::sleep(book(message.from, 0));
+        message.delay += book(message.to, 1).saturating_sub(time);
         Fate::Deliver
     }
 }

@@ -9,7 +9,7 @@ use gridlock_sharing::ServerId;
 
 use crate::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Transport};
 
-/// A message on its way. Changes to its tag and payload reach the receiver.
+/// A message on its way. Changes to its tag, payload and delay reach the receiver.
 #[derive(Clone, Debug)]
 pub struct Message {
     /// Its sender.
@@ -24,6 +24,8 @@ pub struct Message {
     pub tag: Tag,
     /// Its contents.
     pub payload: Vec<u8>,
+    /// How long it takes to arrive.
+    pub delay: Duration,
 }
 
 /// What becomes of a message.
@@ -114,10 +116,18 @@ impl Channel for End {
         }
         let (channel, index) = (self.channel, self.sent[to.index()]);
         self.sent[to.index()] += 1;
-        let mut message = Message { from: self.me, to, channel, index, tag, payload: payload.to_vec() };
+        let mut message = Message {
+            from: self.me,
+            to,
+            channel,
+            index,
+            tag,
+            payload: payload.to_vec(),
+            delay: self.network.delay,
+        };
         let fate = self.network.tap.as_ref().map_or(Fate::Deliver, |tap| tap(&mut message));
 
-        let (link, arrival) = (self.network.link(channel, self.me, to), Instant::now() + self.network.delay);
+        let (link, arrival) = (self.network.link(channel, self.me, to), Instant::now() + message.delay);
         let mut queue = link.queue.lock().expect("no panic");
         if fate == Fate::Repeat {
             queue.unread_bytes += message.payload.len();
