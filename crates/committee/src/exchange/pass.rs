@@ -56,7 +56,8 @@ impl Pass<'_> {
                 let (to, from) =
                     (leg.as_ref().and_then(|leg| leg.to), legs[round + 1].as_ref().and_then(|leg| leg.from));
                 let leaving = std::mem::replace(&mut share, from.map(|_| Sheet::zeros(width, rows)));
-                baton.in_turn(|| courier.relay(to.zip(leaving), from.zip(share.as_mut())))?;
+                let relay = || courier.relay(to.zip(leaving), from.zip(share.as_mut()));
+                if round == 0 { baton.in_turn(relay) } else { relay() }?;
             }
         }
 
@@ -65,7 +66,7 @@ impl Pass<'_> {
         if let Some(mut share) = share {
             let blocks = share.blocks.par_iter_mut().enumerate();
             blocks.for_each(|(block, words)| add_xor_share(words, &output, block, last, &seating));
-            baton.in_turn(|| courier.sum(path.holders(HOPS - 1), &mut share))?;
+            courier.sum(path.holders(HOPS - 1), &mut share)?;
             add_to_shares(&mut output, seating.weight(last), &share);
         }
         courier.end_pass(width * rows.div_ceil(64))?;

@@ -23,8 +23,8 @@ pub struct Load<'a> {
     pub with_offsets: bool,
 }
 
-/// Lets the passes of one table use each round's links one after the other. Left to share them,
-/// they would all reach the busiest link at the same moment, and leave the others idle.
+/// Makes the passes of one table take their first round one after the other. Left to share its
+/// links, they would reach each round at the same moment, and leave all other links idle.
 pub struct Baton {
     from_previous: Receiver<()>,
     to_next: Sender<()>,
