@@ -17,7 +17,7 @@ memory that does not grow over 10¹² gates; and no round trips that a lane has 
 | **A distributed proof of an inner product** (Boneh et al., 2019) | next to none | taken |
 
 The first two rows are counts from the literature. The proof costs computation instead, because every gate
-must be lifted into a large field. Doing that gate by gate is 64 times too slow, so the first round works on
+must be lifted into a large field. Doing that gate by gate would make the data 64 times larger, so the first round works on
 bit-planes: all 64 × 64 products of rows, each a word-wise AND and one carry-less product.
 
 Challenges are tossed, not hashed. At 64 bits a liar could grind a hash offline, whereas a coin gives it one try.
@@ -78,7 +78,7 @@ The kernels alone, in ns a gate, on one batch:
 - Blending multiplies two 64 × 64 bit matrices. The usual tables would be indexed by shares, and GFNI would need a second
   implementation. We XOR rows under *public* indices and transpose afterwards, so one generic kernel serves every instruction
   set in constant time. Its first version lost half its time in a transpose that the compiler had not unrolled, and waiting for memory.
-- The kernels add up to a third of the total. The rest is copying and cache misses, so more arithmetic tricks would gain little.
+- The kernels add up to a third of the total. The profile puts most of the rest in copying and XORing planes and in waiting for memory, so more arithmetic tricks would gain little.
 
 ## Does anything test the check?
 
