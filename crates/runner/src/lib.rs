@@ -23,6 +23,8 @@ mod keys;
 mod links;
 mod repair;
 mod results;
+#[cfg(test)]
+mod scale;
 mod scribe;
 mod segments;
 mod shares;

@@ -172,9 +172,13 @@ pub(crate) fn seating(members: Servers) -> Committee {
 
 /// A failed link has halted the meter already, with a better reason than can be given here.
 fn complaint_of(fault: &committee::Fault) -> Complaint {
-    tracing::warn!(%fault, "the committee's protocol gave up");
+    if let committee::Fault::Link { peer, .. } = *fault {
+        // That is also how an attempt ends that the log has called off.
+        tracing::info!(%fault, "the circuit has stopped");
+        return Fault::Disconnected.by(peer);
+    }
+    tracing::warn!(%fault, "a check failed");
     match *fault {
-        committee::Fault::Link { peer, .. } => Fault::Disconnected.by(peer),
         committee::Fault::KeysDiffer(peer) | committee::Fault::TranscriptsDiffer { peer, .. } => {
             Fault::CheckFailed.by(peer)
         }

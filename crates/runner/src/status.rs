@@ -126,5 +126,7 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
 
 fn list(setbacks: &Setbacks, status: &mut RunStatus) {
     status.strikes = setbacks.strikes.iter().map(ToString::to_string).collect();
+    let swapped_out = |server| format!("server {server} kept pausing or was slow, and was swapped out");
+    status.strikes.extend(setbacks.stragglers.iter().map(swapped_out));
     status.segments_redone = setbacks.segments_redone.into();
 }

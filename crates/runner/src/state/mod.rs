@@ -114,6 +114,8 @@ pub struct Setbacks {
     pub segments_redone: u32,
     /// Committees changed at a checkpoint because of a straggler, which loses no work.
     pub swaps: u32,
+    /// The stragglers that they were changed for.
+    pub stragglers: Servers,
     /// How often the list of untried committees was refilled.
     pub refills: u32,
     /// The latest strikes, oldest first.
@@ -275,6 +277,7 @@ impl ActiveRun {
             if !stragglers.is_empty() && attempt.checkpoints > self.setbacks.swaps {
                 self.committees.demote(stragglers);
                 self.setbacks.swaps += 1;
+                stragglers.iter().for_each(|server| self.setbacks.stragglers.insert(server));
                 self.next_round();
             }
         }

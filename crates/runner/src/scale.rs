@@ -1,0 +1,90 @@
+//! The runner's own work for 400,000 firms, without the circuit:
+//! `cargo test --release -p gridlock-runner --lib scale -- --ignored --nocapture`
+
+use std::{io, net::TcpListener, sync::Arc, time::Instant};
+
+use gridlock_book::{Book, FirmTag, Padding};
+use gridlock_charter::{BookId, Digest, RunId, ServerId};
+use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_sharing::{HeldSeeds, Seeds};
+use rayon::prelude::*;
+
+use crate::{
+    Config, HeldBook, Host, Roster, RunEntry, RunState, Runner, Sources, input,
+    keys::{KeyRef, Keys, Purpose},
+    results, testing,
+};
+
+const FIRMS: u64 = 400_000;
+const ME: ServerId = ServerId::ALL[0];
+
+/// Every firm has the same book, and there is no log.
+struct OneBook(Vec<u8>, HeldSeeds);
+
+impl Host for OneBook {
+    fn state(&self) -> Option<Arc<RunState>> {
+        None
+    }
+
+    fn submit(&self, _: RunEntry) {}
+
+    fn roster(&self, _: RunId) -> io::Result<Roster> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn book(&self, _: FirmTag, _: BookId) -> io::Result<HeldBook> {
+        Ok(HeldBook { blob: self.0.clone(), seeds: self.1.clone() })
+    }
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let outcome = work();
+    println!("{what}: {:.2?}", began.elapsed());
+    outcome
+}
+
+#[test]
+#[ignore = "a measurement, which needs 3 GB"]
+fn input_masks_and_statements() {
+    let Book { shape, bytes, .. } =
+        Book::lay_out(&[], Padding { min_slots_a_side: 32, ..Padding::default() }).unwrap();
+    let firm = |tag| Participant { tag: FirmTag(tag), shape, history: History::New { missed: Vec::new() } };
+    let roster = Roster {
+        job: Job { firms: (0..FIRMS).map(firm).collect(), mode: Mode::Fixed, audited: false },
+        sources: vec![Sources { book: BookId([0; 32]), earlier: Vec::new() }; FIRMS as usize],
+    };
+    let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+    let config = Config {
+        charter: testing::charter(ServerId::ALL.map(|_| "localhost:1".into())),
+        key: testing::key(ME),
+        listener: TcpListener::bind("127.0.0.1:0").unwrap(),
+        dir: dir.path().into(),
+        segment: None,
+    };
+    let runner = Runner::start(config, Arc::new(OneBook(bytes, seeds.held_by(ME)))).unwrap();
+    let (cx, attempt) = (&runner.cx, Digest([0; 32]));
+
+    let (_, book_seeds) = timed("input", || input::share(cx, &RunState::default(), &roster).unwrap());
+    let public = KeyRef { purpose: Purpose::Audit(RunId::FIRST), commitments: seeds.commit(&[], &[]) };
+    let keys = Keys { public, seeds: seeds.held_by(ME) };
+    let masks = timed("masks", || results::statement_masks(&roster, &book_seeds, &keys.seeds, attempt));
+    let sealed = results::Sealed {
+        slices: masks.plane(0).iter().flat_map(|word| word.to_le_bytes()).collect(),
+        audit: Vec::new(),
+        release_keys: keys.clone(),
+        audit_keys: keys,
+        blocks: 0,
+        certified: None,
+        and_gates: 0,
+        layers: 0,
+    };
+    let outcome =
+        timed("store", || sealed.write(RunId::FIRST, attempt, &roster, &mut cx.store.pin()).unwrap());
+    let result = timed("open", || cx.shelf.open(&cx.store, &outcome).unwrap());
+    timed("every slice with its path", || {
+        assert!(
+            (0..FIRMS).into_par_iter().all(|tag| result.slice(&cx.store, FirmTag(tag)).unwrap().is_some())
+        );
+    });
+}
