@@ -41,7 +41,8 @@ replace a key can read a book, and the threshold follows.
 | **Three operators** | Chosen as the default and the minimum. |
 
 Operators sign batches of 4,096 firms: 400,000 firms are 98 log entries and 294 signatures, against 1.2 million if each
-were signed alone. Each record has a generation, so an old batch cannot bring back a stolen key. Operators cannot look up
+were signed alone. One `gridlock charter enrol` of that many took 7.9 s against seven local servers (one run, test
+profile, loaded machine). Each record has a generation, so an old batch cannot bring back a stolen key. Operators cannot look up
 a firm's generation, so the command line uses the time in seconds.
 
 `FirmId` takes text exactly as it is. Forgiving spelling is a separate step at the edges (importers, and

@@ -71,3 +71,13 @@ books. It keeps its slot, with amount 0, until the firm itself takes it off the 
 The annex's length would tell how long names are. It is compressed and then padded to 64 bytes a slot. That is 2.7 times the
 book's own 24, or 1.5 GB a server at 24 million slots, which **simulated firms do not send**. Without compression an invoice
 with a name and two dates needs about 80 bytes.
+
+## Half a million invoices
+
+Against seven local servers (one run, test profile, loaded machine), `gridlock firm send` of 500,000 invoices with 20,000
+named partners took 10.2 s from the CSV file to five receipts, and `gridlock firm recover` took 1.7 s. The book is 46 MB, of
+which the annex is 34.
+
+The folder keeps every book and `send` reads them all, so a firm of that size that sends every night slows down month by
+month. A summary of the running totals would cure it. We left it out, since a cache of the one figure that prevents double
+setoffs is a second thing that can be wrong, and a firm of ordinary size never notices.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_book::{FirmTag, Line, Shape, Side, read_statement};
+use gridlock_book::{Entry, FirmTag, Line, Shape, Side, read_book, read_statement};
 use gridlock_charter::{
     BookBody, BookHeader, BookId, CharterId, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
     SignedHeader, StatementBundle,
@@ -114,8 +114,72 @@ impl SealedBook {
         let lines = read_statement(shape, &bundle.unseal(&self.seeds))?;
         let total = |lines: &[Line]| lines.iter().map(|line| u128::from(line.setoff_cents)).sum::<u128>();
         let (payables, receivables) = lines.split_at(shape.slots_on(Side::Payable));
+        let mut slots = self.body.blob.clone();
+        self.seeds.unseal(&BookHeader::blob_label(), &mut slots);
+        let is_within = |(line, sent): (&Line, Entry)| {
+            line.setoff_cents <= line.open_cents && line.open_cents <= sent.amount_cents
+        };
         let adds_up = total(payables) == total(receivables)
-            && lines.iter().all(|line| line.setoff_cents <= line.open_cents);
+            && lines.iter().zip(read_book(shape, &slots)?).all(is_within);
         if adds_up { Ok(lines) } else { Err(Error::Unbalanced(bundle.run())) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::{Book, Padding, ReferenceTag};
+    use gridlock_charter::{Endorsed, MerkleTree, Publication, Slice};
+
+    use super::*;
+
+    const CHARTER: CharterId = CharterId([0; 32]);
+
+    /// A payable and a receivable of this amount, and their slots.
+    fn book(sequence: u64, amount_cents: u64) -> (SealedBook, Vec<u32>) {
+        let entry =
+            |side| Entry { side, counterparty: FirmTag(2), reference: ReferenceTag::of("1"), amount_cents };
+        let Book { shape, bytes, slot_of, .. } =
+            Book::lay_out(&[Side::Payable, Side::Receivable].map(entry), Padding::default()).unwrap();
+        let owner = Owner { tag: FirmTag(1), key: SecretKey::from_bytes(&[1; 32]) };
+        let draft = Draft { sequence, accounts_for: None, shape, slots: bytes, annex: Vec::new() };
+        (SealedBook::seal(CHARTER, &owner, draft), slot_of)
+    }
+
+    #[test]
+    fn only_the_very_same_draft_gets_the_same_seeds() {
+        let seed = |sequence, cents| *book(sequence, cents).0.seeds.get(Pair::all().next().unwrap()).expose();
+        assert_eq!(book(1, 100).0.id(), book(1, 100).0.id());
+        assert!(seed(1, 100) != seed(1, 101) && seed(1, 100) != seed(2, 100));
+    }
+
+    #[test]
+    fn a_statement_that_breaks_the_rules_is_not_read_whoever_certified_it() {
+        let (book, slot_of) = book(1, 100);
+        let read = |figures: [[u64; 2]; 2]| {
+            let mut lines = vec![[0; 2]; book.header().shape.slots()];
+            slot_of.iter().zip(figures).for_each(|(&slot, line)| lines[slot as usize] = line);
+            let mut sealed: Vec<u8> =
+                lines.as_flattened().iter().flat_map(|word| word.to_le_bytes()).collect();
+            let (attempt, firm, release, tree) =
+                ([0; 32], FirmTag(1), Seeds::deal(), MerkleTree::new(Vec::new()));
+            book.seeds.seal(&Publication::statement_label(&attempt), &mut sealed);
+            release.seal(&Publication::release_label(&attempt, firm), &mut sealed);
+            let certificate = Endorsed::new(Publication {
+                run: RunId::FIRST,
+                attempt,
+                root: tree.root(),
+                firms: 1,
+                release: release.commit(&[], &[]),
+                audit: tree.root(),
+                blocks: 0,
+                certified: None,
+            });
+            let slice = Slice { firm, book: book.id(), sealed };
+            book.read(&StatementBundle { certificate, release, slice, path: tree.path(0) })
+        };
+        assert!(read([[100, 70], [70, 70]]).is_ok());
+        for wrong in [[[100, 70], [100, 69]], [[100, 70], [69, 70]], [[101, 101], [101, 101]]] {
+            assert!(matches!(read(wrong), Err(Error::Unbalanced(_))), "{wrong:?}");
+        }
     }
 }
