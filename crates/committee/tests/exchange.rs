@@ -63,7 +63,7 @@ fn shuffles_keep_rows_whole_and_differ_from_each_other() {
     assert!(first == sorted && second == sorted);
 }
 
-/// Five routes cover every turn of the path, and 40 exchanges cross the end of a batch.
+/// Five routes cover every turn of the path, and 70 exchanges cross the end of a batch.
 #[test]
 fn routes_serve_many_exchanges_with_gates_between() {
     let (there, values) = (permutation(300), noise(1, 300));
@@ -73,7 +73,7 @@ fn routes_serve_many_exchanges_with_gates_between() {
         let (mut table, mut outward) = (table.share(me), member.route(there.share(me))?);
         let homeward = member.route(back.share(me))?;
         for _ in 0..4 {
-            for route in [outward, homeward].repeat(40) {
+            for route in [outward, homeward].repeat(70) {
                 table = member
                     .exchange(vec![Parcel { route, table }, Parcel { route, table: Vec::new() }])?
                     .remove(0);
@@ -96,4 +96,11 @@ fn destinations_must_be_a_permutation() {
         assert!(outcomes.iter().all(Result::is_err));
         assert!(outcomes.contains(&Err(Fault::NotAPermutation)));
     }
+}
+
+/// Long tables go in narrower batches, and their sheets are larger than a sender may send unasked.
+#[test]
+#[ignore = "takes a minute of CPU and 8 GB"]
+fn nine_million_rows() {
+    exchange_matches_the_plain_permutation(&Harness::new(1), 9_000_001, &[1, 40]);
 }

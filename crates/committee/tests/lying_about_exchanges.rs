@@ -106,7 +106,7 @@ fn run(
             member.shuffle(table.share(me))?
         } else {
             let route = member.route(index.share(me))?;
-            let filler = vec![table.share(me).remove(0); 29];
+            let filler = vec![table.share(me).remove(0); 61];
             let parcels = [table.share(me), filler, table.share(me)].map(|table| Parcel { route, table });
             let arrived = member.exchange(parcels.into())?.remove(0);
             member.forget(route);

@@ -41,14 +41,20 @@ fn bytes_one_by_one(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut
 /// Hints that `items` will be read soon.
 #[inline]
 pub fn prefetch<T>(items: &[T]) {
+    for offset in (0..size_of_val(items) + 63).step_by(64) {
+        prefetch_line(items.as_ptr().wrapping_byte_add(offset));
+    }
+}
+
+/// The address need not be valid.
+#[inline(always)]
+pub(crate) fn prefetch_line<T>(_address: *const T) {
     #[cfg(target_arch = "x86_64")]
-    for line in (0..size_of_val(items) + 63).step_by(64) {
+    {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
         // SAFETY: every x86-64 processor has the instruction, and it never faults.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(items.as_ptr().wrapping_byte_add(line).cast()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(_address.cast()) };
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = items;
 }
 
 #[inline(always)]

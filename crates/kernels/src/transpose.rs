@@ -9,6 +9,8 @@
 use std::fmt::Debug;
 use std::ops::{BitOrAssign, BitXor, BitXorAssign};
 
+use crate::gather::prefetch_line;
+
 /// An unsigned integer that holds one row of a table.
 pub trait Row:
     Copy + Default + Eq + Debug + Send + Sync + BitOrAssign + BitXor<Output = Self> + BitXorAssign + 'static
@@ -42,8 +44,15 @@ macro_rules! rows {
 }
 rows!(u8 u16 u32 u64);
 
-/// Words of a plane handled at a time: 1,024 rows, which stay in the first-level cache.
-const TILE_WORDS: usize = 16;
+/// Words of a plane handled at a time: one cache line, or 512 rows.
+const TILE_WORDS: usize = 8;
+/// With many planes the processor loses track of them, so each is fetched this far ahead.
+const AHEAD_WORDS: usize = 4 * TILE_WORDS;
+
+/// A tile of each of eight planes.
+type Words = [[u64; TILE_WORDS]; 8];
+/// The same bits as one byte for each row.
+type Bytes = [[u8; 64]; TILE_WORDS];
 
 /// Overwrites `rows` with the bits of `planes`. Bits that have no plane become zero.
 ///
@@ -80,23 +89,23 @@ pub fn to_planes<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
     to_planes_with(rows, planes, portable::collect);
 }
 
-/// `spread` turns one word of each of eight planes into 64 bytes.
 #[inline(always)]
-fn to_rows_with<T: Row>(planes: &[&[u64]], rows: &mut [T], spread: impl Fn([u64; 8]) -> [u8; 64]) {
+fn to_rows_with<T: Row>(planes: &[&[u64]], rows: &mut [T], spread: impl Fn(&Words) -> Bytes) {
     if planes.is_empty() {
         rows.fill(T::default());
     }
-    let mut bytes = [[0; 64]; TILE_WORDS];
     for (tile, rows) in rows.chunks_mut(64 * TILE_WORDS).enumerate() {
-        let count = rows.len().div_ceil(64);
+        let (start, count) = (tile * TILE_WORDS, rows.len().div_ceil(64));
         for (byte, planes) in planes.chunks(8).enumerate() {
-            let words: [&[u64]; 8] = std::array::from_fn(|bit| match planes.get(bit) {
-                Some(plane) => &plane[tile * TILE_WORDS..][..count],
-                None => &[0; TILE_WORDS][..count],
-            });
-            for (at, bytes) in bytes[..count].iter_mut().enumerate() {
-                *bytes = spread(std::array::from_fn(|bit| words[bit][at]));
+            let mut words = [[0; TILE_WORDS]; 8];
+            for (words, plane) in words.iter_mut().zip(planes) {
+                prefetch_line(plane.as_ptr().wrapping_add(start + AHEAD_WORDS));
+                match plane[start..].first_chunk() {
+                    Some(tile) => *words = *tile,
+                    None => words[..count].copy_from_slice(&plane[start..][..count]),
+                }
             }
+            let bytes = spread(&words);
             let pairs = rows.iter_mut().zip(bytes.as_flattened());
             if byte == 0 {
                 pairs.for_each(|(row, &value)| *row = T::truncate(value.into()));
@@ -107,31 +116,51 @@ fn to_rows_with<T: Row>(planes: &[&[u64]], rows: &mut [T], spread: impl Fn([u64;
     }
 }
 
-/// `collect` is the inverse of `spread`.
 #[inline(always)]
-fn to_planes_with<T: Row>(rows: &[T], planes: &mut [&mut [u64]], collect: impl Fn(&[u8; 64]) -> [u64; 8]) {
+fn to_planes_with<T: Row>(rows: &[T], planes: &mut [&mut [u64]], collect: impl Fn(&Bytes) -> Words) {
     let mut bytes = [[0; 64]; TILE_WORDS];
-    let mut words = [[0; TILE_WORDS]; 8];
     for (tile, rows) in rows.chunks(64 * TILE_WORDS).enumerate() {
-        let count = rows.len().div_ceil(64);
-        bytes.as_flattened_mut()[rows.len()..].fill(0);
+        let (start, count) = (tile * TILE_WORDS, rows.len().div_ceil(64));
+        if rows.len() < 64 * TILE_WORDS {
+            bytes = [[0; 64]; TILE_WORDS];
+        }
         for (byte, planes) in planes.chunks_mut(8).enumerate() {
             for (value, row) in bytes.as_flattened_mut().iter_mut().zip(rows) {
                 *value = (row.widen() >> (8 * byte)) as u8;
             }
-            for (at, bytes) in bytes[..count].iter().enumerate() {
-                for (words, word) in words.iter_mut().zip(collect(bytes)) {
-                    words[at] = word;
+            for (plane, words) in planes.iter_mut().zip(&collect(&bytes)) {
+                match plane[start..][..count].first_chunk_mut() {
+                    Some(tile) => *tile = *words,
+                    None => plane[start..][..count].copy_from_slice(&words[..count]),
                 }
-            }
-            for (plane, words) in planes.iter_mut().zip(&words) {
-                plane[tile * TILE_WORDS..][..count].copy_from_slice(&words[..count]);
             }
         }
     }
 }
 
+/// Spreads a tile with a function that turns one word of each plane into 64 bytes.
+#[inline(always)]
+fn spread_words(words: &Words, spread: impl Fn([u64; 8]) -> [u8; 64]) -> Bytes {
+    let mut bytes = [[0; 64]; TILE_WORDS];
+    for (at, bytes) in bytes.iter_mut().enumerate() {
+        *bytes = spread(std::array::from_fn(|bit| words[bit][at]));
+    }
+    bytes
+}
+
+/// The inverse of [`spread_words`].
+#[inline(always)]
+fn collect_words(bytes: &Bytes, collect: impl Fn(&[u8; 64]) -> [u64; 8]) -> Words {
+    let mut words = [[0; TILE_WORDS]; 8];
+    for (at, bytes) in bytes.iter().enumerate() {
+        words.iter_mut().zip(collect(bytes)).for_each(|(words, word)| words[at] = word);
+    }
+    words
+}
+
 mod portable {
+    use super::{Bytes, Words, collect_words, spread_words};
+
     /// Transposes the 8 x 8 matrix of bits whose rows are the bytes of `word`.
     fn flip(mut word: u64) -> u64 {
         for (shift, mask) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0xf0f0_f0f0)] {
@@ -141,7 +170,15 @@ mod portable {
         word
     }
 
-    pub fn spread(words: [u64; 8]) -> [u8; 64] {
+    pub fn spread(words: &Words) -> Bytes {
+        spread_words(words, spread_word)
+    }
+
+    pub fn collect(bytes: &Bytes) -> Words {
+        collect_words(bytes, collect_word)
+    }
+
+    fn spread_word(words: [u64; 8]) -> [u8; 64] {
         let mut bytes = [0; 64];
         for (at, eight) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
             *eight = flip(u64::from_le_bytes(words.map(|word| word.to_le_bytes()[at]))).to_le_bytes();
@@ -149,7 +186,7 @@ mod portable {
         bytes
     }
 
-    pub fn collect(bytes: &[u8; 64]) -> [u64; 8] {
+    fn collect_word(bytes: &[u8; 64]) -> [u64; 8] {
         let eights = bytes.as_chunks().0;
         let flipped: [_; 8] = std::array::from_fn(|at| flip(u64::from_le_bytes(eights[at])).to_le_bytes());
         std::array::from_fn(|bit| u64::from_le_bytes(flipped.map(|eight| eight[bit])))
@@ -161,41 +198,79 @@ mod x86 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{Row, to_planes_with, to_rows_with};
+    use super::{Bytes, Row, Words, collect_words, spread_words, to_planes_with, to_rows_with};
     use crate::simd::Level;
 
     pub fn has_avx512() -> bool {
-        Level::current() == Level::Avx512 && is_x86_feature_detected!("avx512bw")
+        Level::current() == Level::Avx512
+            && is_x86_feature_detected!("avx512vbmi")
+            && is_x86_feature_detected!("gfni")
     }
 
     pub fn has_avx2() -> bool {
         Level::current() >= Level::Avx2
     }
 
-    /// A word of a plane is exactly a mask over 64 bytes.
-    #[target_feature(enable = "avx512bw")]
+    // A tile is transposed in three steps: its 8 x 8 words, then the 8 x 8 bytes of each vector, then
+    // the 8 x 8 bits of each word. Going back takes the same steps in the opposite order.
+
+    #[target_feature(enable = "avx512vbmi,gfni")]
     pub fn to_rows_avx512<T: Row>(planes: &[&[u64]], rows: &mut [T]) {
         to_rows_with(planes, rows, |words| {
-            let mut bytes = _mm512_setzero_si512();
-            for (bit, word) in words.into_iter().enumerate() {
-                bytes = _mm512_mask_add_epi8(bytes, word, bytes, _mm512_set1_epi8(1 << bit));
+            // SAFETY: both types are 512 plain bytes.
+            let mut vectors = flip_words(unsafe { transmute::<Words, [__m512i; 8]>(*words) });
+            for vector in &mut vectors {
+                *vector = flip_bits(flip_bytes(*vector));
             }
-            // SAFETY: both types are 64 plain bytes.
-            unsafe { transmute::<__m512i, [u8; 64]>(bytes) }
+            // SAFETY: as above.
+            unsafe { transmute::<[__m512i; 8], Bytes>(vectors) }
         });
     }
 
-    #[target_feature(enable = "avx512bw")]
+    #[target_feature(enable = "avx512vbmi,gfni")]
     pub fn to_planes_avx512<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
         to_planes_with(rows, planes, |bytes| {
-            // SAFETY: both types are 64 plain bytes.
-            let bytes = unsafe { transmute::<[u8; 64], __m512i>(*bytes) };
-            let mut words = [0; 8];
-            for (bit, word) in words.iter_mut().enumerate() {
-                *word = _mm512_test_epi8_mask(bytes, _mm512_set1_epi8(1 << bit));
+            // SAFETY: both types are 512 plain bytes.
+            let mut vectors = unsafe { transmute::<Bytes, [__m512i; 8]>(*bytes) };
+            for vector in &mut vectors {
+                *vector = flip_bytes(flip_bits(*vector));
             }
-            words
+            // SAFETY: as above.
+            unsafe { transmute::<[__m512i; 8], Words>(flip_words(vectors)) }
         });
+    }
+
+    /// Three perfect shuffles of 64 words.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn flip_words(mut vectors: [__m512i; 8]) -> [__m512i; 8] {
+        let halves =
+            [_mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11), _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15)];
+        for _ in 0..3 {
+            let old = vectors;
+            for (at, vector) in vectors.iter_mut().enumerate() {
+                *vector = _mm512_permutex2var_epi64(old[at / 2], halves[at % 2], old[at / 2 + 4]);
+            }
+        }
+        vectors
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512vbmi")]
+    fn flip_bytes(vector: __m512i) -> __m512i {
+        let first = _mm512_set1_epi64(0x3830_2820_1810_0800);
+        let next = _mm512_mullox_epi64(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi8(1));
+        _mm512_permutexvar_epi8(_mm512_add_epi64(first, next), vector)
+    }
+
+    /// Multiplying the unit vectors by a matrix reads off its columns. GFNI has its rows upside down.
+    #[inline]
+    #[target_feature(enable = "avx512vbmi,gfni")]
+    fn flip_bits(vector: __m512i) -> __m512i {
+        let upside_down =
+            _mm512_broadcast_i32x4(_mm_set_epi64x(0x0809_0a0b_0c0d_0e0f, 0x0001_0203_0405_0607));
+        let units = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
+        _mm512_gf2p8affine_epi64_epi8::<0>(units, _mm512_shuffle_epi8(vector, upside_down))
     }
 
     /// Copies each byte of a word to eight lanes, each of which tests its own bit.
@@ -205,7 +280,7 @@ mod x86 {
         let copies = [0, 4]
             .map(|at| _mm256_setr_epi64x(at * eight, (at + 1) * eight, (at + 2) * eight, (at + 3) * eight));
         let own_bit = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64 as i64);
-        to_rows_with(planes, rows, |words| {
+        let spread = |words: [u64; 8]| {
             let mut halves = [_mm256_setzero_si256(); 2];
             for word in words.into_iter().rev() {
                 for (half, copies) in halves.iter_mut().zip(copies) {
@@ -216,13 +291,14 @@ mod x86 {
             }
             // SAFETY: both types are 64 plain bytes.
             unsafe { transmute::<[__m256i; 2], [u8; 64]>(halves) }
-        });
+        };
+        to_rows_with(planes, rows, |words| spread_words(words, spread));
     }
 
     /// Reads off the top bit of every byte, and doubles the bytes to bring up the next.
     #[target_feature(enable = "avx2")]
     pub fn to_planes_avx2<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
-        to_planes_with(rows, planes, |bytes| {
+        let collect = |bytes: &[u8; 64]| {
             // SAFETY: both types are 64 plain bytes.
             let [mut low, mut high] = unsafe { transmute::<[u8; 64], [__m256i; 2]>(*bytes) };
             let mut words = [0; 8];
@@ -232,7 +308,8 @@ mod x86 {
                 (low, high) = (_mm256_add_epi8(low, low), _mm256_add_epi8(high, high));
             }
             words
-        });
+        };
+        to_planes_with(rows, planes, |bytes| collect_words(bytes, collect));
     }
 }
 

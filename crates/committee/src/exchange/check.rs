@@ -18,13 +18,16 @@ use super::sheet::{BLOCK_ROWS, block_of, rows_of};
 use crate::party::Party;
 use crate::{Fault, PLANES, Step};
 
-/// The columns that one claim covers at most. Its cost hardly depends on their number, but until it
-/// is computed each of them takes up 12 bits a row.
-pub const BATCH_COLUMNS: usize = 32;
 /// The bits of a tag.
 pub const TAG_COLUMNS: usize = 64;
 /// Rows handled at a time, so that they and their weights stay in cache.
 const TILE_ROWS: usize = 2048;
+
+/// The columns that one claim covers at most. Its cost hardly depends on their number, but until it
+/// is computed each of them takes up 12 bits a row.
+fn batch_columns(rows: usize) -> usize {
+    if rows <= 1 << 23 { TAG_COLUMNS } else { TAG_COLUMNS / 2 }
+}
 
 /// My share of a vector of tags, in the form in which a plane-by-plane inner product with a share of
 /// a table gives my XOR share of their inner product.
@@ -80,7 +83,9 @@ impl Ledger {
 
     /// Closes the batch if it cannot take `columns` more.
     pub fn make_room(&mut self, hops: &Hops, columns: usize) {
-        if self.batch.iter().map(|trace| trace.input.len()).sum::<usize>() + columns > BATCH_COLUMNS {
+        if self.batch.iter().map(|trace| trace.input.len()).sum::<usize>() + columns
+            > batch_columns(hops.rows)
+        {
             self.close_batch(hops);
         }
     }

@@ -25,7 +25,7 @@ use gridlock_circuit::{Column, Parcel, RouteId};
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
-use self::check::{BATCH_COLUMNS, Ends, Ledger, TAG_COLUMNS, Tags};
+use self::check::{Ends, Ledger, TAG_COLUMNS, Tags};
 use self::courier::Courier;
 use self::hops::Hops;
 use self::pads::Pads;
@@ -152,8 +152,8 @@ impl Exchanges {
         ledger.ends = Some(Ends { input, output });
         let probe = Pads::draw(self.party()).into_random_table(TAG_COLUMNS, hops.rows);
         self.carry_one(hops, &mut ledger, probe, true)?;
-        // Both went as two batches: the low and the high half of each field element.
-        let halves = [1, 1 << BATCH_COLUMNS];
+        // Long ones went as two batches: the low and the high half of each field element.
+        let halves = [1, 1 << (TAG_COLUMNS / 2)];
         self.claims.push(dot(&halves, &backward) ^ dot(&halves, &ledger.take_claims(hops)));
         Ok(ledger)
     }

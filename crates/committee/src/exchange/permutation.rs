@@ -236,7 +236,8 @@ fn next(cursor: &mut u32) -> usize {
 
 fn invert_blocks(indices: &mut [u16]) {
     indices.par_chunks_mut(BLOCK_ROWS).for_each(|block| {
-        for (at, index) in block.to_vec().into_iter().enumerate() {
+        let forward = block.to_vec();
+        for (at, index) in forward.into_iter().enumerate() {
             block[usize::from(index)] = at as u16;
         }
     });
