@@ -3,6 +3,7 @@
 mod commands;
 mod cutoff;
 mod demo;
+mod disks;
 mod founding;
 mod hostile_requests;
 mod nights;

@@ -1,0 +1,169 @@
+//! Disks that are lost, old, damaged or full, and what their operators see.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use gridlock_charter::{Health, RunId, SERVERS, ScheduleMode, ServerId};
+use gridlock_server::{ServerDir, Settings};
+use gridlock_testbed::cluster::Founding;
+use gridlock_testbed::{Books, Crowd, Economy, Row, Watch};
+
+use crate::{Cooperative, PATIENCE};
+
+fn triangle() -> Economy {
+    Economy::numbered(vec![Row::new(0, 1, 50), Row::new(1, 2, 60), Row::new(2, 0, 70)])
+}
+
+impl Cooperative {
+    fn server_dir(&self, server: ServerId) -> ServerDir {
+        ServerDir::new(self.cluster.server_dir(server))
+    }
+
+    async fn restart_the_dead(&self) {
+        self.cluster.start_all().unwrap();
+        self.until_all_seven_serve().await;
+    }
+
+    async fn until_all_seven_serve(&self) {
+        assert!(Watch::start(&self.client).until(SERVERS, |it| it.health == Health::Serving, PATIENCE).await);
+    }
+
+    async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
+        let members = crowd.members(self.client.charter()).unwrap();
+        self.cluster.operators().enrol(&self.client, &members).await.unwrap();
+        crowd.send(&self.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+    }
+
+    async fn clear(&self, run: RunId) {
+        self.cluster.operators().close(&self.client, run, ScheduleMode::Fixed).await.unwrap();
+        self.until_published(run).await;
+    }
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Changes every 500th byte of the first megabyte of every file.
+fn rot(dir: &Path) {
+    for path in files_under(dir) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().take(1 << 20).skip(100).step_by(500).for_each(|byte| *byte ^= 0x55);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_seven_disks_fail_in_turn_and_books_and_statements_survive() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy) = (&cooperative.cluster, triangle());
+    let [s1, s2, s3, s4, s5, s6, s7] = ServerId::ALL;
+    let data = |server| cooperative.server_dir(server).data_path();
+
+    let backup = cooperative.dir.path().join("backup");
+    cluster.kill(&[s3]);
+    assert!(Command::new("cp").arg("-R").args([&data(s3), &backup]).status().unwrap().success());
+    cooperative.restart_the_dead().await;
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    cooperative.clear(RunId::FIRST).await;
+
+    for pair in [[s1, s2], [s3, s4], [s5, s6], [s7, s1]] {
+        cluster.kill(&pair);
+        for server in pair {
+            if server == s3 {
+                fs::remove_dir_all(data(server)).unwrap();
+                fs::rename(&backup, data(server)).unwrap();
+            } else if [s2, s5].contains(&server) {
+                rot(&data(server));
+            } else {
+                cluster.wipe(server).unwrap();
+            }
+        }
+        cooperative.restart_the_dead().await;
+    }
+    cluster.kill(&ServerId::ALL);
+    cooperative.restart_the_dead().await;
+    cluster.kill(&[s4, s6]);
+
+    // The second run needs every book and the first run's statements, and finds nothing left to clear.
+    cooperative.clear(RunId(2)).await;
+    for (run, setoff) in [(RunId::FIRST, 50), (RunId(2), 0)] {
+        let fetch = crowd.fetch(&cooperative.client, run, |visit| {
+            assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [setoff; 2]);
+        });
+        fetch.await.unwrap();
+    }
+}
+
+/// A limit on the size of files makes writes fail as they do on a full disk.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_cannot_write_gives_no_receipt_and_stops_with_a_reason() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    use std::process::Stdio;
+
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (full, economy) = (ServerId::ALL[0], triangle());
+    cooperative.cluster.kill(&[full]);
+    let mut server = Command::new("sh")
+        .args(["-c", r#"trap '' XFSZ; exec "$0" server run --exit-with-stdin --dir "$1""#, crate::BINARY])
+        .arg(cooperative.cluster.server_dir(full))
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    cooperative.until_all_seven_serve().await;
+    let no_room = Rlimit { current: Some(0), maximum: Some(0) };
+    prlimit(Some(Pid::from_child(&server)), Resource::Fsize, no_room).unwrap();
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    let unsigned_by_it = |saved: gridlock_charter::Saved| saved.receipts.iter().all(|it| it.server != full);
+    crowd.send(&cooperative.client, |visit| assert!(unsigned_by_it(visit.outcome.unwrap()))).await.unwrap();
+
+    let _held_open = server.stdin.take();
+    let ended = server.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && said.contains("the disk failed"), "{said}");
+    cooperative.restart_the_dead().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sample_settings_give_a_status_page_metrics_and_a_health_check() {
+    let guide = include_str!("../../../../docs/run-under-systemd.md");
+    let sample = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let dir = cooperative.server_dir(ServerId::ALL[0]);
+    fs::write(dir.settings_path(), sample).unwrap();
+    assert!(dir.settings().unwrap().monitor.unwrap().ip().is_loopback());
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    dir.write_settings(&Settings { monitor: Some(address), ..Settings::default() }).unwrap();
+    cooperative.cluster.kill(&ServerId::ALL[..1]);
+    cooperative.restart_the_dead().await;
+    let get = |path: &str| {
+        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    assert!(get("/").contains("<th>Open run<td>1"));
+    assert!(get("/metrics").contains("\ngridlock_open_run 1\n"));
+
+    cooperative.cluster.kill(&ServerId::ALL[4..]);
+    let paused = async {
+        while !get("/health").contains("paused: only 4 of the 7 servers") {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, paused).await.unwrap();
+    assert!(get("/health").starts_with("HTTP/1.0 503"));
+}
