@@ -61,5 +61,5 @@ Numbering firms in order of appearance would avoid the clash, but a firm's ident
 night's file to the next. So an id that the client would leave alone is used as it is, and any other is replaced by its
 hash. The demo and the rehearsal share this code, which is one reason why their results are equal bit for bit.
 
-Repeated rows are not cleaned up before the circuit, because hostile books will not be. The debtor and the creditor
-may then find the one setoff on different copies, and `Books::reconcile` allows for exactly that.
+Repeated rows are not cleaned up here: they go to the same `Book::lay_out` as a real firm's, which makes them match
+nothing. The checker and the reference apply that rule on their own, or repeats would look like value that the solver lost.

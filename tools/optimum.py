@@ -17,15 +17,16 @@ from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 def read_economy(path):
     """The rows with firms as numbers, and with 0 cents unless two different firms agree."""
     table = pd.read_csv(path, dtype=str, keep_default_na=False)
+    table["debtor"], table["creditor"] = np.split(pd.factorize(pd.concat([table.debtor, table.creditor]))[0], 2)
     agreed = table.debtor != table.creditor
     for column in ("debtor_confirms", "creditor_confirms"):
-        if column in table:
-            agreed &= table[column] != "0"
+        book = table[table[column] != "0"] if column in table else table
+        # An invoice that one book lists twice is left out.
+        once = ~book.duplicated(["invoice", "debtor", "creditor"], keep=False)
+        agreed &= once.reindex(table.index, fill_value=False)
     if "creditor_amount_cents" in table:
         agreed &= (table.creditor_amount_cents == table.amount_cents) | (table.creditor_amount_cents == "")
-    debtors, creditors = np.split(pd.factorize(pd.concat([table.debtor, table.creditor]))[0], 2)
-    cents = table.amount_cents.astype(np.int64) * agreed
-    return pd.DataFrame({"invoice": table.invoice, "debtor": debtors, "creditor": creditors, "cents": cents})
+    return table[["invoice", "debtor", "creditor"]].assign(cents=table.amount_cents.astype(np.int64) * agreed)
 
 
 def net_debts(debtors, creditors, cents):
@@ -37,7 +38,7 @@ def net_debts(debtors, creditors, cents):
 
 def optimum(path):
     """The debt that remains is a cheapest flow from net debtors to net creditors."""
-    invoices = read_economy(path).drop_duplicates()  # A repeated row is one invoice.
+    invoices = read_economy(path)
     pairs = invoices[invoices.cents > 0].groupby(["debtor", "creditor"], as_index=False).cents.sum()
     if pairs.empty:
         return 0

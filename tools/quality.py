@@ -87,6 +87,7 @@ def main(scratch):
     options = parser.parse_args()
     if not options.binary.exists():
         sys.exit(f"{options.binary} is missing. Run `cargo build --release` first.")
+    options.binary = options.binary.resolve()
     options.cache.mkdir(parents=True, exist_ok=True)
 
     grid = itertools.product(options.firms, options.economies, options.seeds)

@@ -162,7 +162,7 @@ impl Night<'_> {
         };
         let setoffs = self.books.reconcile(&told.into_iter().map(|told| told.setoffs).collect::<Vec<_>>())?;
         let totals = check(economy, &setoffs).context("the result is wrong. Please report this bug")?;
-        let solve = || optimum::setoffs(economy.rows()).into_iter().map(u128::from).sum();
+        let solve = || optimum::total_cents(economy);
         let report = Report {
             outcome: Outcome::new(economy, totals, circuit)?,
             optimum_cents: (economy.rows().len() <= MAX_ROWS_TO_SOLVE).then(solve),

@@ -143,7 +143,7 @@ impl<'a> Books<'a> {
             }
         }
 
-        // When rows repeat an invoice, its two firms may find the setoff on different copies.
+        // A file may give the two sides of one invoice in different rows.
         let mut copies: HashMap<_, Vec<usize>> = HashMap::new();
         for place in (0..rows.len()).filter(|&place| debtors[place] != creditors[place]) {
             let key = (self.economy.invoice_id(place), rows[place].debtor, rows[place].creditor);
@@ -153,10 +153,6 @@ impl<'a> Books<'a> {
             let total = |view: &[u64]| places.iter().map(|&place| u128::from(view[place])).sum::<u128>();
             if total(&debtors) != total(&creditors) {
                 return Err(Disagreement { invoice: invoice.into() });
-            }
-            // Prefer to report it on a copy that both confirmed.
-            if places.iter().all(|&place| creditors[place] <= rows[place].capacity_cents()) {
-                places.iter().for_each(|&place| debtors[place] = creditors[place]);
             }
         }
         Ok(debtors)
@@ -208,8 +204,14 @@ mod tests {
     }
 
     #[test]
-    fn a_repeated_invoice_may_be_set_off_on_either_copy() {
-        let economy = economy("x,a,b,5\nx,a,b,5\ny,b,a,5\n");
-        assert_eq!(Books::of(&economy).reconcile(&[vec![0, 5, 5], vec![5, 0, 5]]), Ok(vec![5, 0, 5]));
+    fn an_invoice_counts_if_each_book_has_it_once() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "invoice,debtor,creditor,amount_cents,debtor_confirms,creditor_confirms\n\
+                    twice,a,b,7,1,1\ntwice,a,b,8,0,1\nsplit,a,b,5,0,1\nsplit,a,b,5,1,0\ntwice,b,a,9,1,1\n";
+        std::fs::write(&file, text).unwrap();
+        let economy = Economy::read(file.path()).unwrap();
+        assert_eq!(economy.capacities_cents(), [0, 0, 0, 5, 9]);
+        let told = [vec![0, 5, 5], vec![0, 0, 5, 5]];
+        assert_eq!(Books::of(&economy).reconcile(&told), Ok(vec![0, 0, 0, 5, 5]));
     }
 }

@@ -35,9 +35,10 @@ pub fn check(economy: &Economy, setoffs: &[u64]) -> Result<Totals, Violation> {
         return Err(Violation::WrongCount { setoffs: setoffs.len(), rows: economy.rows().len() });
     }
     let (mut totals, mut changes) = (Totals::default(), vec![0_i128; economy.firms().len()]);
+    let capacities = economy.capacities_cents();
     for (place, (row, &setoff_cents)) in economy.rows().iter().zip(setoffs).enumerate() {
-        let capacity_cents = row.capacity_cents();
-        if setoff_cents > capacity_cents && !is_confirmed_in_another_row(economy, place, setoff_cents) {
+        let capacity_cents = capacities[place];
+        if setoff_cents > capacity_cents {
             let invoice = economy.invoice_id(place).into();
             return Err(Violation::OverInvoice { invoice, setoff_cents, capacity_cents });
         }
@@ -52,21 +53,6 @@ pub fn check(economy: &Economy, setoffs: &[u64]) -> Result<Totals, Violation> {
         Some((&change_cents, firm)) => Err(Violation::Unbalanced { firm: firm.clone(), change_cents }),
         None => Ok(totals),
     }
-}
-
-/// A file may give the debtor's confirmation of an invoice in one row and the creditor's in another.
-fn is_confirmed_in_another_row(economy: &Economy, place: usize, setoff_cents: u64) -> bool {
-    let row = economy.rows()[place];
-    let confirms = |(other_place, other): (usize, &crate::Row)| {
-        (other.debtor, other.creditor, other.creditor_amount_cents)
-            == (row.debtor, row.creditor, row.amount_cents)
-            && other.creditor_confirms
-            && economy.invoice_id(other_place) == economy.invoice_id(place)
-    };
-    row.debtor_confirms
-        && row.debtor != row.creditor
-        && setoff_cents <= row.amount_cents
-        && economy.rows().iter().enumerate().any(confirms)
 }
 
 #[cfg(test)]

@@ -13,7 +13,14 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use rayon::prelude::*;
 
-use crate::Row;
+use crate::{Economy, Row};
+
+/// The largest possible sum of an economy's setoffs.
+pub fn total_cents(economy: &Economy) -> u128 {
+    let confirmed = |(row, cents): (&Row, u64)| Row::new(row.debtor, row.creditor, cents);
+    let rows: Vec<Row> = economy.rows().iter().zip(economy.capacities_cents()).map(confirmed).collect();
+    setoffs(&rows).into_iter().map(u128::from).sum()
+}
 
 /// A setoff for each row, with the largest possible sum. Between two firms, earlier rows go first.
 pub fn setoffs(rows: &[Row]) -> Vec<u64> {
@@ -212,7 +219,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Economy, check};
+    use crate::check;
 
     /// A valid result is the largest exactly if no cycle of changes gains. Bellman-Ford finds one.
     fn can_be_improved(firms: usize, rows: &[Row], setoffs: &[u64]) -> bool {

@@ -2,6 +2,8 @@
 
 mod file;
 
+use rayon::prelude::*;
+
 pub use file::FileError;
 
 /// Firms and the invoices among them.
@@ -80,6 +82,35 @@ impl Economy {
     pub fn invoice_id(&self, row: usize) -> &str {
         let start = row.checked_sub(1).map_or(0, |before| self.id_ends[before]);
         &self.ids[start..self.id_ends[row]]
+    }
+
+    /// The most that a run may set off on each row. Rows with one id, debtor and creditor are one
+    /// invoice, which counts if each of the two books has it exactly once. It is on the debtor's row.
+    pub fn capacities_cents(&self) -> Vec<u64> {
+        let mut order: Vec<_> =
+            self.rows.iter().zip(0_u32..).map(|(row, i)| (row.debtor, row.creditor, i)).collect();
+        let id = |place: u32| self.invoice_id(place as usize);
+        let compare = |a: &(u32, u32, u32), b: &(u32, u32, u32)| {
+            (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| id(a.2).cmp(id(b.2)))
+        };
+        order.par_sort_unstable_by(compare);
+
+        let mut capacities = vec![0; self.rows.len()];
+        for copies in order.chunk_by(|a, b| compare(a, b).is_eq()) {
+            let only = |confirms: fn(&Row) -> bool| {
+                let mut places =
+                    copies.iter().map(|copy| copy.2 as usize).filter(|&i| confirms(&self.rows[i]));
+                places.next().filter(|_| places.next().is_none())
+            };
+            if let (Some(owed), Some(due)) =
+                (only(|row| row.debtor_confirms), only(|row| row.creditor_confirms))
+            {
+                let Row { creditor_amount_cents, creditor_confirms, .. } = self.rows[due];
+                capacities[owed] =
+                    Row { creditor_amount_cents, creditor_confirms, ..self.rows[owed] }.capacity_cents();
+            }
+        }
+        capacities
     }
 
     fn push(&mut self, id: &str, row: Row) {
