@@ -100,8 +100,10 @@ impl Office<'_> {
         let mut last = Instant::now();
         while computing(self.cx, self.active).is_some() {
             let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
-            let verdict =
-                pulse.beat(tick).and_then(|heard| self.watchdog.lock().tick(tick, &heard, &self.meter));
+            let kept_waiting = self.watchdog.lock().kept_waiting();
+            let verdict = pulse
+                .beat(tick, kept_waiting)
+                .and_then(|heard| self.watchdog.lock().tick(tick, &heard, &self.meter));
             match verdict.and(self.meter.verdict()) {
                 Ok(()) => thread::sleep(TICK),
                 Err(complaint) => complain(self.cx, self.active, self.meter.halt(complaint)),

@@ -40,8 +40,6 @@ struct Computer<'a> {
     sealed: BTreeSet<PartId>,
     /// How many checkpoints this attempt has sealed.
     sealings: u32,
-    /// Whether three members wished, after the step before, that the segment end.
-    is_segment_over: bool,
 }
 
 /// Computes from `start` to the result, and hands what it seals to the scribe.
@@ -61,7 +59,7 @@ pub(crate) fn compute(
     let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
     let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning(job), transport)
         .map_err(|fault| complaint_of(&fault))?;
-    let mut computer = Computer { office, control, member, sealed, sealings: 0, is_segment_over: false };
+    let mut computer = Computer { office, control, member, sealed, sealings: 0 };
     let mut run = match start {
         Start::Input(input) => Run::start(job, input),
         Start::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts),
@@ -85,18 +83,17 @@ pub(crate) fn compute(
 }
 
 impl Computer<'_> {
-    /// Clocks differ, so members vote. To take one flight instead of two, each tells its wish for the
-    /// next step together with its conclusion about this one. A liar who splits the vote is caught
-    /// there, before honest members can go different ways.
+    /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
+    /// vote is caught there, before honest members can go different ways.
     fn agree_on_segment_end(&mut self, wish: bool) -> Result<bool, Complaint> {
-        let is_over = self.is_segment_over;
-        let theirs = self.control.swap(Talk::EndOfSegment.step(), &[is_over.into(), wish.into()])?;
-        if let Some((peer, _)) = theirs.iter().find(|(_, message)| message[0] != u8::from(is_over)) {
-            return Err(Fault::CheckFailed.by(*peer));
+        let theirs = self.control.swap(Talk::Wish.step(), &[wish.into()])?;
+        let wishes = usize::from(wish) + theirs.iter().filter(|(_, wish)| wish[0] != 0).count();
+        let is_over = wishes >= WITNESSES;
+        let conclusions = self.control.swap(Talk::Conclusion.step(), &[is_over.into()])?;
+        match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_over)) {
+            Some((peer, _)) => Err(Fault::CheckFailed.by(*peer)),
+            None => Ok(is_over),
         }
-        let wishes = usize::from(wish) + theirs.iter().filter(|(_, message)| message[1] != 0).count();
-        self.is_segment_over = !is_over && wishes >= WITNESSES;
-        Ok(is_over)
     }
 
     /// Whether every checkpoint sealed so far has committed. Until then another would only queue.

@@ -3,7 +3,7 @@
 //!
 //! There are three degrees. A member that is *silent* for a timeout fails its committee. So does a
 //! committee that is *crawling*, under a floor that no working network approaches. A *straggler*, who
-//! keeps pausing or is always the last to answer, is merely swapped out at a checkpoint.
+//! keeps pausing or sets the pace, is merely swapped out at a checkpoint.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,7 +14,7 @@ use gridlock_sharing::ServerId;
 
 use crate::{
     Complaint, Fault, Servers,
-    links::{Meter, Silence},
+    links::{Meter, Signs},
 };
 
 /// How often the watchdog looks, and how often members send heartbeats.
@@ -35,10 +35,12 @@ const WINDOW: Duration = Duration::from_secs(25);
 const PAUSE: Duration = Duration::from_secs(1);
 /// A member that pauses once has done its damage. One that pauses twice will do it again.
 const REPEATED: usize = 2;
-/// A straggler is waited for at least this part of the window, and this many times as long as the
-/// second most punctual member, who is honest or at any rate not slow.
-const LATE_SHARE: f64 = 0.25;
-const LATE_RATIO: f64 = 2.0;
+/// Nobody is blamed for waits that add up to less.
+const NOTABLE: Duration = Duration::from_millis(2500);
+/// A straggler is late this many times as long as the second most punctual member, who is not slow.
+const LATE_RATIO: u32 = 2;
+/// Or the middle member of the five is kept waiting this many times as long as the straggler is.
+const PACE_RATIO: u32 = 4;
 
 pub(crate) struct Watchdog {
     timeout: Duration,
@@ -47,30 +49,44 @@ pub(crate) struct Watchdog {
     /// In timeouts.
     credit: f64,
     bytes_counted: u64,
-    pauses: VecDeque<(Duration, ServerId)>,
-    lateness: VecDeque<(Duration, ServerId, Duration)>,
+    /// How long this server was kept waiting in the last tick.
+    kept_waiting: Duration,
+    window: VecDeque<(Duration, ServerId, Conduct)>,
+}
+
+/// How a member behaved in a tick, or in the whole window.
+#[derive(Clone, Copy, Default)]
+struct Conduct {
+    pauses: usize,
+    /// How long we waited for it alone.
+    lateness: Duration,
+    /// How long it waited for others, by its own word.
+    kept_waiting: Duration,
 }
 
 impl Watchdog {
     pub fn new(timeout: Duration) -> Self {
-        let (pauses, lateness) = Default::default();
-        Self { timeout, clock: Duration::ZERO, credit: CREDIT_TIMEOUTS, bytes_counted: 0, pauses, lateness }
+        let (clock, bytes_counted, kept_waiting, window) = Default::default();
+        Self { timeout, clock, credit: CREDIT_TIMEOUTS, bytes_counted, kept_waiting, window }
     }
 
-    pub fn tick(&mut self, tick: Duration, silences: &[Silence], meter: &Meter) -> Result<(), Complaint> {
+    /// What the next heartbeat should say.
+    pub fn kept_waiting(&self) -> Duration {
+        self.kept_waiting
+    }
+
+    pub fn tick(&mut self, tick: Duration, signs: &[Signs], meter: &Meter) -> Result<(), Complaint> {
         self.clock += tick;
-        for &Silence { peer, length, is_over } in silences {
-            if length > self.timeout && !is_over {
+        self.kept_waiting = Duration::ZERO;
+        for &Signs { peer, silence, is_heard, kept_waiting } in signs {
+            if silence > self.timeout && !is_heard {
                 return Err(Fault::Silent.by(peer));
             }
-            if length > PAUSE && is_over {
-                self.pauses.push_back((self.clock, peer));
-            }
-            self.lateness.push_back((self.clock, peer, meter.take_lateness(peer)));
+            let (pauses, lateness) = (usize::from(silence > PAUSE && is_heard), meter.take_lateness(peer));
+            self.kept_waiting += lateness;
+            self.window.push_back((self.clock, peer, Conduct { pauses, lateness, kept_waiting }));
         }
-        let oldest = self.clock.saturating_sub(WINDOW);
-        self.pauses.retain(|&(at, _)| at >= oldest);
-        self.lateness.retain(|&(at, ..)| at >= oldest);
+        self.window.retain(|&(at, ..)| at + WINDOW >= self.clock);
 
         // Only what this server sends earns credit, and the circuit fixes how much that is in all.
         let bytes = meter.bytes_sent() - self.bytes_counted;
@@ -81,22 +97,35 @@ impl Watchdog {
         if self.credit < 0.0 { Err(Fault::Crawling.by_someone()) } else { Ok(()) }
     }
 
+    /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
+    /// the one who sets the pace is the only one who never has to wait.
     pub fn stragglers(&self) -> Servers {
-        let mut waited = BTreeMap::<ServerId, Duration>::new();
-        for &(_, peer, lateness) in &self.lateness {
-            *waited.entry(peer).or_default() += lateness;
+        let mut members = BTreeMap::<ServerId, Conduct>::new();
+        for (_, peer, conduct) in &self.window {
+            let total = members.entry(*peer).or_default();
+            total.pauses += conduct.pauses;
+            total.lateness += conduct.lateness;
+            total.kept_waiting += conduct.kept_waiting;
         }
-        let mut ranked: Vec<Duration> = waited.values().copied().collect();
-        ranked.sort();
-        let usual = ranked.get(1).copied().unwrap_or_default();
-        // Until a window has passed, one long wait would outweigh everything.
-        let is_late = |waited| {
-            self.clock >= WINDOW && waited > WINDOW.mul_f64(LATE_SHARE).max(usual.mul_f64(LATE_RATIO))
+        let lateness: Vec<_> = members.values().map(|member| member.lateness).collect();
+        let ours = lateness.iter().sum();
+        let usual_wait =
+            ranked(2, members.values().map(|member| member.kept_waiting).chain([ours]).collect());
+        let usual_lateness = ranked(1, lateness);
+        let straggles = |member: &Conduct| {
+            let is_late = member.lateness > NOTABLE.max(usual_lateness * LATE_RATIO);
+            let sets_the_pace = usual_wait > NOTABLE.max(member.kept_waiting * PACE_RATIO);
+            // Until a window has passed, one long wait would outweigh everything.
+            member.pauses >= REPEATED || self.clock >= WINDOW && (is_late || sets_the_pace)
         };
-        let pauses = |peer| self.pauses.iter().filter(|&&(_, who)| who == peer).count();
-        let straggles = |peer, waited| pauses(peer) >= REPEATED || is_late(waited);
-        waited.into_iter().filter(|&(peer, waited)| straggles(peer, waited)).map(|(peer, _)| peer).collect()
+        members.into_iter().filter(|(_, member)| straggles(member)).map(|(peer, _)| peer).collect()
     }
+}
+
+/// The time that `rank` others are shorter than.
+fn ranked(rank: usize, mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    times.get(rank).copied().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -119,7 +148,8 @@ mod tests {
         for tick in 0..ticks {
             let silences = PEERS.map(|peer| {
                 let missed = (0..tick).rev().take_while(|&earlier| is_paused(peer, earlier)).count() as u32;
-                Silence { peer, length: TICK * (missed + 1), is_over: !is_paused(peer, tick) }
+                let (silence, is_heard) = (TICK * (missed + 1), !is_paused(peer, tick));
+                Signs { peer, silence, is_heard, kept_waiting: TICK }
             });
             traffic(&meter, tick);
             watchdog.tick(TICK, &silences, &meter)?;
@@ -162,6 +192,20 @@ mod tests {
             );
             assert_eq!(stragglers, Ok(PEERS[..slow].to_vec()));
         }
+    }
+
+    #[test]
+    fn the_member_that_never_waits_sets_the_pace_though_all_are_late() {
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT), Meter::default());
+        for _ in 0..300 {
+            let signs = PEERS.map(|peer| {
+                meter.count_lateness(peer, TICK / 4);
+                let kept_waiting = if peer == PEERS[1] { TICK / 100 } else { TICK };
+                Signs { peer, silence: TICK, is_heard: true, kept_waiting }
+            });
+            watchdog.tick(TICK, &signs, &meter).unwrap();
+        }
+        assert_eq!(Vec::from(watchdog.stragglers()), [PEERS[1]]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub(crate) use self::{
     channel::Channel,
     meter::Meter,
     port::{Hello, Port, Wanted},
-    pulse::{Pulse, Silence},
+    pulse::{Pulse, Signs},
     transport::Lanes,
     wire::Wire,
 };
@@ -35,7 +35,10 @@ const DIALLERS: usize = 12;
 pub(crate) enum Talk {
     Deal,
     CompareDealings,
-    EndOfSegment,
+    /// That the segment end.
+    Wish,
+    /// Whether it does.
+    Conclusion,
 }
 
 impl Talk {

@@ -1,4 +1,5 @@
 //! Heartbeats, on connections of their own so that they never queue behind the circuit's traffic.
+//! Each tells how long its sender has been kept waiting since the one before.
 
 use std::{io::IoSlice, time::Duration};
 
@@ -11,11 +12,14 @@ pub(crate) struct Pulse {
     wires: Vec<(ServerId, Wire, Duration)>,
 }
 
-/// How long a member has been, or was until now, without a heartbeat.
-pub(crate) struct Silence {
+/// What one member's heartbeats show.
+pub(crate) struct Signs {
     pub peer: ServerId,
-    pub length: Duration,
-    pub is_over: bool,
+    /// How long it has been, or was until now, without a heartbeat.
+    pub silence: Duration,
+    pub is_heard: bool,
+    /// How long it says that it has been kept waiting.
+    pub kept_waiting: Duration,
 }
 
 impl Pulse {
@@ -24,21 +28,25 @@ impl Pulse {
     }
 
     /// Sends a heartbeat to each member and listens for theirs. Never blocks.
-    pub fn beat(&mut self, since_last: Duration) -> Result<Vec<Silence>, Complaint> {
-        let mut scratch = [0; 4096];
+    pub fn beat(&mut self, since_last: Duration, kept_waiting: Duration) -> Result<Vec<Signs>, Complaint> {
+        let ours = u32::try_from(kept_waiting.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
         let beat = |(peer, wire, silent_for): &mut (ServerId, Wire, Duration)| {
             let mut exchange = || {
                 if wire.flush()? {
-                    wire.queue(&[IoSlice::new(&[0])])?;
+                    wire.queue(&[IoSlice::new(&ours)])?;
                     wire.flush()?;
                 }
-                wire.fill(&mut scratch)
+                wire.fill(&mut [0; 4096])
             };
-            let is_over = exchange().map_err(|_| Fault::Disconnected.by(*peer))?;
-            while wire.take(&mut scratch) > 0 {}
-            let length = *silent_for + since_last;
-            *silent_for = if is_over { Duration::ZERO } else { length };
-            Ok(Silence { peer: *peer, length, is_over })
+            let is_heard = exchange().map_err(|_| Fault::Disconnected.by(*peer))?;
+            let (mut theirs, mut kept_waiting) = ([0; 4], Duration::ZERO);
+            while wire.available() >= theirs.len() {
+                wire.take(&mut theirs);
+                kept_waiting += Duration::from_micros(u32::from_le_bytes(theirs).into());
+            }
+            let silence = *silent_for + since_last;
+            *silent_for = if is_heard { Duration::ZERO } else { silence };
+            Ok(Signs { peer: *peer, silence, is_heard, kept_waiting })
         };
         self.wires.iter_mut().map(beat).collect()
     }
