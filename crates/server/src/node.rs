@@ -88,6 +88,7 @@ pub enum OpenError {
 pub struct Node {
     pub core: Arc<Core>,
     pub books: Arc<Books>,
+    stores: [Arc<dyn Store>; 2],
 }
 
 impl Node {
@@ -106,7 +107,7 @@ impl Node {
         } = parts;
         let peers = Arc::new(Peers::new(me, transport, platform.clone()));
         let replica = Arc::new(Replica::new(charter.clone()));
-        let halt = Halt::default();
+        let (halt, stores) = (Halt::default(), [log_store.clone(), book_store.clone()]);
         let log = Log::open(log::Parts {
             charter: charter.clone(),
             me,
@@ -122,7 +123,7 @@ impl Node {
         let log = log.map_err(OpenError::Log)?;
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt });
         let books = Books::open(core.clone(), book_store).map_err(OpenError::Books)?;
-        Ok(Self { core, books })
+        Ok(Self { core, books, stores })
     }
 
     /// Runs the server until it cannot go on.
@@ -135,6 +136,7 @@ impl Node {
         tokio::select! {
             biased;
             reason = self.core.halt.reason() => reason,
+            (error, ..) = select_all(self.stores.iter().map(|store| store.failure())) => error.into(),
             (name, ..) = select_all(running) => Halted::TaskEnded(name),
         }
     }

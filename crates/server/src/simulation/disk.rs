@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Dice;
 use crate::platform::Platform;
-use crate::store::{Batch, Store, StoreError};
+use crate::store::{Batch, Failure, Store, StoreError};
 
 /// What survives a crash.
 #[derive(Clone, Default)]
@@ -37,16 +37,17 @@ impl Platter {
 /// A disk, as one life of a server sees it. What is still queued when that life ends is lost.
 pub struct Mounted {
     disk: Disk,
+    failure: Failure,
     queue: mpsc::UnboundedSender<(Batch, oneshot::Sender<Result<(), StoreError>>)>,
 }
 
 impl Mounted {
     pub fn new(disk: &Disk, platform: &Platform) -> Arc<Self> {
         let (queue, mut queued) = mpsc::unbounded_channel();
-        let (mounted, disk, dice) =
-            (Self { disk: disk.clone(), queue }, disk.clone(), Dice(platform.clone()));
+        let (disk, failure, dice) = (disk.clone(), Failure::default(), Dice(platform.clone()));
+        let mounted = Self { disk: disk.clone(), failure: failure.clone(), queue };
         drop(platform.spawn(async move {
-            let (mut group, mut outcome) = (Vec::new(), Ok(()));
+            let mut group = Vec::new();
             while queued.recv_many(&mut group, 64).await > 0 {
                 let slowest_ms = if dice.one_in(100) { 300 } else { 6 };
                 let delay_ms = disk.lock().delay_ms;
@@ -54,16 +55,15 @@ impl Mounted {
                 let mut replies = Vec::new();
                 for (batch, done) in group.drain(..) {
                     let mut platter = disk.lock();
-                    if platter.is_full {
-                        outcome = Err(StoreError::Failed("no space left".into()));
-                    }
+                    let no_space = || Err(StoreError::Failed("no space left".into()));
+                    let outcome = failure.guard(|| if platter.is_full { no_space() } else { Ok(()) });
                     for (key, value) in batch.0.into_iter().filter(|_| outcome.is_ok()) {
                         match value {
                             Some(value) => platter.records.insert(key, value),
                             None => platter.records.remove(&key),
                         };
                     }
-                    replies.push((done, outcome.clone()));
+                    replies.push((done, outcome));
                 }
                 // A crash now leaves writes on the disk of which the server never heard.
                 dice.pause(0..3).await;
@@ -81,6 +81,10 @@ impl Store for Mounted {
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         Ok(self.disk.lock().records.keys().filter(|key| key.starts_with(prefix)).cloned().collect())
+    }
+
+    fn failure(&self) -> BoxFuture<'static, StoreError> {
+        self.failure.wait()
     }
 
     fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {

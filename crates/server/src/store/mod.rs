@@ -2,9 +2,13 @@
 
 mod on_fjall;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
-pub use on_fjall::FjallStore;
+
+pub use self::on_fjall::FjallStore;
+use crate::watched::Watched;
 
 /// An ordered map on disk.
 pub trait Store: Send + Sync {
@@ -18,6 +22,28 @@ pub trait Store: Send + Sync {
     /// power cut, and may be dropped. After one failure every write fails: once an fsync has failed,
     /// a later one that succeeds proves nothing.
     fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>>;
+
+    /// Resolves at the first write that fails, even if nobody waited for that write.
+    fn failure(&self) -> BoxFuture<'static, StoreError>;
+}
+
+/// The first failed write of a store.
+#[derive(Clone, Default)]
+pub struct Failure(Arc<Watched<Option<StoreError>>>);
+
+impl Failure {
+    /// Does `write`, unless an earlier one has failed.
+    pub fn guard(&self, write: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+        let earlier = self.0.read().clone();
+        earlier
+            .map_or_else(|| write().inspect_err(|error| self.0.update(|it| *it = Some(error.clone()))), Err)
+    }
+
+    /// See [`Store::failure`].
+    pub fn wait(&self) -> BoxFuture<'static, StoreError> {
+        let failure = self.0.clone();
+        Box::pin(async move { failure.until(Clone::clone).await })
+    }
 }
 
 /// Changes that happen together or not at all.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use super::{Batch, Store, StoreError};
+use super::{Batch, Failure, Store, StoreError};
 
 /// A group stops growing at this size, so that small writes do not wait long behind large ones.
 const GROUP_BYTES: usize = 16 << 20;
@@ -22,6 +22,7 @@ type Queued = (Batch, oneshot::Sender<Result<(), StoreError>>);
 /// A [`Store`] in a directory.
 pub struct FjallStore {
     keyspace: Keyspace,
+    failure: Failure,
     queue: mpsc::Sender<Queued>,
     /// After `queue`, so that dropping the store ends the thread and then waits for it.
     _writer: Joined,
@@ -54,17 +55,22 @@ impl FjallStore {
         let keyspace = database
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))?;
         let (queue, queued) = mpsc::channel();
-        let written = keyspace.clone();
+        let failure = Failure::default();
+        let (written, failed) = (keyspace.clone(), failure.clone());
         let writer = std::thread::Builder::new()
             .name("store".into())
-            .spawn(move || commit_groups(&database, &written, &queued))
+            .spawn(move || commit_groups(&database, &written, &failed, &queued))
             .map_err(|error| StoreError::Failed(error.to_string()))?;
-        Ok(Self { keyspace, queue, _writer: Joined(Some(writer)) })
+        Ok(Self { keyspace, failure, queue, _writer: Joined(Some(writer)) })
     }
 }
 
-fn commit_groups(database: &Database, keyspace: &Keyspace, queued: &mpsc::Receiver<Queued>) {
-    let mut outcome = Ok(());
+fn commit_groups(
+    database: &Database,
+    keyspace: &Keyspace,
+    failure: &Failure,
+    queued: &mpsc::Receiver<Queued>,
+) {
     while let Ok(first) = queued.recv() {
         // Within one of fjall's batches all changes are simultaneous, so keep the last for each key.
         let mut changes = std::collections::BTreeMap::new();
@@ -78,7 +84,7 @@ fn commit_groups(database: &Database, keyspace: &Keyspace, queued: &mpsc::Receiv
                 break;
             }
         }
-        outcome = outcome.and_then(|()| {
+        let outcome = failure.guard(|| {
             let mut group = database.batch().durability(Some(PersistMode::SyncData));
             for (key, value) in changes {
                 match value {
@@ -101,6 +107,10 @@ impl Store for FjallStore {
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         self.keyspace.prefix(prefix).map(|item| Ok(item.key()?.to_vec())).collect()
+    }
+
+    fn failure(&self) -> BoxFuture<'static, StoreError> {
+        self.failure.wait()
     }
 
     fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
