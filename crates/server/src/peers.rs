@@ -18,6 +18,9 @@ use crate::platform::Platform;
 /// A peer that has been silent for this long counts as unreachable. That only orders whom we ask first.
 const SILENCE: Duration = Duration::from_secs(4);
 
+/// A peer that has kept us waiting is asked after the others for this long.
+const GRUDGE: Duration = Duration::from_secs(30);
+
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
 pub trait Transport: Send + Sync {
     /// Sends a message that needs no answer.
@@ -47,13 +50,21 @@ pub struct Peers {
     transport: Arc<dyn Transport>,
     platform: Platform,
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
+    dawdled_at: Mutex<[Option<SystemTime>; SERVERS]>,
     turn: AtomicUsize,
 }
 
 impl Peers {
     /// The peers of `me`.
     pub fn new(me: ServerId, transport: Arc<dyn Transport>, platform: Platform) -> Self {
-        Self { me, transport, platform, answered_at: Mutex::default(), turn: AtomicUsize::new(me.index()) }
+        Self {
+            me,
+            transport,
+            platform,
+            answered_at: Mutex::default(),
+            dawdled_at: Mutex::default(),
+            turn: AtomicUsize::new(me.index()),
+        }
     }
 
     /// All six.
@@ -68,12 +79,15 @@ impl Peers {
         self.all().filter(|peer| answered_at[peer.index()].is_some_and(lately)).collect()
     }
 
-    /// All six, the reachable ones first. Each call starts with another, which spreads the load and
-    /// keeps a slow liar from always being asked first.
+    /// All six: the prompt, then the slow, then the silent. Each call starts with another, to spread the load.
     pub fn in_turn(&self) -> Vec<ServerId> {
         let mut order = self.reachable();
         let first = self.turn.fetch_add(1, Ordering::Relaxed) % order.len().max(1);
         order.rotate_left(first);
+        let dawdled_at = *self.dawdled_at.lock();
+        order.sort_by_key(|peer| {
+            dawdled_at[peer.index()].is_some_and(|then| self.platform.since(then) < GRUDGE)
+        });
         let silent: Vec<_> = self.all().filter(|peer| !order.contains(peer)).collect();
         [order, silent].concat()
     }
@@ -93,7 +107,12 @@ impl Peers {
         query: &Query,
         limit: Duration,
     ) -> Option<T> {
-        let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
+        let asked_at = self.platform.now();
+        let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await;
+        if self.platform.since(asked_at) > limit / 4 {
+            self.dawdled_at.lock()[peer.index()] = Some(self.platform.now());
+        }
+        let answer = answer??;
         self.answered_at.lock()[peer.index()] = Some(self.platform.now());
         decode(&answer).ok()
     }

@@ -22,7 +22,10 @@ async fn insist(
         match world.call(server, request(server)).await {
             Some(Response::Refused(refusal)) if !refusal.is_temporary() => return Err(refusal),
             Some(Response::Refused(_)) | None => world.dice.pause(200..600).await,
-            Some(Response::Receipt(receipt)) => return Ok(world.checker.saw_receipt(world, &receipt)),
+            Some(Response::Receipt(receipt)) => {
+                world.checker.saw_receipt(world, &receipt);
+                return Ok(());
+            }
             Some(_) => return Ok(()),
         }
     };
