@@ -36,10 +36,20 @@ impl Member {
         tuning: Tuning,
         transport: Arc<dyn Transport>,
     ) -> Result<Self, Fault> {
+        Self::with_keys(me, committee, tuning, transport, |wire| Keys::agree(wire, attempt, tuning))
+    }
+
+    pub(crate) fn with_keys(
+        me: ServerId,
+        committee: Committee,
+        tuning: Tuning,
+        transport: Arc<dyn Transport>,
+        obtain_keys: impl FnOnce(&mut Wire) -> Result<Keys, Fault>,
+    ) -> Result<Self, Fault> {
         let (seating, alarm) = (Seating::new(committee, me)?, Alarm::new(transport.clone()));
         let wire = |index| Wire::new(transport.channel(index), seating, alarm.clone());
         let mut own_wire = wire(0);
-        let keys = Keys::agree(&mut own_wire, attempt, tuning)?;
+        let keys = Arc::new(obtain_keys(&mut own_wire)?);
 
         let party = |index| Party::new(index, wire(index), &keys, tuning);
         let lanes = (0..tuning.lanes)

@@ -101,9 +101,12 @@ pub(crate) struct Party {
     tuning: Tuning,
     trio_pads: [Option<Prg>; Trio::COUNT],
     pair_pads: [Option<Prg>; Committee::SIZE],
+    quartet_pads: [Option<Prg>; Committee::SIZE],
     /// What all five should have been told, and what each trio should have.
     transcript: blake3::Hasher,
     trio_transcripts: Vec<blake3::Hasher>,
+    /// Whether all five were told anything since the last comparison.
+    owes_comparison: bool,
     next_king: Seat,
     inbox: Vec<u64>,
 }
@@ -118,8 +121,10 @@ impl Party {
             tuning,
             trio_pads: std::array::from_fn(|_| Some(keys.trio(trios.next()?)?.prg(&label))),
             pair_pads: Seat::ALL.map(|peer| Some(keys.pair(peer)?.prg(&label))),
+            quartet_pads: Seat::ALL.map(|outsider| Some(keys.quartet(outsider)?.prg(&label))),
             transcript: blake3::Hasher::new(),
             trio_transcripts: vec![blake3::Hasher::new(); Trio::COUNT],
+            owes_comparison: false,
             next_king: Seat::ALL[index % Committee::SIZE],
             inbox: Vec::new(),
         }
@@ -152,6 +157,7 @@ impl Party {
 
     /// Turns an XOR sharing among all five into a Shamir sharing. A liar can add an error of its
     /// choice, but must have chosen it by the time this returns, so a coin may follow at once.
+    /// An opening may not: see [`Party::open_checked`].
     pub fn reshare(&mut self, step: Step, mut xor_share: Vec<u64>) -> Result<Column, Fault> {
         let mut shares = Column::zeros(PLANES, 64 * xor_share.len());
         self.reshare_into(step, Audience::Everyone, &mut xor_share, planes_mut(&mut shares))?;
@@ -191,7 +197,37 @@ impl Party {
     /// Opens a short sharing. Three honest shares fix the polynomial, so the result is right or
     /// this fails. It verifies nothing else: a value that depends on secrets needs
     /// [`Verified`](crate::verified::Verified).
+    ///
+    /// # Panics
+    /// If transcripts were not compared since the last reshare. Liars could then learn the value
+    /// from the first honest share, and still change the share of a member whom they keep waiting.
     pub fn open_checked(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
+        assert!(!self.owes_comparison, "{step:?} opens a sharing that may not be fixed yet");
+        let blinded = self.blind(mine.clone());
+        self.show_shares(step, &blinded)
+    }
+
+    /// Adds a fresh, uniform Shamir sharing of zero, so that the opened polynomial shows nothing but
+    /// its value.
+    ///
+    /// Our polynomials are sums of a few fixed ones with coefficients 0 and 1, and far from uniform.
+    /// Two members learn nothing from that, but a member and a stand-by would: the stand-by has a
+    /// sixth point on every input and mask, and with it they can tell the terms of a sum apart.
+    fn blind(&mut self, mut shares: Column) -> Column {
+        let (seating, words) = (*self.seating(), shares.plane_words());
+        let here = seating.server(seating.me()).point();
+        for (outsider, prg) in Seat::ALL.into_iter().zip(&mut self.quartet_pads) {
+            let Some(prg) = prg else { continue };
+            let zero_at_the_outsider = here * (here + seating.server(outsider).point());
+            for unit in Gf8::BASIS {
+                add_weighted(&mut planes_mut(&mut shares), 0, unit * zero_at_the_outsider, &prg.words(words));
+            }
+        }
+        shares.clear_tail();
+        shares
+    }
+
+    fn show_shares(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
         let (seating, me) = (*self.seating(), self.me());
         let mut all = Seat::ALL.map(|_| mine.clone());
         for peer in me.others() {
@@ -222,7 +258,7 @@ impl Party {
     /// Public randomness that no two members can know until an honest one has called this.
     pub fn coin(&mut self, step: Step) -> Result<[u8; 32], Fault> {
         let shares = self.random(4);
-        let words = self.open_checked(step, &shares)?;
+        let words = self.show_shares(step, &shares)?;
         Ok(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&words)))
     }
 
@@ -250,6 +286,7 @@ impl Party {
                 return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, step }));
             }
         }
+        self.owes_comparison = false;
         Ok(())
     }
 
@@ -309,6 +346,7 @@ impl Party {
 
     /// Adds up an XOR sharing. Returns the chunks of `words` that now hold the sum.
     fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<Vec<Chunk>, Fault> {
+        self.owes_comparison |= audience == Audience::Everyone;
         let mut chunks = Vec::new();
         if words.len() <= self.tuning.direct_words {
             chunks = self.deal(0..words.len(), words.len().max(1));

@@ -112,6 +112,8 @@ pub enum Step {
     ExchangeWeights,
     /// Exchange check: the weighted sum of the claims.
     ExchangeClaim,
+    /// Exchange check: hashes of what was announced for that sum.
+    ExchangeClaimTranscript,
     /// Exchange check: shares of that sum.
     ExchangeVerdict,
 }

@@ -242,7 +242,7 @@ fn every_lie_in_every_kind_of_pass_is_caught_before_anything_is_opened() {
 fn every_lie_in_the_check_is_caught() {
     let check = Map::of(Script::Shuffle, ROWS).check;
     let steps: BTreeSet<Step> = check.iter().map(|message| message.tag.step).collect();
-    assert_eq!(steps.len(), 4);
+    assert_eq!(steps.len(), 5);
     let mut cases = Vec::new();
     for (step, (turn, lie)) in
         steps.into_iter().flat_map(|step| (0..).zip(Lie::ALL).map(move |lie| (step, lie)))

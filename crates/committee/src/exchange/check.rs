@@ -152,6 +152,7 @@ pub fn test(party: &mut Party, claims: &[u64]) -> Result<(), Fault> {
     party.compare_transcripts(Step::ExchangeTranscript)?;
     let weights = party.toss(Step::ExchangeWeights, claims.len())?;
     let sum = party.reshare(Step::ExchangeClaim, vec![dot(&weights, claims)])?;
+    party.compare_transcripts(Step::ExchangeClaimTranscript)?;
     if party.open_checked(Step::ExchangeVerdict, &sum)? != [0] {
         return Err(party.wire.fail(Fault::WrongExchange));
     }

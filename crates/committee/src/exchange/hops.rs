@@ -29,7 +29,7 @@ impl Hops {
         assert!(u32::try_from(rows).is_ok(), "rows are numbered in 32 bits");
         let path = Path::new(serial as usize);
         let known = std::array::from_fn(|hop| {
-            let key = keys.trio(path.trio(hop))?;
+            let key = keys.hops(path.trio(hop))?;
             let [order, offsets] = ["order of a hop", "offsets of a hop"]
                 .map(|purpose| key.derive(&Label::new(purpose, &[&serial.to_le_bytes()])));
             Some(Hop { plan: Plan::new(&draw(&order, rows)), order, offsets })

@@ -20,11 +20,13 @@ use std::thread;
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Column};
-use gridlock_sharing::{Label, Seeds, ServerId, planes_of};
+use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
 pub use self::network::{Fate, Message};
 use self::network::{Network, Tap};
-use crate::{Committee, Fault, Member, PLANES, Tuning};
+pub use crate::keys::KeyUse;
+use crate::keys::Keys;
+use crate::{Committee, Fault, Member, PLANES, Transport, Tuning};
 
 /// Bits that a test has sealed, as a firm would, so that any server can derive its share.
 pub struct Secret {
@@ -97,9 +99,37 @@ impl Harness {
         &self,
         script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
     ) -> [Result<T, Fault>; Committee::SIZE] {
+        self.run_with(
+            |me, transport| Member::new(me, self.committee, &self.attempt, self.tuning, transport),
+            script,
+        )
+    }
+
+    /// A member whose keys the test chooses, given their holders, so that it can run twice with the
+    /// same ones.
+    pub fn member_with_keys(
+        &self,
+        me: ServerId,
+        transport: Arc<dyn Transport>,
+        key: impl Fn(KeyUse, &[ServerId]) -> Seed,
+    ) -> Result<Member, Fault> {
+        Member::with_keys(me, self.committee, self.tuning, transport, |wire| {
+            let seating = wire.seating();
+            Ok(Keys::from_fn(seating.me(), |key_use, seats| {
+                key(key_use, &seats.iter().map(|&seat| seating.server(seat)).collect::<Vec<_>>())
+            }))
+        })
+    }
+
+    /// Like [`Harness::run`], with members that `seat` makes.
+    pub fn run_with<T: Send>(
+        &self,
+        seat: impl Fn(ServerId, Arc<dyn Transport>) -> Result<Member, Fault> + Sync,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> [Result<T, Fault>; Committee::SIZE] {
         let network = Network::new(self.tuning.channels(), self.delay, self.tap.clone());
         let take_part = |me| {
-            let mut member = Member::new(me, self.committee, &self.attempt, self.tuning, network.join(me))?;
+            let mut member = seat(me, network.join(me))?;
             script(me, &mut member).map_err(|abort| abort.cause::<Fault>().expect("a typed fault").clone())
         };
         thread::scope(|scope| {
