@@ -38,7 +38,7 @@ mod sealed;
 
 pub use self::{
     annex::usual_annex_bytes,
-    client::{Client, Options, Survey},
+    client::{Client, Observer, Options, Survey},
     error::{Error, Trouble, Troubles},
     firm::{Fetched, Firm, Statement, Verified},
     history::{Basis, Listed},

@@ -16,7 +16,7 @@ use gridlock_charter::{
     Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt,
     Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
 };
-use gridlock_net::Link;
+use gridlock_net::{Link, NetError};
 use gridlock_sharing::Seeds;
 use tokio::{
     sync::Semaphore,
@@ -46,6 +46,10 @@ impl Default for Options {
     }
 }
 
+/// Is shown each request that was answered or failed: the server, the time it took, and the outcome.
+/// A question is signed for no connection. A deposit holds seeds, so this is as secret as the books.
+pub type Observer = dyn Fn(ServerId, &Request, Duration, &Result<Response, NetError>) + Send + Sync;
+
 /// Speaks to one cooperative. Clones share their connections, which are made when first needed.
 /// It needs a Tokio runtime.
 #[derive(Clone)]
@@ -54,6 +58,7 @@ pub struct Client {
     options: Options,
     /// About how long the answers to questions may be.
     download_bytes: usize,
+    observer: Option<Arc<Observer>>,
 }
 
 struct Shared {
@@ -95,12 +100,18 @@ impl Client {
             lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
             verified: Mutex::default(),
         };
-        Self { shared: Arc::new(shared), options, download_bytes: 0 }
+        Self { shared: Arc::new(shared), options, download_bytes: 0, observer: None }
     }
 
     /// The same connections with another patience.
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { options: Options { patience, ..self.options }, ..self.clone() }
+    }
+
+    /// The same connections, showing `observer` what each server answers, retries included. It is not
+    /// shown requests for a status, which are one server's answer already.
+    pub fn observed_by(&self, observer: Arc<Observer>) -> Self {
+        Self { observer: Some(observer), ..self.clone() }
     }
 
     /// The same connections, allowing time to download a book or a statement as large as this book.

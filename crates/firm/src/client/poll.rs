@@ -160,11 +160,17 @@ impl<'a> Poll<'a> {
     fn ask(&mut self, server: ServerId, pause: Duration) {
         self.servers[server.index()].asked += 1;
         let (link, build, patience) = (self.client.link(server), self.build.clone(), ATTEMPT + self.extra);
+        let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            (server, link.request(patience, |session| build(server, session)).await)
+            let asked_at = Instant::now();
+            let answer = link.request(patience, |session| build(server, session)).await;
+            if let Some(observer) = observer {
+                observer(server, &build(server, Session([0; 32])), asked_at.elapsed(), &answer);
+            }
+            (server, answer)
         });
     }
 

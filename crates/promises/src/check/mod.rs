@@ -1,0 +1,116 @@
+//! Judges a history against each promise. It knows nothing of how the history came about.
+
+mod atomicity;
+mod clearing;
+mod facts;
+mod privacy;
+mod saving;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use self::facts::Facts;
+use crate::history::{Event, What};
+
+/// What can be broken. `docs/promises.md` says where each is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// A book is called saved only with five servers' receipts for one run.
+    FiveReceipts,
+    /// A saved book is never lost, and every server that has caught up holds it.
+    NeverLost,
+    /// Receipts name the right run, and that run takes the firm's newest book until it expires.
+    RightBook,
+    /// An invoice is set off only if both books agree on it, and then equally in both.
+    BothSides,
+    /// No setoff exceeds what is open.
+    WithinInvoice,
+    /// Each firm's net position is unchanged.
+    Balanced,
+    /// A run has one result, whichever server is asked and whenever.
+    OneResult,
+    /// The result is the largest there is, or within a ten-thousandth on the fixed schedule.
+    Largest,
+    /// Faults do not change the result: it is that of a rehearsal in the clear.
+    SameAsRehearsal,
+    /// What remains is carried forward, and no cent is set off twice.
+    NoCentTwice,
+    /// The auditor learns the true total and a true bound.
+    TrueAudit,
+    /// Nobody can fetch before publication, and everybody can afterwards.
+    Atomic,
+    /// Without five servers nothing is saved or published.
+    PausesWithoutFive,
+    /// Without five servers, the status says so.
+    SaysWhy,
+    /// With five servers, everything goes on by itself.
+    GoesOn,
+    /// A crash costs one segment at most.
+    OneSegmentACrash,
+    /// Nobody gets what is another's.
+    OwnSliceOnly,
+    /// An honest server never gives an answer that fails verification, or refuses a good request for good.
+    HonestAnswers,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// How.
+    pub evidence: String,
+}
+
+/// What the checker found, and how much it had to go on.
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    /// Empty if every promise was kept.
+    pub violations: Vec<Violation>,
+    /// Answers of single servers.
+    pub answers: usize,
+    /// Books called saved.
+    pub saved: usize,
+    /// Runs of which the whole result was seen.
+    pub runs: usize,
+    /// What those runs set off.
+    pub cleared_cents: u128,
+    /// The most that they could have.
+    pub optimum_cents: u128,
+}
+
+impl Verdict {
+    fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
+        if !holds {
+            self.violations.push(Violation { promise, evidence: evidence() });
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN_A_PROMISE: usize = 3;
+        let Self { violations, answers, saved, runs, cleared_cents, optimum_cents } = self;
+        write!(f, "{} violations in {answers} answers, {saved} saved books and ", violations.len())?;
+        write!(f, "{runs} runs that cleared {cleared_cents} of {optimum_cents} cents")?;
+        let shown = violations.chunk_by(|a, b| a.promise == b.promise).flat_map(|same| same.iter().take(SHOWN_A_PROMISE));
+        shown.into_iter().try_for_each(|violation| write!(f, "\n  {:?}: {}", violation.promise, violation.evidence))
+    }
+}
+
+/// Checks a history. It fails only if this is not a history at all.
+pub fn check(events: &[Event]) -> anyhow::Result<Verdict> {
+    let facts = Facts::gather(events)?;
+    let mut verdict = Verdict {
+        answers: facts.exchanges.len(),
+        saved: events.iter().filter(|event| matches!(event.what, What::Saved { .. })).count(),
+        ..Verdict::default()
+    };
+    saving::check(&facts, &mut verdict);
+    clearing::check(&facts, &mut verdict);
+    atomicity::check(&facts, &mut verdict);
+    privacy::check(&facts, &mut verdict);
+    verdict.violations.sort_by_key(|violation| violation.promise);
+    Ok(verdict)
+}

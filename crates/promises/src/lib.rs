@@ -1,0 +1,10 @@
+//! Holds a cooperative to its promises, from the outside. `docs/promises.md` lists them.
+//!
+//! Three parts that meet only in the [`history`]: [`record`] plays firms and operators and writes down
+//! all that they send and get back, [`faults`] hurts real server processes meanwhile, and [`check`]
+//! judges a history afterwards. The checker was written from the documents, not from the servers' code.
+
+pub mod check;
+pub mod faults;
+pub mod history;
+pub mod record;
