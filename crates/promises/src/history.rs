@@ -115,8 +115,11 @@ pub struct Invoice {
 impl Invoice {
     /// The entry for it in `firm`'s book.
     pub fn entry(&self, firm: Firm, ids: &[String], amount_cents: u64) -> Entry {
-        let (side, other) =
-            if firm == self.debtor { (Side::Payable, self.creditor) } else { (Side::Receivable, self.debtor) };
+        let (side, other) = if firm == self.debtor {
+            (Side::Payable, self.creditor)
+        } else {
+            (Side::Receivable, self.debtor)
+        };
         let reference = ReferenceTag::of(&self.number.to_string());
         Entry { side, counterparty: FirmTag::of(&ids[other]), reference, amount_cents }
     }

@@ -8,9 +8,9 @@ use anyhow::Context;
 use clap::Parser;
 use gridlock_charter::ServerId;
 use gridlock_promises::check::{Verdict, check};
+use gridlock_promises::faults;
 use gridlock_promises::history::{self, Event, What};
 use gridlock_promises::record::{Load, Recording};
-use gridlock_promises::faults;
 use gridlock_testbed::cluster::read_operators;
 
 /// Holds a cooperative to its promises. It exits with 0 only if all were kept.
@@ -78,9 +78,11 @@ async fn main() -> anyhow::Result<ExitCode> {
 async fn schedule(gridlock: &Path, dir: &Path, load: &Load) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
     let (episodes, started) = (faults::episodes(load.seed, load.nights), Instant::now());
-    let words: Vec<_> = episodes.iter().map(|night| format!("{:?} at {:?}", night.fault, night.moment)).collect();
+    let words: Vec<_> =
+        episodes.iter().map(|night| format!("{:?} at {:?}", night.fault, night.moment)).collect();
     let title = format!("seed {} ({})", load.seed, words.join(", "));
-    let verdict = faults::play(gridlock, dir, load, &episodes).await.with_context(|| format!("FAILED {title}"))?;
+    let verdict =
+        faults::play(gridlock, dir, load, &episodes).await.with_context(|| format!("FAILED {title}"))?;
     let outcome = if verdict.violations.is_empty() { "ok" } else { "FAILED" };
     println!("{outcome} {title} in {} s: {verdict}", started.elapsed().as_secs());
     if verdict.violations.is_empty() {

@@ -24,7 +24,9 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
                 says_why(facts, event, without, verdict);
             }
             What::Crashes { run, count } => one_segment_a_crash(facts, run, count, verdict),
-            What::Stuck(ref what) => verdict.require(false, Promise::GoesOn, || format!("{what} never ended")),
+            What::Stuck(ref what) => {
+                verdict.require(false, Promise::GoesOn, || format!("{what} never ended"))
+            }
             _ => {}
         }
     }
@@ -34,7 +36,8 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
 fn none_before_the_close(facts: &Facts, verdict: &mut Verdict) {
     for (run, &seen_ms) in &facts.first_seen_ms {
         let holds = facts.closes.get(run).is_none_or(|close| close.asked_ms <= seen_ms);
-        verdict.require(holds, Promise::Atomic, || format!("run {run} was out at {seen_ms}, before its close"));
+        verdict
+            .require(holds, Promise::Atomic, || format!("run {run} was out at {seen_ms}, before its close"));
     }
 }
 
@@ -82,7 +85,9 @@ fn nothing_saved(facts: &Facts, outage: &Event, verdict: &mut Verdict) {
     for exchange in during(facts, outage.from_ms, outage.to_ms) {
         if let (Asked::Save { firm, sequence }, Answer::Receipt { .. }) = (exchange.asked, exchange.answer) {
             let is_older = facts.books[&(firm, sequence)].at_ms <= outage.from_ms;
-            verdict.require(is_older, Promise::PausesWithoutFive, || format!("a receipt in an outage: {exchange}"));
+            verdict.require(is_older, Promise::PausesWithoutFive, || {
+                format!("a receipt in an outage: {exchange}")
+            });
         }
     }
 }
@@ -126,7 +131,10 @@ fn one_segment_a_crash(facts: &Facts, run: Run, crashes: u64, verdict: &mut Verd
     });
     if let Some(worst) = redone.max_by_key(|status| status.segments_redone) {
         verdict.require(worst.segments_redone <= crashes, Promise::OneSegmentACrash, || {
-            format!("run {run} redid {} segments for {crashes} crashes: {:?}", worst.segments_redone, worst.strikes)
+            format!(
+                "run {run} redid {} segments for {crashes} crashes: {:?}",
+                worst.segments_redone, worst.strikes
+            )
         });
     }
 }

@@ -17,7 +17,8 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     one_result(facts, verdict);
     let mut nights = BTreeMap::<Run, Lines>::new();
     for run in facts.whole_runs() {
-        let statements: Vec<_> = facts.results.get(&run).into_iter().flat_map(|all| all.values().copied()).collect();
+        let statements: Vec<_> =
+            facts.results.get(&run).into_iter().flat_map(|all| all.values().copied()).collect();
         let mut lines = Lines::new();
         for statement in &statements {
             bounded_and_balanced(facts, statement, verdict);
@@ -34,7 +35,10 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     }
 }
 
-fn items<'a>(facts: &Facts<'a>, statement: &'a Statement) -> impl Iterator<Item = (&'a Item, (u64, u64))> + use<'a> {
+fn items<'a>(
+    facts: &Facts<'a>,
+    statement: &'a Statement,
+) -> impl Iterator<Item = (&'a Item, (u64, u64))> + use<'a> {
     facts.book_of(statement).book.items.iter().zip(statement.lines.iter().copied())
 }
 
@@ -64,7 +68,12 @@ fn bounded_and_balanced(facts: &Facts, statement: &Statement, verdict: &mut Verd
 }
 
 /// What is open is what the book lists, less the setoffs of the runs that it does not account for.
-fn carried_forward(facts: &Facts, statement: &Statement, nights: &BTreeMap<Run, Lines>, verdict: &mut Verdict) {
+fn carried_forward(
+    facts: &Facts,
+    statement: &Statement,
+    nights: &BTreeMap<Run, Lines>,
+    verdict: &mut Verdict,
+) {
     let &Statement { run, firm, .. } = statement;
     for (item, (open, setoff)) in items(facts, statement) {
         let set_off_after = |after: Run| -> u64 {
@@ -105,7 +114,9 @@ fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, ve
     let is_proved = statements.iter().any(|statement| statement.certified == Some(true));
     let is_month_end = facts.closes.get(&run).is_some_and(|close| close.mode == ScheduleMode::UntilOptimal);
     let shortfall = if is_proved || is_month_end { 0 } else { best / 10_000 };
-    verdict.require(cleared + shortfall >= best, Promise::Largest, || format!("run {run} cleared {cleared} of {best}"));
+    verdict.require(cleared + shortfall >= best, Promise::Largest, || {
+        format!("run {run} cleared {cleared} of {best}")
+    });
     verdict.runs += 1;
     verdict.cleared_cents += cleared;
     verdict.optimum_cents += best;
@@ -116,7 +127,9 @@ fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, ve
         {
             let is_total = if facts.setting.alone { total_cents == cleared } else { total_cents >= cleared };
             verdict.require(is_total && upper_bound_cents >= best, Promise::TrueAudit, || {
-                format!("run {run} cleared {cleared} of {best}; the audit: {total_cents} of {upper_bound_cents}")
+                format!(
+                    "run {run} cleared {cleared} of {best}; the audit: {total_cents} of {upper_bound_cents}"
+                )
             });
         }
     }
@@ -130,14 +143,16 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         let (mut firms, mut layouts) = (Vec::new(), Vec::new());
         for &statement in &statements {
             let entry = |(item, (open, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, open);
-            let layout = Layout::lay_out(&items(facts, statement).map(entry).collect::<Vec<_>>(), Padding::default())?;
+            let layout =
+                Layout::lay_out(&items(facts, statement).map(entry).collect::<Vec<_>>(), Padding::default())?;
             let history = History::New { missed: Vec::new() };
             firms.push(Participant { tag: FirmTag::of(&ids[statement.firm]), shape: layout.shape, history });
             layouts.push(layout);
         }
         let mode = if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UNTIL_OPTIMAL };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
-        let mut output = rehearse(&Job { firms, mode, audited: facts.setting.audited }, &input, |_| {})?.statements;
+        let mut output =
+            rehearse(&Job { firms, mode, audited: facts.setting.audited }, &input, |_| {})?.statements;
         let mut is_same = true;
         for (statement, layout) in statements.iter().zip(&layouts) {
             let bytes: Vec<u8> = output.drain(..layout.shape.statement_bytes()).collect();

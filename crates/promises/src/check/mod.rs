@@ -94,8 +94,12 @@ impl fmt::Display for Verdict {
         let Self { violations, answers, saved, runs, cleared_cents, optimum_cents } = self;
         write!(f, "{} violations in {answers} answers, {saved} saved books and ", violations.len())?;
         write!(f, "{runs} runs that cleared {cleared_cents} of {optimum_cents} cents")?;
-        let shown = violations.chunk_by(|a, b| a.promise == b.promise).flat_map(|same| same.iter().take(SHOWN_A_PROMISE));
-        shown.into_iter().try_for_each(|violation| write!(f, "\n  {:?}: {}", violation.promise, violation.evidence))
+        let shown = violations
+            .chunk_by(|a, b| a.promise == b.promise)
+            .flat_map(|same| same.iter().take(SHOWN_A_PROMISE));
+        shown
+            .into_iter()
+            .try_for_each(|violation| write!(f, "\n  {:?}: {}", violation.promise, violation.evidence))
     }
 }
 

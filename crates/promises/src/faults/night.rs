@@ -240,7 +240,9 @@ impl<'a> Night<'a> {
         for &server in servers {
             let (data, backup) = self.data_and_backup(server);
             let done = if self.episode.fault == Fault::RollBack {
-                fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).map(|()| "rolled back".into())
+                fs::remove_dir_all(&data)
+                    .and_then(|()| fs::rename(backup, data))
+                    .map(|()| "rolled back".into())
             } else {
                 block_in_place(|| disk::damage(&data, rng)).map(|done| done.join(", "))
             };

@@ -44,9 +44,11 @@ impl Clients {
     pub async fn fetch(&self, firm: Firm, run: Run) -> Result<Vec<(Invoice, u64)>, Error> {
         let from_ms = self.recorder.now_ms();
         let bundle = self.client_of(Some(firm)).statement(&self.owners[firm], RunId(run)).await;
-        let bundle = bundle.inspect_err(|error| self.failed(from_ms, firm, Asked::Statement { firm, run }, error))?;
+        let bundle =
+            bundle.inspect_err(|error| self.failed(from_ms, firm, Asked::Statement { firm, run }, error))?;
         self.recorder.note_since(from_ms, What::Fetched { firm, run, had_book: bundle.is_some() });
-        let read = bundle.and_then(|bundle| self.recorder.book(bundle.slice.book).zip(self.recorder.unseal(&bundle).ok()));
+        let read = bundle
+            .and_then(|bundle| self.recorder.book(bundle.slice.book).zip(self.recorder.unseal(&bundle).ok()));
         let Some((book, statement)) = read else { return Ok(Vec::new()) };
         Ok(book.items.iter().zip(statement.lines).map(|(item, (_, setoff))| (item.invoice, setoff)).collect())
     }
@@ -55,7 +57,9 @@ impl Clients {
     pub async fn account(&self, firm: Firm) {
         let from_ms = self.recorder.now_ms();
         match self.client_of(Some(firm)).account(&self.owners[firm]).await {
-            Ok(account) => self.recorder.note_since(from_ms, What::Account { firm, sequence: account.sequence }),
+            Ok(account) => {
+                self.recorder.note_since(from_ms, What::Account { firm, sequence: account.sequence })
+            }
             Err(error) => self.failed(from_ms, firm, Asked::Account { firm }, &error),
         }
     }
@@ -86,7 +90,12 @@ impl Clients {
         status
     }
 
-    async fn request(&self, server: ServerId, asker: Option<Firm>, build: impl Fn(Session) -> Request) -> Answer {
+    async fn request(
+        &self,
+        server: ServerId,
+        asker: Option<Firm>,
+        build: impl Fn(Session) -> Request,
+    ) -> Answer {
         let asked_at = Instant::now();
         let outcome = self.links[server.index()].request(ATTEMPT, &build).await;
         self.recorder.exchange(server, asker, &build(Session([0; 32])), asked_at.elapsed(), &outcome)

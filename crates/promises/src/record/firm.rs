@@ -100,7 +100,9 @@ impl Bookkeeper {
         let from_ms = clients.recorder.now_ms();
         match clients.client_of(Some(firm)).save(&sealed).await {
             Ok(saved) => {
-                clients.recorder.note_since(from_ms, What::Saved { firm, sequence, run: saved.admission.run.0 });
+                clients
+                    .recorder
+                    .note_since(from_ms, What::Saved { firm, sequence, run: saved.admission.run.0 });
                 clients.newest_saved.lock()[firm] = Some(sealed.id());
             }
             Err(error) => {

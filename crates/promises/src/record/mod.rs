@@ -87,7 +87,8 @@ impl<'a> Recording<'a> {
         let options = Options { patience: FIRMS_PATIENCE, ..Options::default() };
         let client = Client::with_options(charter.clone(), options);
         let patience = Duration::from_secs(load.patience_s);
-        let before = timeout(patience, first_status(&client, liars)).await.context("no servers are serving")?;
+        let before =
+            timeout(patience, first_status(&client, liars)).await.context("no servers are serving")?;
         let first_run = before.open_run.map_or(1, |run| run.0);
         let ids: Vec<_> = (0..load.firms).map(|firm| format!("P{}N{firm}", before.firms)).collect();
         let owner = |id: &String| Owner { tag: FirmTag::of(id), key: SecretKey::generate() };
@@ -112,7 +113,8 @@ impl<'a> Recording<'a> {
             newest_saved: Mutex::new(vec![None; load.firms]),
             statuses: Mutex::default(),
         });
-        let _watchers = ServerId::ALL.into_iter().map(|server| probes::watch(clients.clone(), server)).collect();
+        let _watchers =
+            ServerId::ALL.into_iter().map(|server| probes::watch(clients.clone(), server)).collect();
         let recording = Self { clients, operators, liars: liars.into(), firms: Mutex::default(), _watchers };
         recording.enrol().await?;
         for server in ServerId::ALL {
@@ -132,7 +134,8 @@ impl<'a> Recording<'a> {
         let members = self.clients.ids.iter().zip(&self.clients.owners).map(member);
         let members = members.collect::<anyhow::Result<Vec<_>>>()?;
         let client = self.clients.client_of(None);
-        let turned_down = self.within("enrolment", insist(|| self.operators.enrol(&client, &members))).await?;
+        let turned_down =
+            self.within("enrolment", insist(|| self.operators.enrol(&client, &members))).await?;
         ensure!(turned_down.is_empty(), "the firms' ids are taken");
         Ok(())
     }
@@ -278,7 +281,8 @@ async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F)
 async fn first_status(client: &Client, liars: &[ServerId]) -> Status {
     let attempt = || async {
         let answers = client.statuses(Duration::from_secs(3)).await.into_iter();
-        let honest = answers.filter(|(server, _)| !liars.contains(server)).filter_map(|(_, status)| status.ok());
+        let honest =
+            answers.filter(|(server, _)| !liars.contains(server)).filter_map(|(_, status)| status.ok());
         let serving: Vec<_> = honest.filter(|status| status.health == Health::Serving).collect();
         let is_enough = serving.len() >= WITNESSES;
         serving.into_iter().max_by_key(|status| status.log_height).filter(|_| is_enough).ok_or(())

@@ -49,7 +49,8 @@ pub(super) async fn pester(clients: Arc<Clients>, server: ServerId) {
 /// Asks one server for all that it must hold of one firm, until it has given a final answer to each.
 pub(super) async fn sweep(clients: &Clients, server: ServerId, firm: Firm) {
     let tag = clients.owners[firm].tag;
-    let statements = (clients.first_run..=clients.published()).map(|run| Question::Statement(tag, RunId(run)));
+    let statements =
+        (clients.first_run..=clients.published()).map(|run| Question::Statement(tag, RunId(run)));
     let book = clients.newest_saved.lock()[firm].map(|book| Question::Book(tag, book));
     for question in statements.chain(book).chain([Question::Account(tag)]) {
         while match clients.ask(server, firm, question).await {
