@@ -76,13 +76,23 @@ pub(crate) fn compute(
                 .map_err(|_| office.local_fault())?;
             began = Instant::now();
         }
-        run.step(&mut computer.member).map_err(|error| computer.blame(&error))?;
+        computer.step(&mut run)?;
         cx.report.set_step(active.round, &run);
     }
     scribe.send(Work::Result(computer.seal_result(run)?.into())).map_err(|_| office.local_fault())
 }
 
 impl Computer<'_> {
+    /// One step of the circuit. `tools/timeline.py` adds up what this logs.
+    fn step(&mut self, run: &mut Run) -> Result<(), Complaint> {
+        let (phase, began) = (run.phase(), Instant::now());
+        run.step(&mut self.member).map_err(|error| self.blame(&error))?;
+        let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
+        let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.office.meter.bytes_sent());
+        tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, "stepped");
+        Ok(())
+    }
+
     /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
     /// vote is caught there, before honest members can go different ways.
     fn agree_on_segment_end(&mut self, wish: bool) -> Result<bool, Complaint> {
