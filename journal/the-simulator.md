@@ -1,0 +1,48 @@
+# The simulator
+
+Real processes give perhaps one fault schedule a minute, and a failure may never come again. So a node reaches clock,
+randomness, disk and network only through traits, and `crates/server/src/simulation` runs seven of them in one thread, on
+the consensus library's deterministic runtime. The log with its real engine and real signatures, the ledger, the rules of
+runs, intake, repair and the API are the production code. A seed takes about two seconds.
+
+Not in it: sockets, fjall, write errors in the library's own journal, and the runner. A model casts the runner's votes, and
+its "result" is a hash of the run's input, so a run is published only if five servers agree on the input and hold it all.
+
+A **storm** is 24 faults while six firms send and operators close: power cuts of one server or all, empty, old, rotten and
+full disks, partitions (also one-way), loss, duplicates and slow servers, with clocks up to 10 s off. Half the seeds have
+one or two liars. A liar runs as *twins*, two honest nodes with one key that each talk to half of the others (Bano et al.,
+2021), which equivocates without any code for it. It also garbles, censors and forges. Snapshots come every 24 KB.
+
+Checked: no honest server contradicts its vote; ledgers are equal at equal heights; receipts agree; every book with a receipt
+is in its runs, net of exactly the runs that it missed; nobody is sent a seed that is not theirs; and after the storm a
+run is published and every disk has the right books and no others.
+
+tokio's `watch` wakes its waiters in an order drawn from a thread-local generator, which would break replay. Hence
+`watched.rs`. A test runs one seed twice and compares the runtime's hash of all events. A seed replays on one commit only.
+
+## Does it see anything?
+
+Everything passed at the first try, which proves little. So we planted bugs, one at a time, and ran seeds 0 to 39.
+
+| Planted | Seeds that failed |
+|---|---|
+| Repair hands over all 15 seeds | 40 |
+| The oldest missed run is left out | 38 |
+| The journal of votes is dropped at every start | 28 |
+| No check for amnesia | 10 |
+| A book is erased while it waits for its fifth server | at least 5 (stopped early) |
+| Three servers admit a book | 1 |
+| A snapshot's pieces are not checked | 1 |
+| Repaired seeds are not checked | 0 |
+
+Why the last goes unseen was not traced. Every book is checked again whenever it is read, and fetched again if it fails,
+which would hide it.
+
+## What it found
+
+1. **The log stood still when all disks were slow.** A fixed scenario, written on suspicion. See `the-log.md`.
+2. **A server carried on with a dead store.** The first 400 seeds passed; of 2,000, seeds 608, 625, 825, 844, 1750 and 1974 failed
+   (at 0676f64). The disk filled up just as the server erased an old book. Nobody waits for an erasure, so nobody saw the
+   error, and the server reported itself healthy, keeping books that it should have erased, until its next write. No receipt
+   was wrong. Two of the seeds looked at first like a race in the test's own check. Now any failed write stops the server.
+   With only that change, the same six seeds pass.

@@ -1,0 +1,33 @@
+# The store
+
+A night brings 400,000 books of about 3 KB, in a rush, each to be synced before its server speaks for it.
+
+| Option | Records a second, with group commit, in an earlier trial |
+|---|---|
+| SQLite | 25,000 |
+| redb | 36,000 |
+| **fjall** | 115,000 to 150,000 |
+| One file a book | not measured; 400,000 syncs, and as many files for each night that is kept |
+
+Any of the first three is fast enough for the rush, which needs 500 a second. The rebuild and the demo are what gain. The
+plan was fjall for records and flat files of our own for blobs. fjall's separation of keys from values *is* flat files, with
+checksums and garbage collection, so we wrote none.
+
+- **One thread commits** whatever has queued up, with one sync. Within one of fjall's batches all changes are simultaneous,
+  so a put and a later removal of one key must be merged first.
+- **Two stores**, so that a vote never queues behind a 200 MB book.
+- **After one failed write, all fail, and the server stops.** A sync that succeeds after one that failed proves nothing.
+- **The store is not believed.** fjall can drop the tail of a damaged journal without a word. Every start reads and checks
+  every book, and compares with the ledger. With 399,000 books a restart takes 9 s in all.
+- **A store that cannot be opened is set aside, not erased**, until the server has caught up. If a bug made all seven see
+  damage at once, erasing would turn an outage into a loss. For the same reason a full or forbidden disk must never pass
+  for a damaged one.
+
+We expected a few flipped bytes to cost a few books. With three flips in every file, fjall refused the whole store, and the
+server fetched all 399,000 again in 44 s. That is fast enough not to write a salvage tool.
+
+## Space
+
+Replacing 100 MB of books on each of 30 nights, the directory grew for six nights and then stayed between 470 and 710 MB
+(`replaced_books_give_their_space_back`). So it is bounded, but erasing is lazy: old seeds stay in the files until they
+are compacted. Sealing each night's seeds under a key in a small file of its own would erase them promptly. It is not built.
