@@ -12,7 +12,7 @@ mod trade;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
@@ -54,15 +54,15 @@ pub struct Load {
     /// The mean pause between two books of one firm.
     #[arg(long, default_value_t = Self::SMALL.pause_ms, value_parser = clap::value_parser!(u64).range(1..))]
     pub pause_ms: u64,
-    /// After so long, whatever has not happened counts as stuck.
+    /// Whatever is awaited for so long, while no run gets any further, counts as stuck.
     #[arg(long, default_value_t = Self::SMALL.patience_s)]
     pub patience_s: u64,
 }
 
 impl Load {
-    /// About twenty books and a hundred questions a second.
+    /// About ten books and a hundred questions a second. More firms would double a run's round trips.
     pub const SMALL: Self =
-        Self { seed: 1, firms: 20, invoices_a_firm: 4, nights: 3, pause_ms: 800, patience_s: 300 };
+        Self { seed: 1, firms: 12, invoices_a_firm: 6, nights: 3, pause_ms: 800, patience_s: 120 };
 }
 
 /// Firms at work. They stop when it is dropped.
@@ -258,12 +258,30 @@ impl<'a> Recording<'a> {
 
     /// Runs `work`, and records it as stuck if it outlasts the patience.
     pub async fn within<T>(&self, what: &str, work: impl Future<Output = T>) -> anyhow::Result<T> {
-        let (from_ms, seconds) = (self.recorder().now_ms(), self.clients.load.patience_s);
-        let Ok(outcome) = timeout(Duration::from_secs(seconds), work).await else {
-            self.recorder().note_since(from_ms, What::Stuck(what.into()));
-            bail!("{what} took more than {seconds} s");
-        };
-        Ok(outcome)
+        let from_ms = self.recorder().now_ms();
+        tokio::select! {
+            outcome = work => Ok(outcome),
+            () = self.standstill() => {
+                self.recorder().note_since(from_ms, What::Stuck(what.into()));
+                bail!("{what} got no further for {} s", self.clients.load.patience_s)
+            }
+        }
+    }
+
+    /// Ends when no run has got further than ever before for the whole patience. A slow machine is thus
+    /// no failure, but a run that keeps redoing the same work is.
+    async fn standstill(&self) {
+        let (mut furthest, mut since) = (None, Instant::now());
+        while since.elapsed().as_secs() < self.clients.load.patience_s {
+            sleep(RETRY).await;
+            let statuses = self.statuses();
+            let honest = ServerId::ALL.into_iter().filter(|server| !self.liars.contains(server));
+            let runs = honest.filter_map(|server| statuses[server.index()].as_ref()?.run.as_ref());
+            let now = runs.map(|run| (run.run, run.layers)).max();
+            if now > furthest {
+                (furthest, since) = (now, Instant::now());
+            }
+        }
     }
 }
 

@@ -1,0 +1,33 @@
+//! Two schedules of faults on real processes, with the clients' history checked against each promise.
+//! `tools/fault-schedules` plays many more.
+
+use gridlock_promises::faults::{Episode, Fault, Moment, play};
+use gridlock_promises::record::Load;
+use tempfile::TempDir;
+
+async fn keeps_every_promise(seed: u64, nights: [(Fault, Moment); 2]) {
+    let dir = TempDir::new().unwrap();
+    let load = Load { seed, ..Load::SMALL };
+    let episodes = nights.map(|(fault, moment)| Episode { fault, moment });
+    let outcome = play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &load, &episodes).await;
+    match outcome {
+        Ok(verdict) if verdict.violations.is_empty() => {
+            assert!(
+                verdict.runs == nights.len() && verdict.cleared_cents > 0,
+                "it tested nothing: {verdict}"
+            );
+        }
+        Ok(verdict) => panic!("{verdict}\nThe history and logs are in {}", dir.keep().display()),
+        Err(error) => panic!("{error:#}\nThe history and logs are in {}", dir.keep().display()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_power_cut_and_then_four_lost_disks() {
+    keeps_every_promise(1, [(Fault::KillAll, Moment::Progress(50)), (Fault::WipeTwo, Moment::Close)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_in_the_middle_of_publication_and_then_two_crashes() {
+    keeps_every_promise(2, [(Fault::Split, Moment::Release), (Fault::KillTwo, Moment::Progress(30))]).await;
+}
