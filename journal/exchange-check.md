@@ -51,3 +51,6 @@ see that it would have.
 
 These liars only alter messages. They do not use their keys to adjust their shares of a claim. The attack on a mate needs no such
 adjustment, since the error exists only inside the honest hop. The general case rests on the argument.
+
+They also never wait, and that hid a real break: liars who kept one honest member waiting could fit its share of the verdict to
+the others. A second comparison now comes before the opening. See [the review](protocol-review.md).
