@@ -169,6 +169,16 @@ impl Int {
             .within(self.min.min(other.min)..=self.max.min(other.max))
     }
 
+    /// The larger of the two.
+    pub fn max(&self, other: &Self) -> Self {
+        Self::choose(&self.is_below(other), other, self).within(self.min.max(other.min)..=self.max.max(other.max))
+    }
+
+    /// The value plus a public number.
+    pub fn plus(&self, value: i128) -> Self {
+        self + Self::constant(self.span(), value)
+    }
+
     /// The value, or zero if it is negative.
     pub fn positive_part(&self) -> Self {
         self.when(&!self.is_negative()).within(0..=self.max.max(0))

@@ -26,6 +26,7 @@ mod machine;
 mod program;
 mod rows;
 mod segments;
+mod shifts;
 mod span;
 mod tally;
 

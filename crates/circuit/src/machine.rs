@@ -17,6 +17,8 @@ pub struct Machine<'a> {
     threads: Option<rayon::ThreadPool>,
     lanes: usize,
     tally: Tally,
+    /// What [`Machine::hurry`] has asked for.
+    hurried: Vec<Bits>,
 }
 
 /// A secret permutation of `len` rows, ready for use. Tables are padded with zeros to that length.
@@ -36,7 +38,7 @@ impl<'a> Machine<'a> {
             rayon::ThreadPoolBuilder::new().num_threads(lanes).thread_name(|i| format!("lane-{i}")).build()
         };
         let threads = (lanes > 1).then(pool).transpose().map_err(Abort::new)?;
-        Ok(Self { backend, threads, lanes, tally: Tally::default() })
+        Ok(Self { backend, threads, lanes, tally: Tally::default(), hurried: Vec::new() })
     }
 
     /// The number of pieces in every [`Span`].
@@ -49,9 +51,14 @@ impl<'a> Machine<'a> {
         self.tally
     }
 
+    /// Has these computed in the same layers as whatever is needed next, rather than after them.
+    pub fn hurry(&mut self, bits: &[Bits]) {
+        self.hurried.extend_from_slice(bits);
+    }
+
     /// Runs all the gates that the targets depend on.
     pub fn evaluate(&mut self, targets: &[Bits]) -> Result<(), Abort> {
-        let (program, nodes) = Program::compile(targets);
+        let (program, nodes) = Program::compile(&[targets, &std::mem::take(&mut self.hurried)].concat());
         if nodes.is_empty() {
             return Ok(());
         }
@@ -129,12 +136,13 @@ impl<'a> Machine<'a> {
     ) -> Result<[Vec<Bits>; N], Abort> {
         self.evaluate(&tables.map(|(_, table)| table).concat())?;
         let mut parcels = Vec::new();
-        for (route, table) in tables {
+        for (route, table) in tables.iter().filter(|(_, table)| !table.is_empty()) {
             parcels.push(Parcel { route: route.id, table: self.flatten(table, route.len)? });
         }
         self.tally.exchange(tables.iter().map(|(route, table)| route.len * table.len()).sum());
         let mut arrived = self.backend.exchange(parcels)?.into_iter();
-        Ok(tables.map(|(route, _)| split(arrived.next().unwrap_or_default(), 0, &route.arrival)))
+        let mut receive = |table: &[Bits]| if table.is_empty() { None } else { arrived.next() };
+        Ok(tables.map(|(route, table)| split(receive(table).unwrap_or_default(), 0, &route.arrival)))
     }
 
     /// Moves numbers along a route.
@@ -169,16 +177,31 @@ impl<'a> Machine<'a> {
 
     /// The sum of a whole vector, as a scalar.
     pub fn total(&mut self, values: &Int) -> Result<Int, Abort> {
-        let lanes = Segments::lanes(values.span());
-        let (sums, copies) = self.copy_to_all_lanes(&lanes.sum(values))?;
-        Ok(copies.sum(&sums))
+        Ok(self.totals(std::slice::from_ref(values))?.remove(0))
+    }
+
+    /// The sums of several vectors on one span, all at the same time.
+    pub fn totals(&mut self, vectors: &[Int]) -> Result<Vec<Int>, Abort> {
+        self.reduce(vectors, Segments::sum)
+    }
+
+    /// The bitwise OR of a whole vector, as a scalar. It is as long as the largest value.
+    pub fn union(&mut self, values: &Int) -> Result<Int, Abort> {
+        let union = |segments: &Segments, values: &Int| values.moved(|bit| segments.any(bit));
+        Ok(self.reduce(&[Int::unsigned(values.bits())], union)?.remove(0))
     }
 
     /// Whether any bit of a whole vector is set, as a scalar.
     pub fn any(&mut self, bits: &Bits) -> Result<Bits, Abort> {
-        let lanes = Segments::lanes(bits.span());
-        let (found, copies) = self.copy_to_all_lanes(&Int::from(&lanes.any(bits)))?;
-        Ok(copies.any(&found.bit(0)))
+        Ok(self.union(&bits.into())?.bit(0))
+    }
+
+    /// Reduces each lane's piece, and then in every lane the results of all lanes.
+    fn reduce(&mut self, vectors: &[Int], how: impl Fn(&Segments, &Int) -> Int) -> Result<Vec<Int>, Abort> {
+        let lanes = Segments::lanes(vectors[0].span());
+        let partial: Vec<Int> = vectors.iter().map(|values| how(&lanes, values)).collect();
+        partial.iter().for_each(|values| self.hurry(values.bits()));
+        partial.iter().map(|values| self.copy_to_all_lanes(values).map(|(values, copies)| how(&copies, &values))).collect()
     }
 
     /// For each position, the sum of all the values before it in the whole vector.

@@ -128,9 +128,16 @@ impl Segments {
         values.moved(|bit| bit.parity(&self.starts))
     }
 
-    /// Keeps only the first set bit of each segment.
-    pub fn first(&self, bits: &Bits) -> Bits {
-        bits & !self.scan(&Int::constant(self.outer(), 0), &bits.into(), or).bit(0)
+    /// Keeps only the first set bit of each segment, and none in those to `skip`. Also returns
+    /// [`Segments::any`], which it has to work out anyway.
+    pub fn first(&self, skip: &Bits, bits: &Bits) -> (Bits, Bits) {
+        // A token goes down each tree: to the left if a bit is set there, and otherwise to the right.
+        let (any, lefts) = self.up(&bits.into(), or);
+        let descend = |token: Bits, (level, left): (&Level, &Int)| {
+            let right = token.compress(&level.paired) & !left.bit(0);
+            (token ^ right.expand(&level.paired)).expand(&level.left) ^ right.expand(&level.right)
+        };
+        (self.levels.iter().zip(&lefts).rfold(any.bit(0) & !skip, descend), any.bit(0))
     }
 
     /// For each position, `start` combined with all the values before it in its segment.

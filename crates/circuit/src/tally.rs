@@ -4,8 +4,8 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-/// Round trips for a table to pass through a committee's ten hops.
-const EXCHANGE_LAYERS: u64 = 6;
+/// Round trips for a table to pass through a committee's ten hops, which take five one-way trips.
+const EXCHANGE_LAYERS: u64 = 3;
 /// Round trips for the verification that comes before every opening.
 const OPEN_LAYERS: u64 = 40;
 /// Setting up a route also sends two 64-bit tags for each row, for the check of later exchanges.
@@ -20,7 +20,7 @@ pub struct Tally {
     pub exchanged_bits: u64,
     /// Bits made public.
     pub opened_bits: u64,
-    /// Sequential round trips: one for a layer of gates, 6 for an exchange and 40 for an opening.
+    /// Sequential round trips: one for a layer of gates, 3 for an exchange and 40 for an opening.
     pub layers: u64,
 }
 

@@ -35,6 +35,11 @@ proptest! {
         check(-&x, &|x, _| -x);
         check(&(&x << 3) >> 5, &|x, _| x >> 2);
         check(x.min(&y), &|x, y| x.min(y));
+        check(x.max(&y), &|x, y| x.max(y));
+        check(x.abs().bit_length(), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
+        check(Int::reading(x.abs().thermometer().bits()), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
+        check(x.shifted_left(&y.abs()), &|x, y| x << y.abs());
+        check(x.shifted_right(&y.abs(), 4), &|x, y| if signed { (x >> y.abs()).clamp(-8, 7) } else { (x >> y.abs()).min(15) });
         check(x.abs(), &|x, _| x.abs());
         check(x.positive_part(), &|x, _| x.max(0));
         check(x.times(&y.abs()), &|x, y| x * y.abs());
@@ -56,7 +61,7 @@ proptest! {
         assert_eq!(reveal(machine, &sums), groups.iter().map(|group| group.iter().sum()).collect::<Vec<i64>>());
         let wanted: Vec<i64> = groups.iter().flat_map(|group| before(group, group.iter().sum())).collect();
         assert_eq!(reveal(machine, &segments.prefix_sums(&sums, &x).0), wanted);
-        let first = segments.only(&x.when(&segments.first(&x.is_positive())));
+        let first = segments.only(&x.when(&segments.first(&Bits::constant(segments.outer(), false), &x.is_positive()).0));
         let wanted: Vec<i64> = groups.iter().map(|group| group.iter().copied().find(|&x| x > 0).unwrap_or(0)).collect();
         assert_eq!(reveal(machine, &first), wanted);
         let spread: Vec<i64> = groups.iter().zip(wanted).flat_map(|(group, x)| vec![x; group.len()]).collect();

@@ -1,83 +1,90 @@
-//! The hidden graph: firms are public segments of slots, and only a slot's mate is secret.
+//! The hidden graph: a firm is a public segment of accounts, and only an account's mate is secret.
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Route, Segments, Span};
 
 use crate::layout::{Layout, Sides, opposite};
 
-/// Slots in a block, of which one can push at a time.
-const BLOCK: usize = 16;
-
 pub struct Graph {
     pub firms: Span,
-    pub sides: Sides<GraphSide>,
-}
-
-/// The payable or the receivable slots of all firms.
-pub struct GraphSide {
-    /// The slots, by firm.
-    pub slots: Segments,
-    /// The slots, by block.
-    pub blocks: Segments,
-    /// The blocks, by firm.
-    pub firm_blocks: Segments,
-    /// The most that each slot can set off. It is the same at its mate, and zero unless confirmed.
-    pub capacity: Int,
-    pub to_mates: Route,
+    accounts: Sides<Segments>,
+    capacity: Sides<Int>,
+    to_mates: Sides<Route>,
 }
 
 impl Graph {
-    pub fn new(
-        machine: &mut Machine,
-        layout: &Layout,
-        capacity: &Sides<Int>,
-        mates: &Sides<Int>,
-    ) -> Result<Self, Abort> {
-        let mut side = |side: Side| {
-            let slots = layout.accounts(side);
-            let (blocks, firm_blocks) = slots.blocks(BLOCK);
-            let to_mates = machine.route(&mates[side], capacity[opposite(side)].span())?;
-            Ok(GraphSide { slots, blocks, firm_blocks, capacity: capacity[side].clone(), to_mates })
-        };
-        Ok(Self { firms: layout.firms.clone(), sides: Sides([side(Payable)?, side(Receivable)?]) })
+    pub fn new(machine: &mut Machine, layout: &Layout, capacity: Sides<Int>, mates: &Sides<Int>) -> Result<Self, Abort> {
+        let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
+        let to_mates = Sides([route(Payable)?, route(Receivable)?]);
+        Ok(Self { firms: layout.firms.clone(), accounts: Sides::from_fn(|side| layout.accounts(side)), capacity, to_mates })
     }
 
-    pub fn slots(&self, side: Side) -> &Segments {
-        &self.sides[side].slots
+    /// The accounts of one side, by firm.
+    pub fn accounts(&self, side: Side) -> &Segments {
+        &self.accounts[side]
     }
 
+    /// Each account's confirmed sum, which is the same at its mate.
     pub fn capacity(&self, side: Side) -> &Int {
-        &self.sides[side].capacity
+        &self.capacity[side]
+    }
+
+    /// The most accounts that a firm has on one side.
+    pub fn most_accounts(&self) -> usize {
+        self.accounts[Payable].longest().max(self.accounts[Receivable].longest())
+    }
+
+    /// The bits, sign included, of a firm's imbalance when its flows have `width` bits.
+    pub fn sum_bits(&self, width: usize) -> usize {
+        width + self.most_accounts().next_power_of_two().ilog2() as usize + 1
+    }
+
+    /// Sends a table from each side to the other, and returns what arrives on each.
+    pub fn swap(&self, machine: &mut Machine, tables: &Sides<Vec<Bits>>) -> Result<Sides<Vec<Bits>>, Abort> {
+        machine.exchange([Receivable, Payable].map(|from| (&self.to_mates[from], &tables[from][..]))).map(Sides)
     }
 
     /// Gives each payable's number to its mate too.
     pub fn share(&self, machine: &mut Machine, payables: &Int) -> Result<Sides<Int>, Abort> {
-        Ok(Sides([payables.clone(), machine.send(&self.sides[Payable].to_mates, payables)?]))
+        Ok(self.share_with(machine, payables, &[])?.0)
+    }
+
+    /// [`Graph::share`] for a number and some flags at once.
+    pub fn share_with(&self, machine: &mut Machine, payables: &Int, flags: &[Bits]) -> Result<(Sides<Int>, Sides<Vec<Bits>>), Abort> {
+        let [arrived] = machine.exchange([(&self.to_mates[Payable], &[payables.bits(), flags].concat())])?;
+        let (bits, arrived_flags) = arrived.split_at(payables.bits().len());
+        Ok((Sides([payables.clone(), payables.with_bits(bits)]), Sides([flags.to_vec(), arrived_flags.to_vec()])))
+    }
+
+    /// For each payable, its creditor's number.
+    pub fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+        machine.send(&self.to_mates[Receivable], &self.accounts[Receivable].spread(firms))
     }
 
     /// For each payable, its debtor's number less its creditor's.
     pub fn difference(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
-        let creditors =
-            machine.send(&self.sides[Receivable].to_mates, &self.slots(Receivable).spread(firms))?;
-        Ok(self.slots(Payable).spread(firms) - creditors)
+        Ok(self.accounts[Payable].spread(firms) - self.of_creditors(machine, firms)?)
     }
 
-    /// Tells every slot the bits of the firm at its other end.
+    /// Tells every account the bits of the firm at its other end.
     pub fn neighbours(&self, machine: &mut Machine, firms: &[Bits]) -> Result<Sides<Vec<Bits>>, Abort> {
-        let own = Sides::from_fn(|side| {
-            firms.iter().map(|bit| self.slots(side).spread_bits(bit)).collect::<Vec<_>>()
-        });
-        let parcels = [Receivable, Payable].map(|from| (&self.sides[from].to_mates, &own[from][..]));
-        machine.exchange(parcels).map(Sides)
+        self.swap(machine, &Sides::from_fn(|side| firms.iter().map(|bit| self.accounts[side].spread_bits(bit)).collect()))
     }
 
-    /// Whether any of a firm's slots, on either side, has its bit set.
-    pub fn any(&self, slots: impl Fn(Side) -> Bits) -> Bits {
-        self.slots(Payable).any(&slots(Payable)) | self.slots(Receivable).any(&slots(Receivable))
+    /// Whether any of a firm's accounts, on either side, has its bit set.
+    pub fn any(&self, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+        self.accounts[Payable].any(&bits(Payable)) | self.accounts[Receivable].any(&bits(Receivable))
+    }
+
+    /// Keeps only each firm's first set bit, payables first. Also returns [`Graph::any`].
+    pub fn first(&self, bits: impl Fn(Side) -> Bits) -> (Sides<Bits>, Bits) {
+        let (payables, found) = self.accounts[Payable].first(&Bits::constant(&self.firms, false), &bits(Payable));
+        let (receivables, found_later) = self.accounts[Receivable].first(&found, &bits(Receivable));
+        (Sides([payables, receivables]), found | found_later)
     }
 
     /// What each firm's payables carry beyond its receivables.
     pub fn imbalance(&self, flow: &Sides<Int>) -> Int {
-        self.slots(Payable).sum(&flow[Payable]) - self.slots(Receivable).sum(&flow[Receivable])
+        self.accounts[Payable].sum(&flow[Payable]) - self.accounts[Receivable].sum(&flow[Receivable])
     }
 }

@@ -7,7 +7,7 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
 
 /// One thing for the payable side and one for the receivable side.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Sides<T>(pub [T; 2]);
 
 impl<T> Sides<T> {

@@ -6,22 +6,20 @@
 mod accounts;
 mod books;
 mod catch_up;
-mod certificate;
 mod cost;
-mod fallback;
+mod exact;
 mod graph;
 mod job;
 mod join;
 mod layout;
 mod meeting;
-mod relaxation;
 mod result;
 mod run;
-mod schedule;
+mod slopes;
+mod solver;
 mod sort;
 mod stages;
 mod vault;
-mod warm_start;
 
 pub use cost::Cost;
 pub use job::{Audit, History, Job, Mode, Participant};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::graph::Graph;
 use crate::layout::Layout;
-use crate::schedule::Schedule;
+use crate::solver::schedule::Schedule;
 use crate::stages::{AUDIT, Ending, INPUT, STATEMENTS, Stage, Step};
 use crate::vault::{Catalogue, PartId, Vault};
 use crate::{Audit, Cost, Job, Mode};

@@ -6,15 +6,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::books::Reader;
 use crate::catch_up::CatchUp;
-use crate::certificate::{self, LEVEL_BITS};
+use crate::exact::certificate::{self, LEVEL_BITS};
+use crate::exact::relaxation::{self, PRICE_BITS, Solution};
 use crate::graph::Graph;
 use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
-use crate::relaxation::{self, Direction, PRICE_BITS, Solution};
-use crate::schedule::{Schedule, WARM_PASSES_A_STEP, WEIGHT};
+use crate::slopes::Direction;
+use crate::solver::descent::{self, Descent, PRICE_FRACTION};
+use crate::solver::fallback;
+use crate::solver::schedule::{Phase, Schedule};
+use crate::solver::settlement::Settlement;
 use crate::vault::Vault;
-use crate::warm_start::Ascent;
-use crate::{Job, Mode, accounts, fallback, join, result};
+use crate::{Job, Mode, accounts, join, result};
 
 // The names of the secrets that outlive a step.
 pub const INPUT: &str = "input";
@@ -25,17 +28,16 @@ const CONFIRMED: &str = "confirmed";
 const ENDS_ACCOUNT: &str = "ends of accounts";
 const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
-const VELOCITY: &str = "velocities";
 /// The solution that aims at the exact optimum, with its weight as a power of two.
-const EXACT: [&str; 2] = ["exact flows", "exact prices"];
+const EXACT_FLOW: &str = "exact flows";
+const EXACT_PRICE: &str = "exact prices";
 const EXACT_WEIGHT: &str = "exact weight";
-/// Its copy, which gives up a little value to balance within the fixed schedule.
-const HASTY: [&str; 2] = ["hasty flows", "hasty prices"];
 /// The best balanced flow so far.
 const BEST: &str = "best flows";
 const FELL_BACK: &str = "fell back";
 
-/// The exact solver's weight may double up to this many bits.
+/// The exact solver's weight starts as 2 to this power, and may double up to so many bits.
+const FIRST_WEIGHT_LOG: usize = 5;
 const WEIGHT_BITS: usize = 11;
 
 /// The next thing to do. All of it is public.
@@ -45,8 +47,10 @@ pub enum Stage {
     CatchUp(Meeting),
     Convene,
     Join(Meeting),
-    WarmStart { pass: usize },
-    Relax { phase: usize },
+    Tighten,
+    Descend { epoch: usize },
+    Round,
+    Settle { phase: usize },
     Fallback,
     Certify { blocks: u32 },
     Refine { blocks: u32, phase: usize },
@@ -66,8 +70,8 @@ impl Stage {
         match self {
             Self::Read | Self::CatchUp(_) => "carry forward",
             Self::Convene | Self::Join(_) => "join",
-            Self::WarmStart { .. } => "warm start",
-            Self::Relax { .. } => "relaxation",
+            Self::Tighten | Self::Descend { .. } => "descent",
+            Self::Round | Self::Settle { .. } => "settlement",
             Self::Fallback => "fallback",
             Self::Certify { .. } => "certificate",
             Self::Refine { .. } => "further blocks",
@@ -77,15 +81,18 @@ impl Stage {
 
     /// A rough share of the work that is done. Further blocks count for little, being unknown.
     pub fn progress(&self, schedule: &Schedule) -> f64 {
+        let rounds = |phases: &[Phase]| phases.iter().map(|phase| phase.rounds as f64 + 2.0).sum::<f64>();
         let between = |start: f64, end: f64, share: f64| start + (end - start) * share;
         match self {
             Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
-            Self::Join(meeting) => between(0.01, 0.06, meeting.progress()),
-            Self::WarmStart { pass } => between(0.06, 0.14, *pass as f64 / schedule.warm_passes as f64),
-            Self::Relax { phase } => between(0.14, 0.96, *phase as f64 / schedule.phases.len() as f64),
-            Self::Fallback => 0.96,
-            Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.99 - 0.02 / f64::from(1 + blocks),
-            Self::Finish(_) => 0.99,
+            Self::Join(meeting) => between(0.05, 0.15, meeting.progress()),
+            Self::Tighten => 0.2,
+            Self::Descend { epoch } => between(0.22, 0.6, *epoch as f64 / schedule.epochs.len() as f64),
+            Self::Round => 0.6,
+            Self::Settle { phase } => between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases)),
+            Self::Fallback => 0.93,
+            Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.96 - 0.01 / f64::from(1 + blocks),
+            Self::Finish(_) => 0.96,
             Self::Done(_) => 1.0,
         }
     }
@@ -117,8 +124,10 @@ impl Step<'_, '_> {
             None => graph.insert(self.graph()?),
         };
         match stage {
-            Stage::WarmStart { pass } => self.warm_start(graph, pass),
-            Stage::Relax { phase } => self.relax(graph, phase),
+            Stage::Tighten => self.tighten(graph),
+            Stage::Descend { epoch } => self.descend(graph, epoch),
+            Stage::Round => self.round(graph),
+            Stage::Settle { phase } => self.settle(graph, phase),
             Stage::Fallback => self.fallback(graph),
             Stage::Certify { blocks } => self.certify(graph, blocks),
             Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
@@ -171,7 +180,7 @@ impl Step<'_, '_> {
         let parts = Side::BOTH.map(|side| [(CAPACITY[side], &capacity[side]), (MATES[side], &mates[side])]);
         drop(links);
         self.vault.put(self.machine, parts.as_flattened())?;
-        Ok(Stage::WarmStart { pass: 0 })
+        Ok(Stage::Tighten)
     }
 
     fn graph(&mut self) -> Result<Graph, Abort> {
@@ -179,61 +188,43 @@ impl Step<'_, '_> {
             Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
         let span = join::mate_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
         let mates = Sides::from_fn(|side| self.vault.get(MATES[side], &span));
-        Graph::new(self.machine, self.layout, &capacity, &mates)
+        Graph::new(self.machine, self.layout, capacity, &mates)
     }
 
-    fn warm_start(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
-        let (all, [_, price]) = (self.schedule.warm_passes, EXACT);
-        let ascent = match pass {
-            0 => Ascent::new(graph),
-            _ => Ascent {
-                price: self.vault.get(price, &graph.firms),
-                velocity: self.vault.get(VELOCITY, &graph.firms),
-            },
-        };
-        let end = all.min(pass + WARM_PASSES_A_STEP);
-        let ascent = ascent.run(self.machine, graph, pass..end, all)?;
-        if end < all {
-            self.vault.put(self.machine, &[(price, &ascent.price), (VELOCITY, &ascent.velocity)])?;
-            return Ok(Stage::WarmStart { pass: end });
-        }
-        self.store(EXACT, &Solution { flow: graph.capacity(Payable).clone(), price: ascent.price })?;
-        self.vault.put(self.machine, &[(EXACT_WEIGHT, &self.scalar(WEIGHT))])?;
-        Ok(Stage::Relax { phase: 0 })
+    fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+        Descent::start(self.machine, graph, self.schedule.tightenings)?.store(self.machine, self.vault)?;
+        Ok(Stage::Descend { epoch: 0 })
     }
 
-    fn relax(&mut self, graph: &Graph, phase: usize) -> Result<Stage, Abort> {
-        let phases = &self.schedule.phases;
-        let (before, now) = (phases[phase.saturating_sub(1)].weight, phases[phase].weight);
-        let name = |weight| if weight == WEIGHT { EXACT } else { HASTY };
-        let mut start = self.solution(graph, name(before));
-        start.price = match now {
-            0 => Int::constant(&graph.firms, 0),
-            _ => &start.price >> (before / now).ilog2() as usize,
-        };
-        let weight = self.scalar(now);
-        let end = relaxation::phase(
-            self.machine,
-            graph,
-            &start,
-            &weight,
-            Direction::of_phase(phase),
-            phases[phase].rounds,
-        )?;
-        self.store(name(now), &end)?;
-        Ok(if phase + 1 < phases.len() { Stage::Relax { phase: phase + 1 } } else { Stage::Fallback })
+    fn descend(&mut self, graph: &Graph, epoch: usize) -> Result<Stage, Abort> {
+        let (mut descent, epochs) = (Descent::load(self.machine, self.vault, graph), &self.schedule.epochs);
+        descent.epoch(self.machine, graph, &epochs[epoch], &epochs[epoch.saturating_sub(1)])?;
+        descent.store(self.machine, self.vault)?;
+        Ok(if epoch + 1 < epochs.len() { Stage::Descend { epoch: epoch + 1 } } else { Stage::Round })
     }
 
+    fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+        let descent = Descent::load(self.machine, self.vault, graph);
+        Settlement::start(self.machine, self.vault, graph, &descent)?.store(self.machine, self.vault)?;
+        Descent::retire(self.vault);
+        Ok(Stage::Settle { phase: 0 })
+    }
+
+    fn settle(&mut self, graph: &Graph, phase: usize) -> Result<Stage, Abort> {
+        let (mut settlement, phases) = (Settlement::load(self.vault, graph), &self.schedule.phases);
+        settlement.phase(self.machine, graph, &phases[phase], Direction::of_phase(phase))?;
+        settlement.store(self.machine, self.vault)?;
+        Ok(if phase + 1 < phases.len() { Stage::Settle { phase: phase + 1 } } else { Stage::Fallback })
+    }
+
+    /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
     fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let flow = self.solution(graph, HASTY).flow;
-        let (flow, fell_back) = fallback::keep_balanced_islands(
-            self.machine,
-            self.job,
-            graph,
-            &flow,
-            self.schedule.flood_passes,
-        )?;
-        self.vault.put(self.machine, &[(BEST, &flow), (FELL_BACK, &Int::from(&fell_back))])?;
+        let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
+        let (best, fell_back) = fallback::keep_balanced_islands(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
+        let price = &self.vault.get(descent::PRICE, &graph.firms) >> (PRICE_FRACTION - FIRST_WEIGHT_LOG);
+        let weight = Int::constant(&Span::scalar(self.machine.lanes()), 1 << FIRST_WEIGHT_LOG);
+        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &Int::from(&fell_back)), (EXACT_WEIGHT, &weight)])?;
+        self.store(&Solution { flow, price })?;
         Ok(match self.job.mode {
             Mode::Fixed => Stage::Finish(Ending::default()),
             Mode::UntilOptimal { .. } => Stage::Certify { blocks: 0 },
@@ -243,7 +234,7 @@ impl Step<'_, '_> {
     /// Takes the exact solver's flow if it is balanced and better, and opens whether the best flow
     /// is optimal. A balanced flow that is not shows that the weight was too coarse.
     fn certify(&mut self, graph: &Graph, blocks: u32) -> Result<Stage, Abort> {
-        let (exact, weight, best) = (self.solution(graph, EXACT), self.weight(), self.best(graph));
+        let (exact, weight, best) = (self.solution(graph), self.weight(), self.best(graph));
         let flows = graph.share(self.machine, &exact.flow)?;
         let balanced = !self.machine.any(&graph.imbalance(&flows).is_nonzero())?;
         let better = &balanced & !self.machine.total(&(&exact.flow - &best))?.is_negative();
@@ -259,7 +250,7 @@ impl Step<'_, '_> {
         let fell_back = Int::from(&(fell_back & !&optimal));
         self.vault.put(
             self.machine,
-            &[(BEST, &best), (FELL_BACK, &fell_back), (EXACT[1], &price), (EXACT_WEIGHT, &weight)],
+            &[(BEST, &best), (FELL_BACK, &fell_back), (EXACT_PRICE, &price), (EXACT_WEIGHT, &weight)],
         )?;
 
         let certified = self.machine.open(&optimal)?[0];
@@ -273,10 +264,10 @@ impl Step<'_, '_> {
 
     fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
         let (start, weight, rounds) =
-            (self.solution(graph, EXACT), self.weight(), self.schedule.block_rounds);
+            (self.solution(graph), self.weight(), self.schedule.block_rounds);
         let end =
             relaxation::phase(self.machine, graph, &start, &weight, Direction::of_phase(phase), rounds)?;
-        self.store(EXACT, &end)?;
+        self.store(&end)?;
         Ok(match phase + 1 {
             phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
             _ => Stage::Certify { blocks: blocks + 1 },
@@ -293,7 +284,7 @@ impl Step<'_, '_> {
         let upper_bound = match ending.certified {
             Some(true) => self.machine.total(&best)?,
             _ if self.job.audited => {
-                let levels = levels(&self.solution(graph, EXACT).price, &self.weight());
+                let levels = levels(&self.solution(graph).price, &self.weight());
                 certificate::upper_bound(self.machine, graph, &levels)?
             }
             _ => self.machine.total(graph.capacity(Payable))?,
@@ -303,10 +294,6 @@ impl Step<'_, '_> {
         self.vault.put_rows(STATEMENTS, result::statements(self.machine, &open, &setoffs)?);
         self.vault.keep_only(&[AUDIT, STATEMENTS]);
         Ok(Stage::Done(ending))
-    }
-
-    fn scalar(&self, value: i64) -> Int {
-        Int::constant(&Span::scalar(self.machine.lanes()), value.into())
     }
 
     fn open(&mut self) -> Int {
@@ -323,7 +310,7 @@ impl Step<'_, '_> {
     }
 
     fn best(&mut self, graph: &Graph) -> Int {
-        self.vault.get(BEST, graph.slots(Payable).inner())
+        self.vault.get(BEST, graph.accounts(Payable).inner())
     }
 
     fn weight(&mut self) -> Int {
@@ -334,15 +321,15 @@ impl Step<'_, '_> {
         self.vault.get_scalar(FELL_BACK, self.machine.lanes()).bit(0)
     }
 
-    fn solution(&mut self, graph: &Graph, [flow, price]: [&str; 2]) -> Solution {
+    fn solution(&mut self, graph: &Graph) -> Solution {
         Solution {
-            flow: self.vault.get(flow, graph.slots(Payable).inner()),
-            price: self.vault.get(price, &graph.firms),
+            flow: self.vault.get(EXACT_FLOW, graph.accounts(Payable).inner()),
+            price: self.vault.get(EXACT_PRICE, &graph.firms),
         }
     }
 
-    fn store(&mut self, [flow, price]: [&str; 2], solution: &Solution) -> Result<(), Abort> {
-        self.vault.put(self.machine, &[(flow, &solution.flow), (price, &solution.price)])
+    fn store(&mut self, solution: &Solution) -> Result<(), Abort> {
+        self.vault.put(self.machine, &[(EXACT_FLOW, &solution.flow), (EXACT_PRICE, &solution.price)])
     }
 }
 

@@ -90,6 +90,10 @@ impl Vault {
         rows.clone()
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.parts.contains_key(name)
+    }
+
     pub fn remove(&mut self, name: &str) {
         self.parts.remove(name);
     }

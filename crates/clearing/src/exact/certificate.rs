@@ -8,8 +8,9 @@
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 
+use super::relaxation::{slopes, tension};
 use crate::graph::Graph;
-use crate::relaxation::{Direction, Residual, tension};
+use crate::slopes::Direction;
 
 /// Levels are kept to this many bits, sign included.
 pub const LEVEL_BITS: usize = 12;
@@ -26,7 +27,7 @@ pub fn certify(
     let one = Int::constant(&Span::scalar(machine.lanes()), 1);
     let residual = |machine: &mut Machine, level: &Int, passes| {
         let tension = tension(machine, graph, level, &one)?;
-        Residual::new(machine, graph, flow, &tension, Direction::Surplus, passes)
+        slopes(machine, graph, flow, &tension, Direction::Surplus, passes)
     };
     let (mut level, mut arcs) = (guess.clone(), residual(machine, guess, passes)?);
     for _ in 0..passes {

@@ -44,7 +44,7 @@ pub fn keep_balanced_islands(
         let spoilt = machine.any(&((wet ^ before) | (wet & &unbalanced)))?;
         good = good | (wet & !spoilt.fill(&graph.firms));
     }
-    Ok((flow.when(&graph.slots(Payable).spread_bits(&good)), machine.any(&unbalanced)?))
+    Ok((flow.when(&graph.accounts(Payable).spread_bits(&good)), machine.any(&unbalanced)?))
 }
 
 fn anchors(job: &Job, graph: &Graph) -> [Bits; 3] {

@@ -1,0 +1,198 @@
+//! A primal-dual descent (Chambolle and Pock, 2011) in fixed point, from coarse scales to fine.
+//!
+//! Every firm has a price. An account *gains* 1 a cent, plus its creditor's price, less its debtor's.
+//! In each pass every flow moves along its gain, and every firm moves its price against its imbalance.
+//!
+//! We depart from the paper in the step sizes. An account's step follows its size. A firm's is a
+//! Newton step: its imbalance over its *stiffness*, the sum of the steps of its accounts that are free
+//! to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Machine, width_of};
+
+use super::schedule::Epoch;
+use super::window::Window;
+use crate::graph::Graph;
+use crate::layout::Sides;
+use crate::vault::Vault;
+
+/// The solver sees at most this many bits of an account's capacity: 17 of the largest invoices.
+const CAPACITY_BITS: usize = 44;
+/// Fraction bits of a flow, of a price, and of a price as the accounts see it.
+pub const FLOW_FRACTION: usize = 4;
+pub const PRICE_FRACTION: usize = 10;
+pub const GAIN_FRACTION: usize = 7;
+const MAX_PRICE: i128 = 31 << PRICE_FRACTION;
+/// A price moves by less than a half in one pass, momentum aside.
+const NEWTON_BITS: usize = PRICE_FRACTION;
+/// An account's step at full gain is its window over 2 to about this power.
+const RELATIVE_STEP: usize = 5;
+/// While the largest accounts set the scale, it falls by this many bits an epoch.
+const CEILING_FALL: i128 = 3;
+
+/// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
+pub struct Descent {
+    pub capacity: Int,
+    pub flow: Int,
+    pub surplus: Int,
+    pub price: Int,
+    velocity: Int,
+    /// A slow average of the price. Late epochs lean towards it, which stills oscillations.
+    anchor: Int,
+    /// A slow average of the stiffness, so that the step does not leap when accounts hit their bounds.
+    memory: Int,
+    /// Scalars: the bit length that one account in eight reaches, and that of the largest at first.
+    typical: Int,
+    ceiling: Int,
+}
+
+impl Descent {
+    pub fn start(machine: &mut Machine, graph: &Graph, tightenings: usize) -> Result<Self, Abort> {
+        let mut capacity = graph.capacity(Payable).saturate(CAPACITY_BITS);
+        for _ in 0..tightenings {
+            capacity = tighten(machine, graph, &capacity)?;
+        }
+        let (typical, largest) = scales(machine, &capacity)?;
+        let (capacity, zero) = (&capacity << FLOW_FRACTION, Int::constant(&graph.firms, 0));
+        Ok(Self {
+            flow: Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end()),
+            capacity,
+            surplus: zero.clone(),
+            price: zero.clone(),
+            velocity: zero.clone(),
+            anchor: zero.clone(),
+            memory: zero,
+            typical: typical.plus(FLOW_FRACTION as i128),
+            ceiling: largest.plus(FLOW_FRACTION as i128 - 1),
+        })
+    }
+
+    /// Runs all passes at one scale. `before` is the previous epoch.
+    pub fn epoch(&mut self, machine: &mut Machine, graph: &Graph, epoch: &Epoch, before: &Epoch) -> Result<(), Abort> {
+        let (width, longest_step) = (epoch.step_bits + 6, self.typical.plus(epoch.height).max(&self.ceiling));
+        let unit = longest_step.plus(-3 - epoch.step_bits as i128).positive_part();
+        self.ceiling = self.ceiling.plus(-CEILING_FALL);
+        self.memory = &self.memory >> (before.step_bits - epoch.step_bits);
+
+        let mut window = Window::open(&self.capacity, &self.flow, &unit, width);
+        let opened_at = window.position.clone();
+        let size = window.top.plus(1).thermometer();
+        let classes: Vec<Bits> = (1..=epoch.step_bits / 2).map(|class| size.bit(RELATIVE_STEP + 2 * class - 1)).collect();
+        let (positions, classes) = graph.share_with(machine, &opened_at, &classes)?;
+        let shift = &Int::reading(&classes[Payable]) << 1;
+        let steps = Sides::from_fn(|side| power_of_four(&classes[side]));
+
+        let first_sum = graph.imbalance(&positions);
+        let firm_unit = unit.fill(&graph.firms);
+        let base = self.surplus.shifted_right(&firm_unit, width_of(&first_sum.range())) - &first_sum;
+        let mut last_sum = first_sum.clone();
+        for pass in 0..epoch.passes {
+            let gain = gain(machine, graph, &self.price)?;
+            let request = gain.saturate(GAIN_FRACTION + 1).shifted_left(&shift);
+            // A public dither rounds up or down, so that gains too small for a step add up to one.
+            let dither = (epoch.first_pass + pass + 1) as i128 * 40503 % 65536 / 4096;
+            let carry = Int::unsigned(&request.low_bits(4)).plus(dither).bit(4);
+            let is_free = !window.nudge(&(&request >> 4), &carry) & !window.position.is_negative();
+
+            let coasting = self.coast(epoch);
+            machine.hurry(coasting.bits());
+            let (positions, is_free) = graph.share_with(machine, &window.position, &[is_free])?;
+            let sum = graph.imbalance(&positions);
+            let free_steps = |side| graph.accounts(side).sum(&steps[side].when(&is_free[side][0]));
+            // Looking half a pass ahead is what damps the method.
+            let error = &base + &sum + &(&(&sum - &last_sum) >> 1);
+            self.reprice(&coasting, &error, &(free_steps(Payable) + free_steps(Receivable)));
+            last_sum = sum;
+        }
+
+        self.flow = window.apply(&opened_at, &self.flow, &unit);
+        let bound = self.flow.range().end() * graph.most_accounts() as i128;
+        self.surplus = (&self.surplus + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
+        Ok(())
+    }
+
+    /// Where the price would go by momentum alone.
+    fn coast(&mut self, epoch: &Epoch) -> Int {
+        let away = &self.price - &self.anchor;
+        self.anchor = (&self.anchor + (&away.plus(8) >> 4)).within(-1 << 15..=(1 << 15) - 1);
+        let mut price = &self.price + (&self.velocity >> 2);
+        if epoch.leans {
+            price = price - (&(&self.price - &self.anchor).plus(4) >> 3);
+        }
+        let limit = |value| Int::constant(price.span(), value);
+        price.min(&limit(MAX_PRICE)).max(&limit(-MAX_PRICE))
+    }
+
+    /// A Newton step, with a divisor of two significant bits.
+    fn reprice(&mut self, coasting: &Int, error: &Int, free_steps: &Int) {
+        let stiffness = free_steps + (free_steps << 3);
+        let divisor = stiffness.max(&self.memory);
+        let magnitude = (&divisor >> 2).shallow_thermometer();
+        let leading = |i: usize| (if i == 0 { !magnitude.bit(0) } else { magnitude.bit(i - 1) ^ magnitude.bit(i) }) & divisor.bit(i);
+        let second_bit = (1..=magnitude.bits().len()).fold(leading(0), |bit, i| bit ^ leading(i));
+
+        let quotient = (error << (PRICE_FRACTION - 1)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS + 1);
+        let newton = (&quotient - (&quotient >> 2).when(&second_bit)).saturate(NEWTON_BITS);
+        self.price = coasting + &newton;
+        self.velocity = ((&self.velocity >> 2) + newton).within(-1 << NEWTON_BITS..=(1 << NEWTON_BITS) - 1);
+        self.memory = (&self.memory + (&(&stiffness - &self.memory) >> 3)).within(divisor.range());
+    }
+
+    pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
+        let [capacity, flow] = [CAPACITY, FLOW].map(|name| vault.get(name, graph.accounts(Payable).inner()));
+        let [surplus, price, velocity, anchor, memory] = FIRMS.map(|name| vault.get(name, &graph.firms));
+        let [typical, ceiling] = SCALES.map(|name| vault.get_scalar(name, machine.lanes()));
+        Self { capacity, flow, surplus, price, velocity, anchor, memory, typical, ceiling }
+    }
+
+    pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
+        let mut parts = vec![(FLOW, &self.flow)];
+        parts.extend(FIRMS.into_iter().zip([&self.surplus, &self.price, &self.velocity, &self.anchor, &self.memory]));
+        parts.extend(SCALES.into_iter().zip([&self.typical, &self.ceiling]));
+        parts.extend((!vault.has(CAPACITY)).then_some((CAPACITY, &self.capacity)));
+        vault.put(machine, &parts)
+    }
+
+    /// Forgets all but the prices.
+    pub fn retire(vault: &mut Vault) {
+        [CAPACITY, FLOW].into_iter().chain(FIRMS).chain(SCALES).filter(|&name| name != PRICE).for_each(|name| vault.remove(name));
+    }
+}
+
+const CAPACITY: &str = "descent: capacities";
+const FLOW: &str = "descent: flows";
+pub const PRICE: &str = "descent: prices";
+const FIRMS: [&str; 5] = ["descent: surpluses", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
+const SCALES: [&str; 2] = ["descent: typical size", "descent: ceiling"];
+
+/// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
+pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {
+    let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
+    let creditors = graph.of_creditors(machine, &price)?;
+    Ok(creditors - graph.accounts(Payable).spread(&price.plus(-1 << GAIN_FRACTION)))
+}
+
+/// An account cannot carry more than its debtor can receive or its creditor can pay.
+fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
+    let capacities = graph.share(machine, capacity)?;
+    let sums = Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(capacity.bits().len()));
+    let capacity = capacity.min(&graph.accounts(Payable).spread(&sums[Receivable]));
+    machine.hurry(capacity.bits());
+    Ok(capacity.min(&graph.of_creditors(machine, &sums[Payable])?))
+}
+
+/// The bit length that one in eight of the accounts in use reaches, and the greatest.
+fn scales(machine: &mut Machine, capacity: &Int) -> Result<(Int, Int), Abort> {
+    let reached: Vec<Int> = capacity.thermometer().bits().iter().map(Int::from).collect();
+    let counts = machine.totals(&reached)?;
+    let common: Vec<Bits> = counts.iter().map(|count| counts[0].is_below(&(count << 3))).collect();
+    let present: Vec<Bits> = counts.iter().map(Int::is_nonzero).collect();
+    Ok((Int::reading(&common), Int::reading(&present)))
+}
+
+/// Four to the power of a thermometer's reading. This is free.
+fn power_of_four(thermometer: &[Bits]) -> Int {
+    let constant = |value| Bits::constant(thermometer[0].span(), value);
+    let at_least = [&[constant(true)], thermometer, &[constant(false)]].concat();
+    Int::from_fn(0..=1 << (2 * thermometer.len()), |i| if i % 2 == 0 { &at_least[i / 2] ^ &at_least[i / 2 + 1] } else { constant(false) })
+}
