@@ -40,6 +40,7 @@ proptest! {
         check(Int::reading(x.abs().thermometer().bits()), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(x.shifted_left(&y.abs()), &|x, y| x << y.abs());
         check(x.shifted_right(&y.abs(), 4), &|x, y| if signed { (x >> y.abs()).clamp(-8, 7) } else { (x >> y.abs()).min(15) });
+        check(x.shallow_add(&y), &|x, y| x + y);
         check(x.abs(), &|x, _| x.abs());
         check(x.positive_part(), &|x, _| x.max(0));
         check(x.times(&y.abs()), &|x, y| x * y.abs());

@@ -13,7 +13,7 @@ use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
 use crate::solver::descent::{self, Descent, PRICE_FRACTION};
-use crate::solver::fallback;
+use crate::solver::islands;
 use crate::solver::schedule::{Phase, Schedule};
 use crate::solver::settlement::Settlement;
 use crate::vault::Vault;
@@ -28,6 +28,7 @@ const CONFIRMED: &str = "confirmed";
 const ENDS_ACCOUNT: &str = "ends of accounts";
 const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
+const MAINLAND: &str = "mainland";
 /// The solution that aims at the exact optimum, with its weight as a power of two.
 const EXACT_FLOW: &str = "exact flows";
 const EXACT_PRICE: &str = "exact prices";
@@ -192,7 +193,9 @@ impl Step<'_, '_> {
     }
 
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        Descent::start(self.machine, graph, self.schedule.tightenings)?.store(self.machine, self.vault)?;
+        let mainland = islands::mainland(self.machine, self.job, graph, self.schedule.flood_passes / 2)?;
+        self.vault.put(self.machine, &[(MAINLAND, &Int::from(&mainland))])?;
+        Descent::start(self.machine, graph, &mainland, self.schedule.tightenings)?.store(self.machine, self.vault)?;
         Ok(Stage::Descend { epoch: 0 })
     }
 
@@ -205,14 +208,16 @@ impl Step<'_, '_> {
 
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let descent = Descent::load(self.machine, self.vault, graph);
-        Settlement::start(self.machine, self.vault, graph, &descent)?.store(self.machine, self.vault)?;
+        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
+        Settlement::start(self.machine, self.vault, graph, &mainland, &descent)?.store(self.machine, self.vault)?;
         Descent::retire(self.vault);
         Ok(Stage::Settle { phase: 0 })
     }
 
     fn settle(&mut self, graph: &Graph, phase: usize) -> Result<Stage, Abort> {
         let (mut settlement, phases) = (Settlement::load(self.vault, graph), &self.schedule.phases);
-        settlement.phase(self.machine, graph, &phases[phase], Direction::of_phase(phase))?;
+        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
+        settlement.phase(self.machine, graph, &mainland, &phases[phase], Direction::of_phase(phase))?;
         settlement.store(self.machine, self.vault)?;
         Ok(if phase + 1 < phases.len() { Stage::Settle { phase: phase + 1 } } else { Stage::Fallback })
     }
@@ -220,7 +225,7 @@ impl Step<'_, '_> {
     /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
     fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
-        let (best, fell_back) = fallback::keep_balanced_islands(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
+        let (best, fell_back) = islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
         let price = &self.vault.get(descent::PRICE, &graph.firms) >> (PRICE_FRACTION - FIRST_WEIGHT_LOG);
         let weight = Int::constant(&Span::scalar(self.machine.lanes()), 1 << FIRST_WEIGHT_LOG);
         self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &Int::from(&fell_back)), (EXACT_WEIGHT, &weight)])?;

@@ -131,5 +131,7 @@ fn no_firms_and_empty_books() {
 fn sums_of_the_largest_amounts_do_not_overflow() {
     let invoices: Vec<_> = (0..6000).map(|i| (i % 2, 1 - i % 2, MAX_AMOUNT_CENTS)).collect();
     let all = 6000 * u128::from(MAX_AMOUNT_CENTS);
-    assert_eq!(clear_books(&lay_out(&agreed(2, &invoices)), Mode::Fixed), (all, all));
+    let books = lay_out(&agreed(2, &invoices));
+    assert_eq!(clear_books(&books, Mode::UNTIL_OPTIMAL), (all, all));
+    assert_eq!(clear_books(&books, Mode::Fixed), (2 * ((1 << 44) - 1), all), "the limit on one account");
 }

@@ -47,12 +47,13 @@ pub struct Descent {
 }
 
 impl Descent {
-    pub fn start(machine: &mut Machine, graph: &Graph, tightenings: usize) -> Result<Self, Abort> {
+    pub fn start(machine: &mut Machine, graph: &Graph, mainland: &Bits, tightenings: usize) -> Result<Self, Abort> {
         let mut capacity = graph.capacity(Payable).saturate(CAPACITY_BITS);
         for _ in 0..tightenings {
             capacity = tighten(machine, graph, &capacity)?;
         }
-        let (typical, largest) = scales(machine, &capacity)?;
+        let typical = typical_length(machine, &capacity, &graph.accounts(Payable).spread_bits(mainland))?;
+        let largest = machine.union(&capacity)?.bit_length();
         let (capacity, zero) = (&capacity << FLOW_FRACTION, Int::constant(&graph.firms, 0));
         Ok(Self {
             flow: Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end()),
@@ -77,7 +78,7 @@ impl Descent {
         let mut window = Window::open(&self.capacity, &self.flow, &unit, width);
         let opened_at = window.position.clone();
         let size = window.top.plus(1).thermometer();
-        let classes: Vec<Bits> = (1..=epoch.step_bits / 2).map(|class| size.bit(RELATIVE_STEP + 2 * class - 1)).collect();
+        let classes: Vec<Bits> = (1..=epoch.step_bits / 2).map(|class| size.bit(RELATIVE_STEP + usize::from(epoch.height < 0) + 2 * class - 1)).collect();
         let (positions, classes) = graph.share_with(machine, &opened_at, &classes)?;
         let shift = &Int::reading(&classes[Payable]) << 1;
         let steps = Sides::from_fn(|side| power_of_four(&classes[side]));
@@ -116,8 +117,8 @@ impl Descent {
         let away = &self.price - &self.anchor;
         self.anchor = (&self.anchor + (&away.plus(8) >> 4)).within(-1 << 15..=(1 << 15) - 1);
         let mut price = &self.price + (&self.velocity >> 2);
-        if epoch.leans {
-            price = price - (&(&self.price - &self.anchor).plus(4) >> 3);
+        if let Some(lean) = epoch.lean {
+            price = price - (&(&self.price - &self.anchor).plus(1 << (lean - 1)) >> lean);
         }
         let limit = |value| Int::constant(price.span(), value);
         price.min(&limit(MAX_PRICE)).max(&limit(-MAX_PRICE))
@@ -131,9 +132,10 @@ impl Descent {
         let leading = |i: usize| (if i == 0 { !magnitude.bit(0) } else { magnitude.bit(i - 1) ^ magnitude.bit(i) }) & divisor.bit(i);
         let second_bit = (1..=magnitude.bits().len()).fold(leading(0), |bit, i| bit ^ leading(i));
 
-        let quotient = (error << (PRICE_FRACTION - 1)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS + 1);
-        let newton = (&quotient - (&quotient >> 2).when(&second_bit)).saturate(NEWTON_BITS);
-        self.price = coasting + &newton;
+        let error = error << 2;
+        let error = Int::choose(&second_bit, &(&error - (&error >> 2)), &error);
+        let newton = (&error << (PRICE_FRACTION - 3)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS);
+        self.price = coasting.shallow_add(&newton);
         self.velocity = ((&self.velocity >> 2) + newton).within(-1 << NEWTON_BITS..=(1 << NEWTON_BITS) - 1);
         self.memory = (&self.memory + (&(&stiffness - &self.memory) >> 3)).within(divisor.range());
     }
@@ -181,13 +183,11 @@ fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, 
     Ok(capacity.min(&graph.of_creditors(machine, &sums[Payable])?))
 }
 
-/// The bit length that one in eight of the accounts in use reaches, and the greatest.
-fn scales(machine: &mut Machine, capacity: &Int) -> Result<(Int, Int), Abort> {
-    let reached: Vec<Int> = capacity.thermometer().bits().iter().map(Int::from).collect();
+/// The bit length that one in eight reaches, of the chosen accounts that are in use.
+fn typical_length(machine: &mut Machine, capacity: &Int, chosen: &Bits) -> Result<Int, Abort> {
+    let reached: Vec<Int> = capacity.when(chosen).thermometer().bits().iter().map(Int::from).collect();
     let counts = machine.totals(&reached)?;
-    let common: Vec<Bits> = counts.iter().map(|count| counts[0].is_below(&(count << 3))).collect();
-    let present: Vec<Bits> = counts.iter().map(Int::is_nonzero).collect();
-    Ok((Int::reading(&common), Int::reading(&present)))
+    Ok(Int::reading(&counts.iter().map(|count| counts[0].is_below(&(count << 3))).collect::<Vec<_>>()))
 }
 
 /// Four to the power of a thermometer's reading. This is free.

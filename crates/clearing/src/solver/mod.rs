@@ -3,12 +3,12 @@
 //! 1. [`descent`] runs a first-order method on flows and prices, at ever finer scales. It ends close
 //!    to the optimum, but not balanced.
 //! 2. [`settlement`] pushes what imbalance is left along arcs that cost little at those prices.
-//! 3. [`fallback`] keeps what it can if the rounds run out.
+//! 3. [`islands`] keeps what it can if the rounds run out.
 //!
 //! The first two touch only a narrow [`window`] of each flow.
 
 pub mod descent;
-pub mod fallback;
+pub mod islands;
 pub mod schedule;
 pub mod settlement;
 mod window;

@@ -11,16 +11,19 @@ pub struct Epoch {
     pub step_bits: usize,
     pub first_pass: usize,
     pub passes: usize,
-    /// Whether prices lean towards their slow average.
-    pub leans: bool,
+    /// In each pass a price goes back towards its slow average, by the distance over 2 to this power.
+    pub lean: Option<usize>,
 }
 
 /// The settlement in one direction.
+#[derive(Clone)]
 pub struct Phase {
     /// Zero, or a power of two up to [`MAX_WEIGHT`].
     pub weight: usize,
     pub first_labels: usize,
     pub rounds: usize,
+    /// Label passes in each round. The first two carry its push.
+    pub labels: usize,
 }
 
 pub struct Schedule {
@@ -34,18 +37,38 @@ pub struct Schedule {
     pub block_rounds: usize,
 }
 
+/// Each epoch's `step_bits`. Its height starts at 6 and falls by 2.
+const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
+
+/// Runs of like phases: how many, their weight, first labels and rounds.
+type Phases = &'static [[usize; 4]];
+const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
+const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [2, 0, 24, 12]];
+const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [4, 0, 32, 14]];
+const FULL: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [6, 2, 20, 3], [2, 2, 32, 12], [2, 2, 64, 24], [6, 0, 64, 22]];
+
 impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
-        let passes = 20;
-        let epoch = |j: usize| Epoch { height: 7 - 2 * j as i128, step_bits: [12, 10, 8, 8, 6, 4][j.min(5)], first_pass: j * passes, passes, leans: j >= 6 };
-        let r = [5,5,5,5,5,5,5,5,10,12,16,20,24,28,32,36];
-        let phase = |j: usize| Phase { weight: [8,8,8,8,8,8,4,2,0][j.min(8)], first_labels: (16 + 8 * j.saturating_sub(7)).min(64), rounds: r[j] };
+        let (passes, first_to_lean, labels, phases) = match firms {
+            0..=16 => (10, 6, 2, TINY),
+            17..=512 => (16, 6, 2, SMALL),
+            513..=8192 => (22, 6, 2, MEDIUM),
+            _ => (26, 8, 3, FULL),
+        };
+        let epoch = |(j, step_bits): (usize, usize)| Epoch {
+            height: 6 - 2 * j as i128,
+            step_bits,
+            first_pass: j * passes,
+            passes,
+            lean: j.checked_sub(first_to_lean).map(|later| if later == 0 { 4 } else { 3 }),
+        };
+        let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| vec![Phase { weight, first_labels, rounds, labels }; count];
         Self {
             tightenings: 4,
-            epochs: (0..10).map(epoch).collect(),
-            phases: (0..16).map(phase).collect(),
+            epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
+            phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
-            certificate_passes: (2 * firms).min(254),
+            certificate_passes: (2 * firms).min(253),
             block_phases: 6,
             block_rounds: (firms / 2).clamp(4, 12),
         }

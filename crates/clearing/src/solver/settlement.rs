@@ -20,8 +20,6 @@ const WINDOW_BITS: usize = 20;
 const HEADROOM_BITS: i128 = 4;
 const LOSS_BITS: usize = 4;
 const THIN_PENALTY: i128 = 3;
-/// Label passes in each round. The first two carry its push.
-const LABELS: usize = 3;
 
 /// The state between phases. Everything on accounts is on the payable side.
 pub struct Settlement {
@@ -33,10 +31,10 @@ pub struct Settlement {
 }
 
 impl Settlement {
-    /// Rounds the descent's flow to a *grain*: whole cents, or more if the imbalance would not fit
-    /// the window.
-    pub fn start(machine: &mut Machine, vault: &mut Vault, graph: &Graph, descent: &Descent) -> Result<Self, Abort> {
-        let largest = machine.union(&(&descent.surplus >> FLOW_FRACTION).abs())?.bit_length();
+    /// Rounds the descent's flow to a *grain*: whole cents, or more if the mainland's imbalance
+    /// would not fit the window.
+    pub fn start(machine: &mut Machine, vault: &mut Vault, graph: &Graph, mainland: &Bits, descent: &Descent) -> Result<Self, Abort> {
+        let largest = machine.union(&(&descent.surplus >> FLOW_FRACTION).abs().when(mainland))?.bit_length();
         let grain = largest.plus(HEADROOM_BITS - WINDOW_BITS as i128).positive_part();
         let one = Int::constant(grain.span(), 1).shifted_left(&grain);
         let (span, fraction) = (descent.flow.span(), one.plus(-1));
@@ -60,18 +58,18 @@ impl Settlement {
         Ok(Self { window, surplus, gain })
     }
 
-    pub fn phase(&mut self, machine: &mut Machine, graph: &Graph, phase: &Phase, direction: Direction) -> Result<(), Abort> {
+    pub fn phase(&mut self, machine: &mut Machine, graph: &Graph, mainland: &Bits, phase: &Phase, direction: Direction) -> Result<(), Abort> {
         let oriented = |value: &Int| if direction == Direction::Surplus { value.clone() } else { -value };
         let (lowering, raising) = (direction.lowering_side(), opposite(direction.lowering_side()));
         let mut excess = oriented(&self.surplus);
-        let (has_room, lengths) = self.arcs(machine, graph, phase, direction, &excess)?;
+        let (has_room, lengths) = self.arcs(machine, graph, phase, direction, &excess.when(mainland))?;
         let shed = |positions: &Sides<Int>| graph.accounts(lowering).sum(&positions[lowering]) - graph.accounts(raising).sum(&positions[raising]);
         let base = &excess - shed(&graph.share(machine, &self.window.position)?);
 
         let label = distances(machine, graph, &excess.is_negative(), &has_room, &lengths, phase.first_labels)?;
         let neighbours = graph.neighbours(machine, label.bits())?;
         let slack = Sides::from_fn(|side| &lengths[side] + label.with_bits(&neighbours[side]) - graph.accounts(side).spread(&label));
-        let mut slopes = Slopes::new(graph, has_room, slack, LABELS * phase.rounds);
+        let mut slopes = Slopes::new(graph, has_room, slack, phase.labels * phase.rounds);
 
         for _ in 0..phase.rounds {
             // Each firm offers all its excess to its first downhill arc. To lower a flow by `a` is
@@ -92,7 +90,7 @@ impl Settlement {
             let positions = Sides([self.window.position.clone(), self.window.position.with_bits(&arrived[Receivable])]);
             let next_excess = (&base + shed(&positions)).within(excess.range());
             machine.hurry(next_excess.bits());
-            for _ in 2..LABELS {
+            for _ in 2..phase.labels {
                 slopes.lift(machine, &stuck(slopes.can_drain()))?;
             }
             excess = next_excess;
@@ -106,9 +104,9 @@ impl Settlement {
     fn arcs(&self, machine: &mut Machine, graph: &Graph, phase: &Phase, direction: Direction, excess: &Int) -> Result<(Sides<Bits>, Sides<Int>), Abort> {
         let Window { position, top } = &self.window;
         let span = position.span();
-        // An arc is thin if its room has fewer bits than the mean excess.
+        // An arc is thin if its room is no longer, in bits, than the mean excess.
         let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
-        let enough = (sums[0].bit_length() - sums[1].bit_length()).positive_part().min(&Int::constant(sums[0].span(), WINDOW_BITS as i128 - 2));
+        let enough = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part().min(&Int::constant(sums[0].span(), WINDOW_BITS as i128 - 2));
         let wide_bits = -&Int::constant(enough.span(), 1).shifted_left(&enough);
 
         let (size, is_loss) = self.gain.bits().split_at(self.gain.bits().len() - 1);
