@@ -171,7 +171,8 @@ impl Int {
 
     /// The larger of the two.
     pub fn max(&self, other: &Self) -> Self {
-        Self::choose(&self.is_below(other), other, self).within(self.min.max(other.min)..=self.max.max(other.max))
+        Self::choose(&self.is_below(other), other, self)
+            .within(self.min.max(other.min)..=self.max.max(other.max))
     }
 
     /// The value plus a public number.
@@ -225,13 +226,19 @@ impl Int {
                 look_ahead(low);
                 look_ahead(high);
                 let (carry, passed) = &low[low.len() - 1];
-                high.iter_mut().for_each(|(generates, passes)| (*generates, *passes) = (&*generates ^ (&*passes & carry), &*passes & passed));
+                high.iter_mut().for_each(|(generates, passes)| {
+                    (*generates, *passes) = (&*generates ^ (&*passes & carry), &*passes & passed)
+                });
             }
         }
         let range = self.min + other.min..=self.max + other.max;
-        let mut carries: Vec<_> = (1..width_of(&range)).map(|i| (self.bit(i - 1) & other.bit(i - 1), self.bit(i - 1) ^ other.bit(i - 1))).collect();
+        let mut carries: Vec<_> = (1..width_of(&range))
+            .map(|i| (self.bit(i - 1) & other.bit(i - 1), self.bit(i - 1) ^ other.bit(i - 1)))
+            .collect();
         look_ahead(&mut carries);
-        let carry = |i: usize| i.checked_sub(1).map_or(Bits::constant(self.span(), false), |below| carries[below].0.clone());
+        let carry = |i: usize| {
+            i.checked_sub(1).map_or(Bits::constant(self.span(), false), |below| carries[below].0.clone())
+        };
         Self::from_fn(range, |i| self.bit(i) ^ other.bit(i) ^ carry(i))
     }
 

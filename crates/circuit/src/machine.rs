@@ -201,7 +201,10 @@ impl<'a> Machine<'a> {
         let lanes = Segments::lanes(vectors[0].span());
         let partial: Vec<Int> = vectors.iter().map(|values| how(&lanes, values)).collect();
         partial.iter().for_each(|values| self.hurry(values.bits()));
-        partial.iter().map(|values| self.copy_to_all_lanes(values).map(|(values, copies)| how(&copies, &values))).collect()
+        partial
+            .iter()
+            .map(|values| self.copy_to_all_lanes(values).map(|(values, copies)| how(&copies, &values)))
+            .collect()
     }
 
     /// For each position, the sum of all the values before it in the whole vector.

@@ -63,7 +63,8 @@ impl Int {
         for (j, shift) in amount.bits().iter().enumerate().rev() {
             let kept = bits.len().min(magnitude + (1 << j) - 1);
             lost.push(Bits::any(self.span(), &bits[kept..]) & !shift);
-            bits = (0..kept).map(|i| shift.choose(bits.get(i + (1 << j)).unwrap_or(&zero), &bits[i])).collect();
+            bits =
+                (0..kept).map(|i| shift.choose(bits.get(i + (1 << j)).unwrap_or(&zero), &bits[i])).collect();
         }
         let overflows = Bits::any(self.span(), &lost);
         let range = if is_signed { -1 << bits.len() } else { 0 }..=(1 << bits.len()) - 1;

@@ -13,10 +13,20 @@ pub struct Graph {
 }
 
 impl Graph {
-    pub fn new(machine: &mut Machine, layout: &Layout, capacity: Sides<Int>, mates: &Sides<Int>) -> Result<Self, Abort> {
+    pub fn new(
+        machine: &mut Machine,
+        layout: &Layout,
+        capacity: Sides<Int>,
+        mates: &Sides<Int>,
+    ) -> Result<Self, Abort> {
         let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
         let to_mates = Sides([route(Payable)?, route(Receivable)?]);
-        Ok(Self { firms: layout.firms.clone(), accounts: Sides::from_fn(|side| layout.accounts(side)), capacity, to_mates })
+        Ok(Self {
+            firms: layout.firms.clone(),
+            accounts: Sides::from_fn(|side| layout.accounts(side)),
+            capacity,
+            to_mates,
+        })
     }
 
     /// The accounts of one side, by firm.
@@ -41,7 +51,9 @@ impl Graph {
 
     /// Sends a table from each side to the other, and returns what arrives on each.
     pub fn swap(&self, machine: &mut Machine, tables: &Sides<Vec<Bits>>) -> Result<Sides<Vec<Bits>>, Abort> {
-        machine.exchange([Receivable, Payable].map(|from| (&self.to_mates[from], &tables[from][..]))).map(Sides)
+        machine
+            .exchange([Receivable, Payable].map(|from| (&self.to_mates[from], &tables[from][..])))
+            .map(Sides)
     }
 
     /// Gives each payable's number to its mate too.
@@ -50,10 +62,18 @@ impl Graph {
     }
 
     /// [`Graph::share`] for a number and some flags at once.
-    pub fn share_with(&self, machine: &mut Machine, payables: &Int, flags: &[Bits]) -> Result<(Sides<Int>, Sides<Vec<Bits>>), Abort> {
+    pub fn share_with(
+        &self,
+        machine: &mut Machine,
+        payables: &Int,
+        flags: &[Bits],
+    ) -> Result<(Sides<Int>, Sides<Vec<Bits>>), Abort> {
         let [arrived] = machine.exchange([(&self.to_mates[Payable], &[payables.bits(), flags].concat())])?;
         let (bits, arrived_flags) = arrived.split_at(payables.bits().len());
-        Ok((Sides([payables.clone(), payables.with_bits(bits)]), Sides([flags.to_vec(), arrived_flags.to_vec()])))
+        Ok((
+            Sides([payables.clone(), payables.with_bits(bits)]),
+            Sides([flags.to_vec(), arrived_flags.to_vec()]),
+        ))
     }
 
     /// For each payable, its creditor's number.
@@ -68,7 +88,10 @@ impl Graph {
 
     /// Tells every account the bits of the firm at its other end.
     pub fn neighbours(&self, machine: &mut Machine, firms: &[Bits]) -> Result<Sides<Vec<Bits>>, Abort> {
-        self.swap(machine, &Sides::from_fn(|side| firms.iter().map(|bit| self.accounts[side].spread_bits(bit)).collect()))
+        self.swap(
+            machine,
+            &Sides::from_fn(|side| firms.iter().map(|bit| self.accounts[side].spread_bits(bit)).collect()),
+        )
     }
 
     /// Whether any of a firm's accounts, on either side, has its bit set.
@@ -78,7 +101,8 @@ impl Graph {
 
     /// Keeps only each firm's first set bit, payables first. Also returns [`Graph::any`].
     pub fn first(&self, bits: impl Fn(Side) -> Bits) -> (Sides<Bits>, Bits) {
-        let (payables, found) = self.accounts[Payable].first(&Bits::constant(&self.firms, false), &bits(Payable));
+        let (payables, found) =
+            self.accounts[Payable].first(&Bits::constant(&self.firms, false), &bits(Payable));
         let (receivables, found_later) = self.accounts[Receivable].first(&found, &bits(Receivable));
         (Sides([payables, receivables]), found | found_later)
     }

@@ -68,7 +68,12 @@ impl<'a> Slopes<'a> {
     }
 
     /// [`Slopes::lift`], with other tables riding along to their mates. Returns what arrives.
-    pub fn lift_carrying(&mut self, machine: &mut Machine, firms: &Bits, mut tables: Sides<Vec<Bits>>) -> Result<Sides<Vec<Bits>>, Abort> {
+    pub fn lift_carrying(
+        &mut self,
+        machine: &mut Machine,
+        firms: &Bits,
+        mut tables: Sides<Vec<Bits>>,
+    ) -> Result<Sides<Vec<Bits>>, Abort> {
         let own = Sides::from_fn(|side| self.graph.accounts(side).spread_bits(firms));
         Side::BOTH.into_iter().for_each(|side| tables[side].insert(0, own[side].clone()));
         let mut arrived = self.graph.swap(machine, &tables)?;

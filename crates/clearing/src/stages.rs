@@ -90,7 +90,9 @@ impl Stage {
             Self::Tighten => 0.2,
             Self::Descend { epoch } => between(0.22, 0.6, *epoch as f64 / schedule.epochs.len() as f64),
             Self::Round => 0.6,
-            Self::Settle { phase } => between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases)),
+            Self::Settle { phase } => {
+                between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases))
+            }
             Self::Fallback => 0.93,
             Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.96 - 0.01 / f64::from(1 + blocks),
             Self::Finish(_) => 0.96,
@@ -195,7 +197,8 @@ impl Step<'_, '_> {
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let mainland = islands::mainland(self.machine, self.job, graph, self.schedule.flood_passes / 2)?;
         self.vault.put(self.machine, &[(MAINLAND, &Int::from(&mainland))])?;
-        Descent::start(self.machine, graph, &mainland, self.schedule.tightenings)?.store(self.machine, self.vault)?;
+        Descent::start(self.machine, graph, &mainland, self.schedule.tightenings)?
+            .store(self.machine, self.vault)?;
         Ok(Stage::Descend { epoch: 0 })
     }
 
@@ -209,7 +212,8 @@ impl Step<'_, '_> {
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let descent = Descent::load(self.machine, self.vault, graph);
         let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        Settlement::start(self.machine, self.vault, graph, &mainland, &descent)?.store(self.machine, self.vault)?;
+        Settlement::start(self.machine, self.vault, graph, &mainland, &descent)?
+            .store(self.machine, self.vault)?;
         Descent::retire(self.vault);
         Ok(Stage::Settle { phase: 0 })
     }
@@ -225,10 +229,14 @@ impl Step<'_, '_> {
     /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
     fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
-        let (best, fell_back) = islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
+        let (best, fell_back) =
+            islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
         let price = &self.vault.get(descent::PRICE, &graph.firms) >> (PRICE_FRACTION - FIRST_WEIGHT_LOG);
         let weight = Int::constant(&Span::scalar(self.machine.lanes()), 1 << FIRST_WEIGHT_LOG);
-        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &Int::from(&fell_back)), (EXACT_WEIGHT, &weight)])?;
+        self.vault.put(
+            self.machine,
+            &[(BEST, &best), (FELL_BACK, &Int::from(&fell_back)), (EXACT_WEIGHT, &weight)],
+        )?;
         self.store(&Solution { flow, price })?;
         Ok(match self.job.mode {
             Mode::Fixed => Stage::Finish(Ending::default()),
@@ -268,8 +276,7 @@ impl Step<'_, '_> {
     }
 
     fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
-        let (start, weight, rounds) =
-            (self.solution(graph), self.weight(), self.schedule.block_rounds);
+        let (start, weight, rounds) = (self.solution(graph), self.weight(), self.schedule.block_rounds);
         let end =
             relaxation::phase(self.machine, graph, &start, &weight, Direction::of_phase(phase), rounds)?;
         self.store(&end)?;

@@ -29,7 +29,14 @@ pub struct Solution {
 }
 
 /// One phase: rounds of labelling and pushing, all in one direction.
-pub fn phase(machine: &mut Machine, graph: &Graph, start: &Solution, weight: &Int, direction: Direction, rounds: usize) -> Result<Solution, Abort> {
+pub fn phase(
+    machine: &mut Machine,
+    graph: &Graph,
+    start: &Solution,
+    weight: &Int,
+    direction: Direction,
+    rounds: usize,
+) -> Result<Solution, Abort> {
     let tension = tension(machine, graph, &start.price, weight)?;
     let (too_tense, too_slack) = (!tension.plus(-2).is_negative(), tension.plus(1).is_negative());
     let flow = Int::choose(&too_slack, graph.capacity(Payable), &start.flow.when(&!too_tense));
@@ -59,9 +66,17 @@ pub fn tension(machine: &mut Machine, graph: &Graph, price: &Int, weight: &Int) 
 }
 
 /// Downhill is where a flow may fall or rise, as its tension says.
-pub fn slopes<'a>(machine: &mut Machine, graph: &'a Graph, flow: &Int, tension: &Int, direction: Direction, passes: usize) -> Result<Slopes<'a>, Abort> {
+pub fn slopes<'a>(
+    machine: &mut Machine,
+    graph: &'a Graph,
+    flow: &Int,
+    tension: &Int,
+    direction: Direction,
+    passes: usize,
+) -> Result<Slopes<'a>, Abort> {
     let can_move = [flow.is_nonzero(), flow.is_below(graph.capacity(Payable))];
-    let (tension, can_move) = graph.share_with(machine, &tension.saturate(Slopes::slack_bits(passes + 1)), &can_move)?;
+    let (tension, can_move) =
+        graph.share_with(machine, &tension.saturate(Slopes::slack_bits(passes + 1)), &can_move)?;
     let lowers = |side| side == direction.lowering_side();
     let has_room = Sides::from_fn(|side| can_move[side][usize::from(!lowers(side))].clone());
     let slack = Sides::from_fn(|side| if lowers(side) { -&tension[side] } else { tension[side].clone() });
@@ -90,12 +105,23 @@ struct Pusher<'a> {
 impl<'a> Pusher<'a> {
     fn new(graph: &'a Graph, slopes: Slopes<'a>, flow: &Sides<Int>, direction: Direction) -> Self {
         let raising = opposite(direction.lowering_side());
-        let room = Sides::from_fn(|side| if side == raising { complement(graph, side, &flow[side]) } else { flow[side].clone() });
+        let room = Sides::from_fn(|side| {
+            if side == raising { complement(graph, side, &flow[side]) } else { flow[side].clone() }
+        });
         let firm_room = Sides::from_fn(|side| graph.accounts(side).sum(&room[side]));
         let balanced_room = graph.accounts(raising).sum(graph.capacity(raising));
         let excess = &firm_room[Payable] + &firm_room[Receivable] - &balanced_room;
         let blocks = Sides::from_fn(|side| graph.accounts(side).blocks(BLOCK));
-        Self { graph, slopes, blocks, room, firm_room, balanced_room, excess, label: Int::constant(&graph.firms, 0) }
+        Self {
+            graph,
+            slopes,
+            blocks,
+            room,
+            firm_room,
+            balanced_room,
+            excess,
+            label: Int::constant(&graph.firms, 0),
+        }
     }
 
     /// A firm that wants nothing and cannot drain is lifted, until it can.

@@ -47,7 +47,12 @@ pub struct Descent {
 }
 
 impl Descent {
-    pub fn start(machine: &mut Machine, graph: &Graph, mainland: &Bits, tightenings: usize) -> Result<Self, Abort> {
+    pub fn start(
+        machine: &mut Machine,
+        graph: &Graph,
+        mainland: &Bits,
+        tightenings: usize,
+    ) -> Result<Self, Abort> {
         let mut capacity = graph.capacity(Payable).saturate(CAPACITY_BITS);
         for _ in 0..tightenings {
             capacity = tighten(machine, graph, &capacity)?;
@@ -69,7 +74,13 @@ impl Descent {
     }
 
     /// Runs all passes at one scale. `before` is the previous epoch.
-    pub fn epoch(&mut self, machine: &mut Machine, graph: &Graph, epoch: &Epoch, before: &Epoch) -> Result<(), Abort> {
+    pub fn epoch(
+        &mut self,
+        machine: &mut Machine,
+        graph: &Graph,
+        epoch: &Epoch,
+        before: &Epoch,
+    ) -> Result<(), Abort> {
         let (width, longest_step) = (epoch.step_bits + 6, self.typical.plus(epoch.height).max(&self.ceiling));
         let unit = longest_step.plus(-3 - epoch.step_bits as i128).positive_part();
         self.ceiling = self.ceiling.plus(-CEILING_FALL);
@@ -78,7 +89,9 @@ impl Descent {
         let mut window = Window::open(&self.capacity, &self.flow, &unit, width);
         let opened_at = window.position.clone();
         let size = window.top.plus(1).thermometer();
-        let classes: Vec<Bits> = (1..=epoch.step_bits / 2).map(|class| size.bit(RELATIVE_STEP + usize::from(epoch.height < 0) + 2 * class - 1)).collect();
+        let classes: Vec<Bits> = (1..=epoch.step_bits / 2)
+            .map(|class| size.bit(RELATIVE_STEP + usize::from(epoch.height < 0) + 2 * class - 1))
+            .collect();
         let (positions, classes) = graph.share_with(machine, &opened_at, &classes)?;
         let shift = &Int::reading(&classes[Payable]) << 1;
         let steps = Sides::from_fn(|side| power_of_four(&classes[side]));
@@ -108,7 +121,8 @@ impl Descent {
 
         self.flow = window.apply(&opened_at, &self.flow, &unit);
         let bound = self.flow.range().end() * graph.most_accounts() as i128;
-        self.surplus = (&self.surplus + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
+        self.surplus =
+            (&self.surplus + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
         Ok(())
     }
 
@@ -129,12 +143,16 @@ impl Descent {
         let stiffness = free_steps + (free_steps << 3);
         let divisor = stiffness.max(&self.memory);
         let magnitude = (&divisor >> 2).shallow_thermometer();
-        let leading = |i: usize| (if i == 0 { !magnitude.bit(0) } else { magnitude.bit(i - 1) ^ magnitude.bit(i) }) & divisor.bit(i);
+        let leading = |i: usize| {
+            (if i == 0 { !magnitude.bit(0) } else { magnitude.bit(i - 1) ^ magnitude.bit(i) })
+                & divisor.bit(i)
+        };
         let second_bit = (1..=magnitude.bits().len()).fold(leading(0), |bit, i| bit ^ leading(i));
 
         let error = error << 2;
         let error = Int::choose(&second_bit, &(&error - (&error >> 2)), &error);
-        let newton = (&error << (PRICE_FRACTION - 3)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS);
+        let newton =
+            (&error << (PRICE_FRACTION - 3)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS);
         self.price = coasting.shallow_add(&newton);
         self.velocity = ((&self.velocity >> 2) + newton).within(-1 << NEWTON_BITS..=(1 << NEWTON_BITS) - 1);
         self.memory = (&self.memory + (&(&stiffness - &self.memory) >> 3)).within(divisor.range());
@@ -149,7 +167,13 @@ impl Descent {
 
     pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
         let mut parts = vec![(FLOW, &self.flow)];
-        parts.extend(FIRMS.into_iter().zip([&self.surplus, &self.price, &self.velocity, &self.anchor, &self.memory]));
+        parts.extend(FIRMS.into_iter().zip([
+            &self.surplus,
+            &self.price,
+            &self.velocity,
+            &self.anchor,
+            &self.memory,
+        ]));
         parts.extend(SCALES.into_iter().zip([&self.typical, &self.ceiling]));
         parts.extend((!vault.has(CAPACITY)).then_some((CAPACITY, &self.capacity)));
         vault.put(machine, &parts)
@@ -157,14 +181,20 @@ impl Descent {
 
     /// Forgets all but the prices.
     pub fn retire(vault: &mut Vault) {
-        [CAPACITY, FLOW].into_iter().chain(FIRMS).chain(SCALES).filter(|&name| name != PRICE).for_each(|name| vault.remove(name));
+        [CAPACITY, FLOW]
+            .into_iter()
+            .chain(FIRMS)
+            .chain(SCALES)
+            .filter(|&name| name != PRICE)
+            .for_each(|name| vault.remove(name));
     }
 }
 
 const CAPACITY: &str = "descent: capacities";
 const FLOW: &str = "descent: flows";
 pub const PRICE: &str = "descent: prices";
-const FIRMS: [&str; 5] = ["descent: surpluses", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
+const FIRMS: [&str; 5] =
+    ["descent: surpluses", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
 const SCALES: [&str; 2] = ["descent: typical size", "descent: ceiling"];
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
@@ -177,7 +207,8 @@ pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Ab
 /// An account cannot carry more than its debtor can receive or its creditor can pay.
 fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
     let capacities = graph.share(machine, capacity)?;
-    let sums = Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(capacity.bits().len()));
+    let sums =
+        Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(capacity.bits().len()));
     let capacity = capacity.min(&graph.accounts(Payable).spread(&sums[Receivable]));
     machine.hurry(capacity.bits());
     Ok(capacity.min(&graph.of_creditors(machine, &sums[Payable])?))
@@ -194,5 +225,7 @@ fn typical_length(machine: &mut Machine, capacity: &Int, chosen: &Bits) -> Resul
 fn power_of_four(thermometer: &[Bits]) -> Int {
     let constant = |value| Bits::constant(thermometer[0].span(), value);
     let at_least = [&[constant(true)], thermometer, &[constant(false)]].concat();
-    Int::from_fn(0..=1 << (2 * thermometer.len()), |i| if i % 2 == 0 { &at_least[i / 2] ^ &at_least[i / 2 + 1] } else { constant(false) })
+    Int::from_fn(0..=1 << (2 * thermometer.len()), |i| {
+        if i % 2 == 0 { &at_least[i / 2] ^ &at_least[i / 2 + 1] } else { constant(false) }
+    })
 }

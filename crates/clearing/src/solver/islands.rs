@@ -34,7 +34,13 @@ pub fn mainland(machine: &mut Machine, job: &Job, graph: &Graph, passes: usize) 
 /// Firms joined by flow form islands, and an island whose firms all balance is a valid result by
 /// itself. Such is all that lies outside a flood from the unbalanced firms, and all that lies inside
 /// a flood that met none.
-pub fn keep_balanced(machine: &mut Machine, job: &Job, graph: &Graph, flow: &Int, passes: usize) -> Result<(Int, Bits), Abort> {
+pub fn keep_balanced(
+    machine: &mut Machine,
+    job: &Job,
+    graph: &Graph,
+    flow: &Int,
+    passes: usize,
+) -> Result<(Int, Bits), Abort> {
     let flows = graph.share(machine, flow)?;
     let unbalanced = graph.imbalance(&flows).is_nonzero();
     let sources = [vec![unbalanced.clone()], anchors(job, graph)].concat();
@@ -54,7 +60,13 @@ struct Flood {
     rising: Bits,
 }
 
-fn flood(machine: &mut Machine, graph: &Graph, sources: Vec<Bits>, open: &Sides<Bits>, passes: usize) -> Result<Vec<Flood>, Abort> {
+fn flood(
+    machine: &mut Machine,
+    graph: &Graph,
+    sources: Vec<Bits>,
+    open: &Sides<Bits>,
+    passes: usize,
+) -> Result<Vec<Flood>, Abort> {
     let (mut floods, mut before) = (sources, Vec::new());
     for _ in 0..=passes {
         let neighbours = graph.neighbours(machine, &floods)?;

@@ -45,7 +45,8 @@ type Phases = &'static [[usize; 4]];
 const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
 const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [2, 0, 24, 12]];
 const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [4, 0, 32, 14]];
-const FULL: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [6, 2, 20, 3], [2, 2, 32, 12], [2, 2, 64, 24], [6, 0, 64, 22]];
+const FULL: Phases =
+    &[[6, 8, 12, 2], [6, 4, 20, 2], [6, 2, 20, 3], [2, 2, 32, 12], [2, 2, 64, 24], [6, 0, 64, 22]];
 
 impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
@@ -62,7 +63,9 @@ impl Schedule {
             passes,
             lean: j.checked_sub(first_to_lean).map(|later| if later == 0 { 4 } else { 3 }),
         };
-        let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| vec![Phase { weight, first_labels, rounds, labels }; count];
+        let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
+            vec![Phase { weight, first_labels, rounds, labels }; count]
+        };
         Self {
             tightenings: 4,
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),

@@ -33,7 +33,13 @@ pub struct Settlement {
 impl Settlement {
     /// Rounds the descent's flow to a *grain*: whole cents, or more if the mainland's imbalance
     /// would not fit the window.
-    pub fn start(machine: &mut Machine, vault: &mut Vault, graph: &Graph, mainland: &Bits, descent: &Descent) -> Result<Self, Abort> {
+    pub fn start(
+        machine: &mut Machine,
+        vault: &mut Vault,
+        graph: &Graph,
+        mainland: &Bits,
+        descent: &Descent,
+    ) -> Result<Self, Abort> {
         let largest = machine.union(&(&descent.surplus >> FLOW_FRACTION).abs().when(mainland))?.bit_length();
         let grain = largest.plus(HEADROOM_BITS - WINDOW_BITS as i128).positive_part();
         let one = Int::constant(grain.span(), 1).shifted_left(&grain);
@@ -52,23 +58,42 @@ impl Settlement {
         let gain = gain(machine, graph, &descent.price)?;
         let size = (&gain.abs() >> (GAIN_FRACTION - MAX_WEIGHT.ilog2() as usize)).saturate(LOSS_BITS + 2);
         let gain = Int::unsigned(&[size.bits(), &[gain.is_negative()]].concat());
-        let fixed = [(BASE, &flow), (GRAIN, &grain), (OPENED_AT, &window.position), (TOP, &window.top), (GAIN, &gain)];
+        let fixed = [
+            (BASE, &flow),
+            (GRAIN, &grain),
+            (OPENED_AT, &window.position),
+            (TOP, &window.top),
+            (GAIN, &gain),
+        ];
         machine.hurry(surplus.bits());
         vault.put(machine, &fixed)?;
         Ok(Self { window, surplus, gain })
     }
 
-    pub fn phase(&mut self, machine: &mut Machine, graph: &Graph, mainland: &Bits, phase: &Phase, direction: Direction) -> Result<(), Abort> {
+    pub fn phase(
+        &mut self,
+        machine: &mut Machine,
+        graph: &Graph,
+        mainland: &Bits,
+        phase: &Phase,
+        direction: Direction,
+    ) -> Result<(), Abort> {
         let oriented = |value: &Int| if direction == Direction::Surplus { value.clone() } else { -value };
         let (lowering, raising) = (direction.lowering_side(), opposite(direction.lowering_side()));
         let mut excess = oriented(&self.surplus);
         let (has_room, lengths) = self.arcs(machine, graph, phase, direction, &excess.when(mainland))?;
-        let shed = |positions: &Sides<Int>| graph.accounts(lowering).sum(&positions[lowering]) - graph.accounts(raising).sum(&positions[raising]);
+        let shed = |positions: &Sides<Int>| {
+            graph.accounts(lowering).sum(&positions[lowering])
+                - graph.accounts(raising).sum(&positions[raising])
+        };
         let base = &excess - shed(&graph.share(machine, &self.window.position)?);
 
-        let label = distances(machine, graph, &excess.is_negative(), &has_room, &lengths, phase.first_labels)?;
+        let label =
+            distances(machine, graph, &excess.is_negative(), &has_room, &lengths, phase.first_labels)?;
         let neighbours = graph.neighbours(machine, label.bits())?;
-        let slack = Sides::from_fn(|side| &lengths[side] + label.with_bits(&neighbours[side]) - graph.accounts(side).spread(&label));
+        let slack = Sides::from_fn(|side| {
+            &lengths[side] + label.with_bits(&neighbours[side]) - graph.accounts(side).spread(&label)
+        });
         let mut slopes = Slopes::new(graph, has_room, slack, phase.labels * phase.rounds);
 
         for _ in 0..phase.rounds {
@@ -77,36 +102,58 @@ impl Settlement {
             let (chosen, can_drain) = graph.first(|side| slopes.downhill(side));
             let amount = excess.positive_part().saturate(WINDOW_BITS - 1);
             let complement = Int::from_fn(-1 << (WINDOW_BITS - 1)..=0, |i| !amount.bit(i));
-            let request = Sides::from_fn(|side| graph.accounts(side).spread(if side == lowering { &complement } else { &amount }).when(&chosen[side]));
+            let request = Sides::from_fn(|side| {
+                graph
+                    .accounts(side)
+                    .spread(if side == lowering { &complement } else { &amount })
+                    .when(&chosen[side])
+            });
 
             let stuck = |can_drain: Bits| !(excess.is_negative() | can_drain);
-            let arrived = slopes.lift_carrying(machine, &stuck(can_drain), Sides([Vec::new(), request[Receivable].bits().to_vec()]))?;
+            let arrived = slopes.lift_carrying(
+                machine,
+                &stuck(can_drain),
+                Sides([Vec::new(), request[Receivable].bits().to_vec()]),
+            )?;
             let request = request[Payable].merge(&request[Receivable].with_bits(&arrived[Payable]));
             let at_top = self.window.nudge(&request, &request.is_negative());
 
             let news = [self.window.position.bits(), std::slice::from_ref(&at_top)].concat();
-            let mut arrived = slopes.lift_carrying(machine, &stuck(slopes.can_drain()), Sides([news, Vec::new()]))?;
+            let mut arrived =
+                slopes.lift_carrying(machine, &stuck(slopes.can_drain()), Sides([news, Vec::new()]))?;
             let at_top = Sides([at_top, arrived[Receivable].remove(self.window.position.bits().len())]);
-            let positions = Sides([self.window.position.clone(), self.window.position.with_bits(&arrived[Receivable])]);
+            let positions =
+                Sides([self.window.position.clone(), self.window.position.with_bits(&arrived[Receivable])]);
             let next_excess = (&base + shed(&positions)).within(excess.range());
             machine.hurry(next_excess.bits());
             for _ in 2..phase.labels {
                 slopes.lift(machine, &stuck(slopes.can_drain()))?;
             }
             excess = next_excess;
-            (slopes.has_room[lowering], slopes.has_room[raising]) = (!positions[lowering].is_negative(), !&at_top[raising]);
+            (slopes.has_room[lowering], slopes.has_room[raising]) =
+                (!positions[lowering].is_negative(), !&at_top[raising]);
         }
         self.surplus = oriented(&excess).within(self.surplus.range());
         Ok(())
     }
 
     /// Which arcs have room, and by how much each is longer than one.
-    fn arcs(&self, machine: &mut Machine, graph: &Graph, phase: &Phase, direction: Direction, excess: &Int) -> Result<(Sides<Bits>, Sides<Int>), Abort> {
+    fn arcs(
+        &self,
+        machine: &mut Machine,
+        graph: &Graph,
+        phase: &Phase,
+        direction: Direction,
+        excess: &Int,
+    ) -> Result<(Sides<Bits>, Sides<Int>), Abort> {
         let Window { position, top } = &self.window;
         let span = position.span();
         // An arc is thin if its room is no longer, in bits, than the mean excess.
         let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
-        let enough = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part().min(&Int::constant(sums[0].span(), WINDOW_BITS as i128 - 2));
+        let enough = (sums[0].bit_length() - sums[1].bit_length())
+            .plus(1)
+            .positive_part()
+            .min(&Int::constant(sums[0].span(), WINDOW_BITS as i128 - 2));
         let wide_bits = -&Int::constant(enough.span(), 1).shifted_left(&enough);
 
         let (size, is_loss) = self.gain.bits().split_at(self.gain.bits().len() - 1);
@@ -119,13 +166,18 @@ impl Settlement {
         // No arc with room may have a negative length, so a gain that could still be had is ignored.
         let size = size.when(&!is_loss[0].choose(&has_room[0], &has_room[1]));
         let [lowering, raising] = [0, 1].map(|way| {
-            let wide: Vec<Bits> = (0..WINDOW_BITS).map(|i| rooms[way].bit(i) & wide_bits.bit(i).fill(span)).collect();
+            let wide: Vec<Bits> =
+                (0..WINDOW_BITS).map(|i| rooms[way].bit(i) & wide_bits.bit(i).fill(span)).collect();
             let penalty = Int::constant(span, THIN_PENALTY).when(&!Bits::any(span, &wide));
             let is_negative = if way == 0 { is_loss[0].clone() } else { !&is_loss[0] };
-            (has_room[way].clone(), if phase.weight == 0 { penalty } else { size.negated_when(&is_negative) + penalty })
+            (
+                has_room[way].clone(),
+                if phase.weight == 0 { penalty } else { size.negated_when(&is_negative) + penalty },
+            )
         });
 
-        let (own, theirs) = if direction.lowering_side() == Payable { (lowering, raising) } else { (raising, lowering) };
+        let (own, theirs) =
+            if direction.lowering_side() == Payable { (lowering, raising) } else { (raising, lowering) };
         let (lengths, flags) = graph.share_with(machine, &theirs.1, &[theirs.0])?;
         Ok((Sides([own.0, flags[Receivable][0].clone()]), Sides([own.1, lengths[Receivable].clone()])))
     }
@@ -134,12 +186,15 @@ impl Settlement {
     pub fn finish(self, machine: &Machine, vault: &mut Vault) -> Int {
         let [base, opened_at] = [BASE, OPENED_AT].map(|name| vault.get(name, self.gain.span()));
         let flow = self.window.apply(&opened_at, &base, &vault.get_scalar(GRAIN, machine.lanes()));
-        [BASE, GRAIN, OPENED_AT, TOP, GAIN, POSITION, SURPLUS].into_iter().for_each(|name| vault.remove(name));
+        [BASE, GRAIN, OPENED_AT, TOP, GAIN, POSITION, SURPLUS]
+            .into_iter()
+            .for_each(|name| vault.remove(name));
         flow
     }
 
     pub fn load(vault: &mut Vault, graph: &Graph) -> Self {
-        let [position, top, gain] = [POSITION, TOP, GAIN].map(|name| vault.get(name, graph.accounts(Payable).inner()));
+        let [position, top, gain] =
+            [POSITION, TOP, GAIN].map(|name| vault.get(name, graph.accounts(Payable).inner()));
         Self { window: Window { position, top }, surplus: vault.get(SURPLUS, &graph.firms), gain }
     }
 
@@ -160,7 +215,14 @@ const SURPLUS: &str = "settlement: surpluses";
 ///
 /// Once the firm at its far end is reached, an arc counts down its length. This gives the labels of
 /// as many passes of [`Slopes::lift`], with far shorter counters.
-fn distances(machine: &mut Machine, graph: &Graph, targets: &Bits, has_room: &Sides<Bits>, lengths: &Sides<Int>, passes: usize) -> Result<Int, Abort> {
+fn distances(
+    machine: &mut Machine,
+    graph: &Graph,
+    targets: &Bits,
+    has_room: &Sides<Bits>,
+    lengths: &Sides<Int>,
+    passes: usize,
+) -> Result<Int, Abort> {
     let mut wait = Sides::from_fn(|side| lengths[side].within(0..=*lengths[side].range().end()));
     let (mut reached, mut unreached) = (targets.clone(), Vec::new());
     for _ in 0..passes {
