@@ -31,9 +31,17 @@ repaired like any other, with no need to detect it.
 start we give the others two seconds to finish those, and if they do, we delete it unread. So a damaged journal matters
 only when the log cannot move without this very server.
 
-## What is left
+## Votes alone were not enough
 
-A rollback is missed if none of the peers that answer saw a later vote, or if it goes back less than a view. Closing that
-needs a counter in hardware. Such a server counts as one of the two faulty ones until those views end.
+We had accepted that a rollback is missed if no peer that answers saw a forgotten vote, thinking it remote. The simulator got
+there within 2,000 seeds: with the log stalled in one view and the peers restarting, an old disk looks current.
 
-With the check taken out, 10 of 40 simulated storms fail, the first with an honest server voting for two blocks in one view.
+ROTE (Matetic et al., 2017) closes this by keeping a counter on the peers, at a round trip for every write. We pay that once for
+every *start* instead: a server votes only after four peers have synced its signed count of starts (`log/starts.rs`). Any
+copy of the disk is now noticed if the server has started and voted since, whatever the network did.
+
+What is left is a copy taken *while* the server ran and restored at its very next start, such as the snapshot of a virtual
+machine. That is noticed only by the votes, so not if no answering peer saw one in a later view. The simulator does not take
+such copies. The server then counts as one of the two faulty ones until those views end.
+
+With the check of votes and marks taken out, before there was a count of starts, 10 of 40 simulated storms fail, the first with an honest server voting for two blocks in one view.

@@ -46,3 +46,6 @@ which would hide it.
    error, and the server reported itself healthy, keeping books that it should have erased, until its next write. No receipt
    was wrong. Two of the seeds looked at first like a race in the test's own check. Now any failed write stops the server.
    With only that change, the same six seeds pass.
+3. **A server with an old disk voted twice** (seed 405 at b6f25b5). The log was stalled, so its peers had no vote on record that
+   its old disk did not know. We had known of that gap and thought it remote. Starts are now counted on the peers' disks: see
+   `amnesia.md`. The fix changes what every seed does, so the case is kept as a fixed scenario, which failed before it.

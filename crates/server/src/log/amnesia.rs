@@ -3,14 +3,15 @@
 //! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the
 //! log. So before anything about a view leaves a server, it writes that view to its disk: its *mark*.
 //! Peers keep the last signed vote that they saw from it. At every start it asks for those, and if it
-//! has no mark, or a vote lies beyond the mark, its disk is empty or old. It then only follows the log
-//! until that has readmitted it.
+//! has no mark, or a vote lies beyond the mark, its disk is empty or old. The same goes if they know of
+//! a later start than it does: see `starts`. It then only follows the log until that has readmitted it.
 //!
 //! That is enough. The readmission holds a fresh nonce, so the view that commits it had not ended when
 //! the server went down. All forgotten votes are for that view or earlier ones, and the server votes
 //! only in later ones.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::patience::Patience;
 use super::snapshot::{self, Manifest};
+use super::starts::{SignedStart, Start};
 use super::{Finality, Log, Query, Standing, simplex};
 use crate::peers;
 use crate::platform::Runtime;
@@ -43,6 +45,8 @@ pub struct Report {
     pub certificate: Option<Bytes>,
     /// The last vote that it has seen from the asker.
     pub your_vote: Option<Bytes>,
+    /// The asker's latest start that is on its disk.
+    pub your_start: Option<SignedStart>,
     /// The snapshots that it can serve.
     pub snapshots: Vec<Manifest>,
 }
@@ -56,7 +60,7 @@ impl Log {
     /// Asks `peer` for its report, for ever.
     pub(super) async fn probe(&self, peer: ServerId) {
         loop {
-            let query = peers::Query::Log(Query::Report);
+            let query = peers::Query::Log(Query::Report { start: self.starts.lock()[self.me.index()] });
             if let Some(mut report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
                 if let Some(certificate) = &report.certificate {
                     self.hear_certificate(certificate);
@@ -64,16 +68,25 @@ impl Log {
                 report.snapshots.truncate(snapshot::KEPT);
                 self.reports.update(|reports| reports[peer.index()] = Some(report));
             }
-            let is_settled = *self.standing.read() == Standing::Readmitted;
+            let is_settled =
+                self.may_vote.load(Ordering::Relaxed) && *self.standing.read() == Standing::Readmitted;
             self.platform.sleep(if is_settled { PROBE_EVERY } else { PROBE_EVERY_WHILE_STARTING }).await;
         }
     }
 
     /// Answers [`Query::Report`].
-    pub(super) fn report_to(&self, peer: ServerId) -> Report {
+    pub(super) fn report_to(&self, peer: ServerId, start: Option<SignedStart>) -> Report {
+        if let Some(start) = start {
+            self.witness_start(peer, start);
+        }
         let certificate = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
         let your_vote = self.witnessed.lock()[peer.index()].as_ref().map(|(_, vote)| vote.clone());
-        Report { certificate, your_vote, snapshots: self.snapshots.lock().clone() }
+        Report {
+            certificate,
+            your_vote,
+            your_start: self.stored_start(peer),
+            snapshots: self.snapshots.lock().clone(),
+        }
     }
 
     /// Votes, from the moment that it is safe.
@@ -83,7 +96,10 @@ impl Log {
             self.reports.when(|reports| reports.iter().flatten().count() == self.peers.all().count());
         self.platform.within(LAST_REPORTS_GRACE, all_six).await;
 
-        if self.mark().is_none_or(|mark| mark < self.last_witnessed_view()) {
+        let last = self.last_start();
+        if self.mark().is_none_or(|mark| mark < self.last_witnessed_view())
+            || last < self.last_witnessed_start()
+        {
             tracing::warn!("this disk is empty or old: following the log until it readmits this server");
             // Gone for good, in case we restart among peers that have not seen the vote.
             self.halt.unless(self.store.write(Batch::remove([MARK_KEY.into()])).await).await;
@@ -91,10 +107,13 @@ impl Log {
             self.standing.when(|standing| *standing == Standing::Readmitted).await;
             let tip = self.position.read().tip;
             self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
+            self.register(Start { recovered_in_view: tip.view, count: 0 }).await;
             self.raise_mark(tip.view).await;
         } else {
             self.standing.update(|standing| *standing = Standing::Voting);
+            self.register(Start { count: last.count + 1, ..last }).await;
         }
+        self.may_vote.store(true, Ordering::Relaxed);
 
         let mut patience = Patience::LEAST;
         loop {

@@ -2,8 +2,8 @@
 //!
 //! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
 //! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `amnesia`
-//! decides when a server that has just started may vote, and `patience` how long it waits for a leader.
-//! Nothing here knows what entries mean.
+//! and `starts` decide when a server that has just started may vote, and `patience` how long it waits for
+//! a leader. Nothing here knows what entries mean.
 
 mod amnesia;
 mod blocks;
@@ -13,8 +13,10 @@ mod patience;
 mod queue;
 mod simplex;
 mod snapshot;
+mod starts;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -66,7 +68,10 @@ pub enum Gossip {
 #[derive(Serialize, Deserialize)]
 pub enum Query {
     /// How far are you, and how far was I?
-    Report,
+    Report {
+        /// The asker's present start, to be kept.
+        start: Option<starts::SignedStart>,
+    },
     /// A block and those before it.
     Blocks {
         /// The first to send.
@@ -160,6 +165,9 @@ pub struct Log {
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
     reports: Watched<[Option<amnesia::Report>; SERVERS]>,
+    starts: Mutex<starts::Starts>,
+    /// Whether all checks at the start are over.
+    may_vote: AtomicBool,
     /// Each peer's last vote, and its view.
     witnessed: Mutex<[Option<(u64, Bytes)>; SERVERS]>,
 }
@@ -199,6 +207,8 @@ impl Log {
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),
             reports: Watched::default(),
+            starts: Mutex::default(),
+            may_vote: AtomicBool::default(),
             witnessed: Mutex::new(witnessed.unwrap_or_default()),
             charter,
             me,
@@ -283,7 +293,7 @@ impl Log {
     /// Answers a peer.
     pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
         match query {
-            Query::Report => encode(&self.report_to(from)),
+            Query::Report { start } => encode(&self.report_to(from, start)),
             Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
             Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
         }

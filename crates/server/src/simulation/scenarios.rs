@@ -118,6 +118,28 @@ fn a_server_with_an_empty_or_old_disk_neither_votes_nor_answers() {
     }
 }
 
+/// The log is stalled throughout, and the peers restart too, so no vote of the forgotten life is on record.
+#[test]
+fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved() {
+    simulate(9, 0, async |world| {
+        let (five, [victim, follower, ..]) = (&ServerId::ALL[..5], ServerId::ALL);
+        start_with_books(world).await;
+        world.shut_down();
+        world.dice.pause(50..60).await;
+        let old = world.back_up(victim).await;
+        world.restore(follower, Image::default()).await;
+        for disk in [old.clone(), old] {
+            world.restore(victim, disk).await;
+            five.iter().for_each(|&server| world.start(server));
+            world.dice.pause(8_000..8_100).await;
+            world.shut_down();
+            world.dice.pause(50..60).await;
+        }
+        assert!(!world.disks(victim)[0].lock().records.contains_key(&b"mark"[..]), "it trusts its disk");
+        settle(world).await;
+    });
+}
+
 #[test]
 fn four_servers_pause_and_say_why_and_a_fifth_resumes() {
     simulate(3, 0, async |world| {
