@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use fastrand::Rng;
 use gridlock_charter::{RunId, RunStatus, ServerId};
 use gridlock_testbed::cluster::Cluster;
@@ -18,6 +18,8 @@ use crate::record::Recording;
 
 /// Long enough for most firms to send a book that accounts for last night.
 const INTAKE: Duration = Duration::from_millis(1500);
+/// There are many ways to damage a disk, and a restart is quick.
+const MORE_DAMAGE: usize = 7;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// How far the night's business has come.
@@ -84,9 +86,12 @@ impl<'a> Night<'a> {
                 return Ok(two.into());
             }
             Fault::KillAll => {
-                self.kill(&order);
-                self.note(What::Crashes { run: self.run, count: 1 });
-                self.start(&order)?;
+                for _ in 0..3 {
+                    self.kill(&order);
+                    self.start(&order)?;
+                    sleep(Duration::from_millis(rng.u64(..4000))).await;
+                }
+                self.note(What::Crashes { run: self.run, count: 3 });
             }
             Fault::Churn => self.churn(&mut rng).await?,
             Fault::Pauses => self.pauses(|| order[0], 4 * PAUSE).await,
@@ -104,6 +109,9 @@ impl<'a> Night<'a> {
             }
             Fault::RollBack | Fault::Damage => {
                 self.spoil_disks(two, &mut rng).await?;
+                for _ in 0..if self.episode.fault == Fault::Damage { MORE_DAMAGE } else { 0 } {
+                    self.spoil_disks(&self.victims(&mut rng)[..2], &mut rng).await?;
+                }
                 self.kill(two_others);
                 return Ok(two_others.into());
             }
@@ -252,7 +260,6 @@ impl<'a> Night<'a> {
         self.catch_up(servers).await
     }
 
-    /// A server that finds its disk damaged may exit. Its operator then gives it an empty one.
     async fn catch_up(&self, servers: &[ServerId]) -> anyhow::Result<()> {
         for &server in servers {
             let exit = async {
@@ -262,12 +269,7 @@ impl<'a> Night<'a> {
             };
             tokio::select! {
                 caught_up = self.recording.until_caught_up(server) => caught_up?,
-                () = exit => {
-                    ensure!(self.episode.fault == Fault::Damage, "server {server} exited by itself");
-                    self.wipe(&[server])?;
-                    self.start(&[server])?;
-                    self.recording.until_caught_up(server).await?;
-                }
+                () = exit => bail!("server {server} exited by itself"),
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ pub struct Episode {
 pub enum Fault {
     /// Two servers are killed, a little apart.
     KillTwo,
-    /// All seven are killed at once, and restarted.
+    /// All seven are killed at once and restarted, three times.
     KillAll,
     /// Two servers at a time are killed and restarted, over and over.
     Churn,
@@ -32,7 +32,7 @@ pub enum Fault {
     ReplaceAll,
     /// Two restart from old copies of their disks. Then two others are killed.
     RollBack,
-    /// Two restart on damaged disks. Then two others are killed.
+    /// Two at a time restart on damaged disks, eight times over. Then two are killed.
     Damage,
     /// Two are cut off, in one direction or both.
     CutTwo,

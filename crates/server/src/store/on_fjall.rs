@@ -129,9 +129,11 @@ impl From<fjall::Error> for StoreError {
             _ => return Self::Damaged(error.to_string()),
         };
         match io.kind() {
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
-                Self::Damaged(error.to_string())
-            }
+            // Where a marker file is missing, fjall tries to create what is already there.
+            ErrorKind::NotFound
+            | ErrorKind::AlreadyExists
+            | ErrorKind::UnexpectedEof
+            | ErrorKind::InvalidData => Self::Damaged(error.to_string()),
             _ => Self::Failed(error.to_string()),
         }
     }
@@ -158,6 +160,17 @@ mod tests {
         let store = FjallStore::open(dir.path()).unwrap();
         assert_eq!(store.keys(b"a/").unwrap(), [b"a/kept"]);
         assert_eq!(store.get(b"a/kept").unwrap().unwrap(), vec![99; 5000]);
+    }
+
+    #[test]
+    fn a_missing_file_is_damage_and_not_a_failing_disk() {
+        for file in ["version", "lock", "0.jnl", "keyspaces/0/current", "keyspaces/1/current"] {
+            let dir = tempfile::tempdir().unwrap();
+            block_on(FjallStore::open(dir.path()).unwrap().write(Batch::put("a", Bytes::new()))).unwrap();
+            std::fs::remove_file(dir.path().join(file)).unwrap();
+            let error = FjallStore::open(dir.path()).err();
+            assert!(matches!(error, None | Some(StoreError::Damaged(_))), "without {file}: {error:?}");
+        }
     }
 
     #[test]
