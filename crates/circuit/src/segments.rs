@@ -123,8 +123,8 @@ impl Segments {
         self.up(&bits.into(), or).0.bit(0)
     }
 
-    /// The one value in each segment that is not zero, if there is at most one. This is free.
-    pub fn only(&self, values: &Int) -> Int {
+    /// The bitwise XOR of each segment, which is free. It picks out a lone value that is not zero.
+    pub fn xor(&self, values: &Int) -> Int {
         values.moved(|bit| bit.parity(&self.starts))
     }
 

@@ -75,7 +75,7 @@ pub fn distribute(
     // slot onward is that slot's waterline, and the XOR of all before it differs by that of all.
     let slots = &layout.slots;
     let changes = Compaction::new(slots, ends_account).scatter(&changes[Payable].merge(&changes[Receivable]));
-    let waterline = slots.scan(&slots.only(&changes), &changes, Int::merge);
+    let waterline = slots.scan(&slots.xor(&changes), &changes, Int::merge);
 
     let before = slots.prefix_sums(&Int::constant(slots.outer(), 0), confirmed).0;
     (waterline - before).positive_part().min(confirmed)

@@ -10,6 +10,8 @@ pub struct Graph {
     accounts: Sides<Segments>,
     capacity: Sides<Int>,
     to_mates: Sides<Route>,
+    /// A public pseudo-random number for each account, never zero.
+    codes: Sides<Int>,
 }
 
 impl Graph {
@@ -21,11 +23,15 @@ impl Graph {
     ) -> Result<Self, Abort> {
         let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
         let to_mates = Sides([route(Payable)?, route(Receivable)?]);
+        let codes = Sides::from_fn(|side| {
+            Int::public(capacity[side].span(), 0..=127, |account| code(2 * account + side as usize))
+        });
         Ok(Self {
             firms: layout.firms.clone(),
             accounts: Sides::from_fn(|side| layout.accounts(side)),
             capacity,
             to_mates,
+            codes,
         })
     }
 
@@ -99,6 +105,18 @@ impl Graph {
         self.accounts[Payable].any(&bits(Payable)) | self.accounts[Receivable].any(&bits(Receivable))
     }
 
+    /// `already`, or [`Graph::any`], in three layers however large the firms are (Razborov, 1987).
+    ///
+    /// It asks whether the XOR of the codes of the set bits is not zero. So it never invents a bit
+    /// and never misses a lone one, but misses several with probability about 1 in 127.
+    pub fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+        let sums = Sides::from_fn(|side| self.accounts[side].xor(&self.codes[side].when(&bits(side))));
+        Bits::any(
+            &self.firms,
+            &[sums[Payable].merge(&sums[Receivable]).bits(), std::slice::from_ref(already)].concat(),
+        )
+    }
+
     /// Keeps only each firm's first set bit, payables first. Also returns [`Graph::any`].
     pub fn first(&self, bits: impl Fn(Side) -> Bits) -> (Sides<Bits>, Bits) {
         let (payables, found) =
@@ -111,4 +129,9 @@ impl Graph {
     pub fn imbalance(&self, flow: &Sides<Int>) -> Int {
         self.accounts[Payable].sum(&flow[Payable]) - self.accounts[Receivable].sum(&flow[Receivable])
     }
+}
+
+fn code(account: usize) -> i64 {
+    let hash = (account as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    1 + ((hash ^ hash >> 31).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as i64 % 127
 }

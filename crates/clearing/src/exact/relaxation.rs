@@ -139,7 +139,7 @@ impl<'a> Pusher<'a> {
     fn push(&mut self, machine: &mut Machine, side: Side) -> Result<(), Abort> {
         let ((blocks, firm_blocks), other) = (&self.blocks[side], opposite(side));
         let chosen = blocks.first(&Bits::constant(blocks.outer(), false), &self.slopes.downhill(side)).0;
-        let offer = blocks.only(&self.room[side].when(&chosen));
+        let offer = blocks.xor(&self.room[side].when(&chosen));
 
         let (surfeit, offered) = firm_blocks.prefix_sums(&-&self.excess, &offer);
         let used = surfeit.is_negative();

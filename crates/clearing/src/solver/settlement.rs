@@ -24,8 +24,10 @@ const THIN_PENALTY: i128 = 3;
 /// The state between phases. Everything on accounts is on the payable side.
 pub struct Settlement {
     window: Window,
-    /// Each firm's surplus, in units of the window.
-    surplus: Int,
+    /// Each firm's excess in the direction of the next phase, in units of the window.
+    excess: Int,
+    /// The same, less what the window's positions add to it.
+    base: Int,
     /// Each account's gain, in units of `1 / MAX_WEIGHT`: its size and then its sign.
     gain: Int,
 }
@@ -53,23 +55,26 @@ impl Settlement {
         let window = Window::open(&capacity, &flow, &grain, WINDOW_BITS);
         machine.hurry(window.top.bits());
 
-        let surplus = graph.imbalance(&graph.share(machine, &flow)?);
-        let surplus = surplus.shifted_right(&grain.fill(&graph.firms), graph.sum_bits(WINDOW_BITS));
+        let flows = graph.share(machine, &flow)?;
+        let excess =
+            graph.imbalance(&flows).shifted_right(&grain.fill(&graph.firms), graph.sum_bits(WINDOW_BITS));
+        let base = &excess - graph.imbalance(&graph.share(machine, &window.position)?);
         let gain = gain(machine, graph, &descent.price)?;
         let size = (&gain.abs() >> (GAIN_FRACTION - MAX_WEIGHT.ilog2() as usize)).saturate(LOSS_BITS + 2);
         let gain = Int::unsigned(&[size.bits(), &[gain.is_negative()]].concat());
         let fixed = [
-            (BASE, &flow),
+            (FIRST_FLOW, &flow),
             (GRAIN, &grain),
             (OPENED_AT, &window.position),
             (TOP, &window.top),
             (GAIN, &gain),
         ];
-        machine.hurry(surplus.bits());
+        machine.hurry(base.bits());
         vault.put(machine, &fixed)?;
-        Ok(Self { window, surplus, gain })
+        Ok(Self { window, excess, base, gain })
     }
 
+    /// The first phase must move surpluses, and each later one the opposite of the last.
     pub fn phase(
         &mut self,
         machine: &mut Machine,
@@ -78,15 +83,13 @@ impl Settlement {
         phase: &Phase,
         direction: Direction,
     ) -> Result<(), Abort> {
-        let oriented = |value: &Int| if direction == Direction::Surplus { value.clone() } else { -value };
         let (lowering, raising) = (direction.lowering_side(), opposite(direction.lowering_side()));
-        let mut excess = oriented(&self.surplus);
+        let mut excess = self.excess.clone();
         let (has_room, lengths) = self.arcs(machine, graph, phase, direction, &excess.when(mainland))?;
         let shed = |positions: &Sides<Int>| {
             graph.accounts(lowering).sum(&positions[lowering])
                 - graph.accounts(raising).sum(&positions[raising])
         };
-        let base = &excess - shed(&graph.share(machine, &self.window.position)?);
 
         let label =
             distances(machine, graph, &excess.is_negative(), &has_room, &lengths, phase.first_labels)?;
@@ -124,8 +127,7 @@ impl Settlement {
             let at_top = Sides([at_top, arrived[Receivable].remove(self.window.position.bits().len())]);
             let positions =
                 Sides([self.window.position.clone(), self.window.position.with_bits(&arrived[Receivable])]);
-            let next_excess = (&base + shed(&positions)).within(excess.range());
-            machine.hurry(next_excess.bits());
+            let next_excess = (&self.base + shed(&positions)).within(excess.range());
             for _ in 2..phase.labels {
                 slopes.lift(machine, &stuck(slopes.can_drain()))?;
             }
@@ -133,7 +135,8 @@ impl Settlement {
             (slopes.has_room[lowering], slopes.has_room[raising]) =
                 (!positions[lowering].is_negative(), !&at_top[raising]);
         }
-        self.surplus = oriented(&excess).within(self.surplus.range());
+        (self.excess, self.base) =
+            ((-&excess).within(excess.range()), (-&self.base).within(self.base.range()));
         Ok(())
     }
 
@@ -184,9 +187,9 @@ impl Settlement {
 
     /// The flow in whole cents. It is within every capacity, whether or not it balances.
     pub fn finish(self, machine: &Machine, vault: &mut Vault) -> Int {
-        let [base, opened_at] = [BASE, OPENED_AT].map(|name| vault.get(name, self.gain.span()));
-        let flow = self.window.apply(&opened_at, &base, &vault.get_scalar(GRAIN, machine.lanes()));
-        [BASE, GRAIN, OPENED_AT, TOP, GAIN, POSITION, SURPLUS]
+        let [first, opened_at] = [FIRST_FLOW, OPENED_AT].map(|name| vault.get(name, self.gain.span()));
+        let flow = self.window.apply(&opened_at, &first, &vault.get_scalar(GRAIN, machine.lanes()));
+        [FIRST_FLOW, GRAIN, OPENED_AT, TOP, GAIN, POSITION, EXCESS, EXCESS_BASE]
             .into_iter()
             .for_each(|name| vault.remove(name));
         flow
@@ -195,26 +198,32 @@ impl Settlement {
     pub fn load(vault: &mut Vault, graph: &Graph) -> Self {
         let [position, top, gain] =
             [POSITION, TOP, GAIN].map(|name| vault.get(name, graph.accounts(Payable).inner()));
-        Self { window: Window { position, top }, surplus: vault.get(SURPLUS, &graph.firms), gain }
+        let [excess, base] = [EXCESS, EXCESS_BASE].map(|name| vault.get(name, &graph.firms));
+        Self { window: Window { position, top }, excess, base, gain }
     }
 
     pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
-        vault.put(machine, &[(POSITION, &self.window.position), (SURPLUS, &self.surplus)])
+        vault.put(
+            machine,
+            &[(POSITION, &self.window.position), (EXCESS, &self.excess), (EXCESS_BASE, &self.base)],
+        )
     }
 }
 
-const BASE: &str = "settlement: first flows";
+const FIRST_FLOW: &str = "settlement: first flows";
 const GRAIN: &str = "settlement: grain";
 const OPENED_AT: &str = "settlement: first positions";
 const TOP: &str = "settlement: tops";
 const GAIN: &str = "settlement: gains";
 const POSITION: &str = "settlement: positions";
-const SURPLUS: &str = "settlement: surpluses";
+const EXCESS: &str = "settlement: excesses";
+const EXCESS_BASE: &str = "settlement: bases";
 
 /// Each firm's distance to the nearest of `targets`, or `passes` if that is less (Dial, 1969).
 ///
 /// Once the firm at its far end is reached, an arc counts down its length. This gives the labels of
-/// as many passes of [`Slopes::lift`], with far shorter counters.
+/// as many passes of [`Slopes::lift`], with far shorter counters. A firm that [`Graph::likely_any`]
+/// misses gets too high a label, which only makes its arcs steeper.
 fn distances(
     machine: &mut Machine,
     graph: &Graph,
@@ -233,7 +242,7 @@ fn distances(
             wait[side] = left.within(wait[side].range());
             left.is_negative()
         };
-        reached = reached | graph.any(arrives);
+        reached = graph.likely_any(&reached, arrives);
     }
     Ok(Int::reading(&unreached))
 }
