@@ -3,6 +3,8 @@
 use std::fmt;
 use std::ops::Range;
 
+use gridlock_kernels::planes;
+
 /// A vector of secret bits, as one backend holds it: a few bit-planes of equal length.
 ///
 /// The clear backend has one plane, the bits themselves. A committee member has three, the
@@ -154,7 +156,12 @@ impl Column {
 
     /// XORs in a column of the same length. A public one has a single plane.
     pub(crate) fn add(&mut self, other: &Self) {
-        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word ^= other);
+        planes::xor(&mut self.words, &other.words);
+    }
+
+    /// The XOR of two columns with the same length and planes.
+    pub(crate) fn sum(&self, other: &Self) -> Self {
+        Self { words: planes::sum(&self.words, &other.words), ..*self }
     }
 
     /// ANDs with a public column.

@@ -1,5 +1,6 @@
 //! Turns the pending part of a graph of gates into layers, and runs them in one lane.
 
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -193,13 +194,11 @@ impl Registers<'_> {
         let (gates, lane) = (self.gates, self.lane);
         match gates[register] {
             Gate::Known(_) => unreachable!("known values are never scheduled"),
-            Gate::Binary(gate, left, right) => {
-                let mut value = self.take(left);
-                match gate {
-                    Binary::Xor => value.add(self.read(right)),
-                    _ => value.mask(self.read(right)),
-                }
-                self.release(right);
+            Gate::Binary(Binary::Xor, left, right) => self.xor(left, right),
+            Gate::Binary(_, secret, public) => {
+                let mut value = self.take(secret);
+                value.mask(self.read(public));
+                self.release(public);
                 value
             }
             Gate::Unary(Unary::Not, only) => {
@@ -209,31 +208,53 @@ impl Registers<'_> {
                 value
             }
             Gate::Unary(Unary::Compress(ref by), only) => {
-                self.moved(only, by.chosen().pieces()[lane], |from, to| {
-                    select::compress(from, by.mask[lane].words(), to)
-                })
+                self.moved(only, by.chosen().pieces()[lane], |from| select::compress(from, by.mask(lane)))
             }
-            Gate::Unary(Unary::Expand(ref by), only) => self
-                .moved(only, by.mask[lane].len(), |from, to| select::expand(from, by.mask[lane].words(), to)),
-            Gate::Unary(Unary::Spread(ref by), only) => self
-                .moved(only, by.mask[lane].len(), |from, to| select::spread(from, by.mask[lane].words(), to)),
+            Gate::Unary(Unary::Expand(ref by), only) => {
+                self.moved(only, by.whole().pieces()[lane], |from| select::expand(from, by.mask(lane)))
+            }
+            Gate::Unary(Unary::Spread(ref by), only) => {
+                self.moved(only, by.whole().pieces()[lane], |from| select::spread(from, by.mask(lane)))
+            }
             Gate::Unary(Unary::Parity(ref by), only) => {
-                self.moved(only, by.chosen().pieces()[lane], |from, to| {
-                    select::parity(from, by.mask[lane].words(), to)
-                })
+                self.moved(only, by.chosen().pieces()[lane], |from| select::parity(from, by.mask(lane)))
             }
             Gate::Unary(Unary::Fill(ref span), only) => {
-                self.moved(only, span.pieces()[lane], |from, to| to.fill(from[0].wrapping_neg()))
+                let len = span.pieces()[lane];
+                let fill = |plane: &&[u64]| repeat_n(plane[0].wrapping_neg(), len.div_ceil(64));
+                self.moved(only, len, |from| {
+                    let mut words = Vec::with_capacity(from.len() * len.div_ceil(64));
+                    from.iter().for_each(|plane| words.extend(fill(plane)));
+                    words
+                })
             }
         }
     }
 
+    /// Overwrites an operand that is no longer wanted, if there is one.
+    fn xor(&mut self, left: usize, right: usize) -> Column {
+        let is_spare = |register: usize| self.reads[register] == 1 && self.values[register].is_some();
+        let (kept, added) = if is_spare(left) || self.read(left).planes() != self.read(right).planes() {
+            (left, right)
+        } else if is_spare(right) {
+            (right, left)
+        } else {
+            let value = self.read(left).sum(self.read(right));
+            self.release(left);
+            self.release(right);
+            return value;
+        };
+        let mut value = self.take(kept);
+        value.add(self.read(added));
+        self.release(added);
+        value
+    }
+
     /// Rearranges every plane of a register in the same way.
-    fn moved(&mut self, register: usize, len: usize, rearrange: impl Fn(&[u64], &mut [u64])) -> Column {
+    fn moved(&mut self, register: usize, len: usize, rearrange: impl Fn(&[&[u64]]) -> Vec<u64>) -> Column {
         let from = self.read(register);
-        let mut to = Column::zeros(from.planes(), len);
-        (0..from.planes()).for_each(|plane| rearrange(from.plane(plane), to.plane_mut(plane)));
-        to.clear_tail();
+        let planes: Vec<&[u64]> = (0..from.planes()).map(|plane| from.plane(plane)).collect();
+        let to = Column::from_words(from.planes(), len, rearrange(&planes));
         self.release(register);
         to
     }

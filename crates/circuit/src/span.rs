@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use gridlock_kernels::select::Mask;
 use rayon::prelude::*;
 
 use crate::Column;
@@ -81,6 +82,11 @@ impl Selection {
         let ones = |mask: &Column| mask.words().iter().map(|word| word.count_ones() as usize).sum();
         let (whole, chosen) = (Span::new(mask.iter().map(Column::len)), Span::new(mask.iter().map(ones)));
         Self { mask: mask.into(), whole, chosen }
+    }
+
+    /// One lane's mask, as the kernels take it.
+    pub(crate) fn mask(&self, lane: usize) -> Mask<'_> {
+        Mask { words: self.mask[lane].words(), ones: self.chosen.pieces()[lane] }
     }
 
     /// The span that it selects from.

@@ -7,7 +7,7 @@ pub struct Tuning {
     pub lanes: usize,
     /// The number of threads that carry exchanges.
     pub workers: usize,
-    /// A lane's gates are checked in batches of this many words. A lane holds 240 bytes for each.
+    /// A lane's gates are checked in batches of this many words. A lane holds 192 bytes for each.
     pub batch_words: usize,
     /// A layer of up to this many words skips the king: half a round trip, for twice the traffic.
     pub direct_words: usize,

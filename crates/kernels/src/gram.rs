@@ -30,8 +30,11 @@ pub fn row_sums(plane: &[u64], weights: &[u64]) -> [u64; ROWS] {
 
 /// Blends the rows of a plane: for each bit `j` of each word `w`, it gives `Σ_a factors[a] · bit`,
 /// times `weights[w] · Xʲ` if there are weights. That element goes where word `w` of row `j` was.
-pub fn blend(target: &mut [u64], plane: &[u64], factors: &[u64; ROWS], weights: Option<&[u64]>) {
-    Level::current().run(Blend::new(target, plane, factors, weights));
+///
+/// Returns the inner product of the result with `partner`, which is in whole tiles and is taken to
+/// continue in zeros. Blending leaves memory idle, so reading `partner` meanwhile is almost free.
+pub fn blend(plane: &mut [u64], factors: &[u64; ROWS], weights: Option<&[u64]>, partner: &[u64]) -> u64 {
+    Level::current().run(Blend::new(plane, factors, weights, partner))
 }
 
 fn tiles<'a>(plane: &'a [u64], weights: &[u64]) -> &'a [Tile] {
@@ -155,8 +158,8 @@ impl Kernel for RowSums<'_> {
 const GROUPS: usize = ROWS / 4;
 
 struct Blend<'a> {
-    target: &'a mut [Tile],
-    plane: &'a [Tile],
+    plane: &'a mut [Tile],
+    partner: &'a [Tile],
     weights: Option<&'a [Block]>,
     /// For each bit of the result, which entry of each group's table goes into it.
     picks: [[u8; GROUPS]; 64],
@@ -164,19 +167,19 @@ struct Blend<'a> {
 
 impl<'a> Blend<'a> {
     fn new(
-        target: &'a mut [u64],
-        plane: &'a [u64],
+        plane: &'a mut [u64],
         factors: &[u64; ROWS],
         weights: Option<&'a [u64]>,
+        partner: &'a [u64],
     ) -> Self {
-        assert!(target.len() == plane.len() && plane.len().is_multiple_of(TILE_WORDS));
+        assert!(plane.len().is_multiple_of(TILE_WORDS) && partner.len().is_multiple_of(TILE_WORDS));
         assert!(weights.is_none_or(|weights| ROWS * weights.len() == plane.len()));
         let pick = |bit: usize, group: usize| {
             (0..4).fold(16 * group as u8, |pick, i| pick | ((factors[4 * group + i] >> bit & 1) as u8) << i)
         };
         Self {
-            target: target.as_chunks_mut().0.as_chunks_mut().0,
-            plane: plane.as_chunks().0.as_chunks().0,
+            plane: plane.as_chunks_mut().0.as_chunks_mut().0,
+            partner: partner.as_chunks().0.as_chunks().0,
             weights: weights.map(|weights| weights.as_chunks().0),
             picks: std::array::from_fn(|bit| std::array::from_fn(|group| pick(bit, group))),
         }
@@ -184,30 +187,32 @@ impl<'a> Blend<'a> {
 }
 
 impl Kernel for Blend<'_> {
-    type Output = ();
+    type Output = u64;
 
     #[inline(always)]
-    fn run<V: Vector>(self) {
+    fn run<V: Vector>(self) -> u64 {
         let mut tables = [V::splat(0); 16 * GROUPS];
-        let mut result = [V::splat(0); 64];
-        for (t, (target, tile)) in self.target.iter_mut().zip(self.plane).enumerate() {
+        let (mut result, mut sum) = ([V::splat(0); 64], V::empty_sum());
+        for t in 0..self.plane.len() {
+            let tile = &self.plane[t];
             for (table, rows) in tables.as_chunks_mut::<16>().0.iter_mut().zip(tile.as_chunks::<4>().0) {
                 for entry in 1..16usize {
                     table[entry] =
                         table[entry & (entry - 1)].xor(V::load(&rows[entry.trailing_zeros() as usize]));
                 }
             }
-            let next = self.plane.get(t + 1).unwrap_or(tile);
+            let next = [self.plane.get(t + 1), self.partner.get(t + 1)].map(|next| next.unwrap_or(tile));
             for (bit, (bits, picks)) in result.iter_mut().zip(&self.picks).enumerate() {
-                // Memory is idle during this loop, so have it fetch what the next two need.
-                V::prefetch(&target[bit]);
-                V::prefetch(&next[bit]);
+                // Memory is idle during this loop, so have it fetch the next tiles.
+                V::prefetch(&next[0][bit]);
+                V::prefetch(&next[1][bit]);
                 *bits = V::splat(0);
                 for &pick in picks {
                     *bits = bits.xor(tables[usize::from(pick)]);
                 }
             }
             transpose(&mut result);
+            let target = &mut self.plane[t];
             if let Some(weights) = self.weights {
                 let mut weight = V::load(&weights[t]);
                 for (target, element) in target.iter_mut().zip(&result) {
@@ -219,7 +224,13 @@ impl Kernel for Blend<'_> {
                     *target = element.store();
                 }
             }
+            if let Some(partner) = self.partner.get(t) {
+                for (element, partner) in target.iter().zip(partner) {
+                    sum = V::load(element).clmul_add(V::load(partner), sum);
+                }
+            }
         }
+        reduce(V::total(sum))
     }
 }
 
@@ -299,9 +310,12 @@ mod tests {
         let (plane, weights) = (noise(1, ROWS * WIDTH), noise(2, WIDTH));
         let factors = noise(3, ROWS).try_into().unwrap();
         for level in Level::available() {
-            let (mut plain, mut weighted) = (vec![7; plane.len()], vec![7; plane.len()]);
-            level.run(Blend::new(&mut plain, &plane, &factors, None));
-            level.run(Blend::new(&mut weighted, &plane, &factors, Some(&weights)));
+            let (mut plain, mut weighted) = (plane.clone(), plane.clone());
+            let (short, long) = (noise(4, 2 * TILE_WORDS), noise(5, plane.len() + TILE_WORDS));
+            let product = level.run(Blend::new(&mut plain, &factors, None, &short));
+            assert_eq!(product, weighted_sum(&short, |i| plain[i]), "{level:?}");
+            let product = level.run(Blend::new(&mut weighted, &factors, Some(&weights), &long));
+            assert_eq!(product, weighted_sum(&weighted, |i| long[i]), "{level:?}");
             for (j, w) in (0..64).flat_map(|j| (0..WIDTH).map(move |w| (j, w))) {
                 let element = (0..ROWS).fold(0, |sum, a| sum ^ (factors[a] * (plane[at(a, w)] >> j & 1)));
                 assert_eq!(plain[at(j, w)], element, "{level:?}");

@@ -9,4 +9,5 @@ pub mod gram;
 pub mod planes;
 pub mod select;
 pub mod simd;
+pub mod stream;
 pub mod transpose;

@@ -10,6 +10,11 @@ pub fn xor(target: &mut [u64], source: &[u64]) {
     Level::current().run(Xor(target, source));
 }
 
+/// `a ^ b`, for as long as both last.
+pub fn sum(a: &[u64], b: &[u64]) -> Vec<u64> {
+    Level::current().run(Sum(a, b))
+}
+
 /// `target = matrix · source`.
 ///
 /// # Panics
@@ -38,6 +43,25 @@ impl Kernel for Xor<'_> {
         for (target, source) in self.0.iter_mut().zip(self.1) {
             *target ^= source;
         }
+    }
+}
+
+struct Sum<'a>(&'a [u64], &'a [u64]);
+
+impl Kernel for Sum<'_> {
+    type Output = Vec<u64>;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Vec<u64> {
+        // `collect` would not be inlined, and so not be compiled for the level.
+        let len = self.0.len().min(self.1.len());
+        let mut sum = Vec::with_capacity(len);
+        for ((sum, a), b) in sum.spare_capacity_mut().iter_mut().zip(self.0).zip(self.1) {
+            sum.write(a ^ b);
+        }
+        // SAFETY: the loop wrote that many words.
+        unsafe { sum.set_len(len) };
+        sum
     }
 }
 
@@ -98,7 +122,9 @@ mod tests {
             level.run(Map(mapped.each_mut().map(Vec::as_mut_slice), [0b010, 0b101, 0b111], y));
             let mut product = vec![7; len];
             level.run(Bilinear(&mut product, x, [0b010, 0b101, 0b111], y));
+            let sum = level.run(Sum(&product, x[0]));
             level.run(Xor(&mut product, x[0]));
+            assert_eq!(sum, product);
 
             for i in 0..len {
                 let expected = [y[1][i], y[0][i] ^ y[2][i], y[0][i] ^ y[1][i] ^ y[2][i]];

@@ -3,8 +3,11 @@
 //! ```text
 //! cargo run --release -p gridlock-runner --example committee_bench -- [--lanes 4] [--only and]
 //! ```
+//!
+//! `--only run` measures the clearing circuit instead, phase by phase.
 
 use std::{
+    collections::BTreeMap,
     error::Error,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
@@ -14,7 +17,9 @@ use std::{
 };
 
 use clap::{Parser, ValueEnum};
+use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_circuit::{Abort, Backend, Column, Parcel};
+use gridlock_clearing::{History, Job, Mode, Participant, Run};
 use gridlock_committee::{Member, PLANES, Tuning};
 use gridlock_runner::{MEMBERS, testing};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
@@ -37,9 +42,15 @@ struct Args {
     /// Slots in an exchange.
     #[arg(long, default_value_t = 24_000_000)]
     slots: usize,
-    /// Exchanges of 32 bits a slot.
+    /// Bits of each slot in an exchange.
+    #[arg(long, default_value_t = 32)]
+    bits: u8,
+    /// Exchanges.
     #[arg(long, default_value_t = 5)]
     exchanges: usize,
+    /// Firms in a run. 20,000 for each lane make its layers as wide as those of a full night.
+    #[arg(long, default_value_t = 20_000)]
+    firms: u64,
     /// Measure one thing.
     #[arg(long)]
     only: Option<Part>,
@@ -53,6 +64,7 @@ enum Part {
     And,
     Latency,
     Exchange,
+    Run,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -103,7 +115,10 @@ fn be_member(me: ServerId, args: &Args) -> Result<(), Box<dyn Error>> {
             bench.gates("narrow layer", 1, 64, 20_000, 20_000)?;
         }
         if wanted(Part::Exchange) {
-            bench.exchanges(args.slots, args.exchanges)?;
+            bench.exchanges(args.slots, args.bits, args.exchanges)?;
+        }
+        if args.only == Some(Part::Run) {
+            bench.run(&job(args.firms))?;
         }
         Ok(())
     })?
@@ -138,14 +153,38 @@ impl Bench<'_> {
         })
     }
 
-    fn exchanges(&mut self, slots: usize, count: usize) -> Result<(), Abort> {
+    fn exchanges(&mut self, slots: usize, bits: u8, count: usize) -> Result<(), Abort> {
         let destination = self.member.shuffle(slot_numbers(slots))?;
         let route = self.measure("set-up of a route, a slot", slots, |member| member.route(destination))?;
-        let table: Vec<_> = (0..32).map(|bit| self.secret(bit, slots)).collect();
-        self.measure("32-bit exchange, a slot", slots * count, |member| {
+        let table: Vec<_> = (0..bits).map(|bit| self.secret(bit, slots)).collect();
+        self.measure(&format!("{bits}-bit exchange, a slot"), slots * count, |member| {
             (0..count)
                 .try_fold(table, |table, _| Ok(member.exchange(vec![Parcel { route, table }])?.remove(0)))
         })?;
+        Ok(())
+    }
+
+    /// The circuit does the same work whatever the books hold, so random bits will do.
+    fn run(&mut self, job: &Job) -> Result<(), gridlock_clearing::Error> {
+        let input_bytes: usize = job.firms.iter().map(Participant::input_bytes).sum();
+        let mut run = Run::start(job, self.secret(0, 8 * input_bytes))?;
+        let mut cpu_by_phase = BTreeMap::new();
+        let (began, cpu_ns_at_first) = (Instant::now(), cpu_ns());
+        while !run.is_done() {
+            let (phase, cpu_ns_before) = (run.phase(), cpu_ns());
+            run.step(self.member)?;
+            *cpu_by_phase.entry(phase).or_insert(0.0) += cpu_ns() - cpu_ns_before;
+        }
+        let (me, cpu, gates) = (self.me, cpu_ns() - cpu_ns_at_first, run.cost().and_gates() as f64);
+        let phases: Vec<_> =
+            cpu_by_phase.iter().map(|(phase, ns)| format!("{phase} {:.1}", ns / 1e9)).collect();
+        println!(
+            "run, server {me}: {:.3} ns CPU a gate, {:.1} s elapsed, {:.1} s CPU ({})",
+            cpu / gates,
+            began.elapsed().as_secs_f64(),
+            cpu / 1e9,
+            phases.join(", ")
+        );
         Ok(())
     }
 
@@ -180,6 +219,25 @@ impl Bench<'_> {
         column.clear_tail();
         column
     }
+}
+
+/// Firms whose sizes follow a power law, with about 30 invoices and 13 partners on each side.
+fn job(firms: u64) -> Job {
+    let firm = |tag: u64| {
+        let rank = (tag * 7919 % firms + 1) as f64 / firms as f64;
+        let invoices = (11.0 * rank.powf(-0.65)) as u64;
+        let entry = |side, number: u64| Entry {
+            side,
+            counterparty: FirmTag(number * 3 / 7),
+            reference: ReferenceTag(number),
+            amount_cents: 1,
+        };
+        let entries: Vec<_> =
+            (0..invoices).flat_map(|number| Side::BOTH.map(|side| entry(side, number))).collect();
+        let book = Book::lay_out(&entries, Padding::default()).expect("a valid book");
+        Participant { tag: FirmTag(tag), shape: book.shape, history: History::New { missed: Vec::new() } }
+    };
+    Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false }
 }
 
 /// Shares of 0, 1, 2 and so on, least significant bit first.

@@ -7,11 +7,15 @@
 
 use gridlock_kernels::gram::{ROWS, TILE_WORDS, blend, gram, row_sums};
 use gridlock_kernels::planes::{self, Matrix};
+use gridlock_kernels::stream;
 
-use super::claim::{Claim, Planes, bilinear_form};
+use super::claim::{Claim, ClaimRef, Planes, bilinear_form};
 use crate::party::Party;
 use crate::seating::planes_mut;
 use crate::{Fault, PLANES, Step};
+
+/// The most words that are logged at a time, so that they stay in cache while they are prepared.
+const STRIDE_WORDS: usize = 2048;
 
 /// Shares of `x`, `y` and `z` for gates that should have `z = x AND y`.
 #[derive(Default)]
@@ -23,12 +27,15 @@ pub(super) struct Batch {
     len: usize,
     capacity: usize,
     form: Matrix,
+    /// One stride of `y` on its way to the log.
+    mapped: Planes,
 }
 
 impl Batch {
     /// Room for at least `words` words of gates. Memory is only taken as it fills.
     pub fn new(words: usize, form: Matrix) -> Self {
-        Self { capacity: words.max(1).next_multiple_of(TILE_WORDS), form, ..Self::default() }
+        let mapped = [(); PLANES].map(|()| vec![0; STRIDE_WORDS]);
+        Self { capacity: words.max(1).next_multiple_of(TILE_WORDS), form, mapped, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -39,30 +46,24 @@ impl Batch {
         self.len == self.capacity
     }
 
-    pub fn clear(&mut self) {
-        self.len = 0;
-    }
-
-    /// Logs as many words as fit, and returns their number.
-    pub fn push(&mut self, [x, y, z]: [[&[u64]; PLANES]; 3]) -> usize {
-        let taken = x[0].len().min(self.capacity - self.len);
+    /// Logs some words, if there is room, and returns their number.
+    pub fn push(&mut self, gates: [[&[u64]; PLANES]; 3]) -> usize {
+        let taken = gates[0][0].len().min(self.capacity - self.len).min(STRIDE_WORDS);
+        let [x, y, z] = gates.map(|shares| shares.map(|plane| &plane[..taken]));
         let place = self.len..self.len + taken;
         self.grow(place.end);
-        for (log, plane) in self.x.iter_mut().zip(x).chain(self.z.iter_mut().zip(z)) {
-            log[place.clone()].copy_from_slice(&plane[..taken]);
-        }
-        planes::map(
-            self.y.each_mut().map(|log| &mut log[place.clone()]),
-            self.form,
-            y.map(|plane| &plane[..taken]),
-        );
+        planes::map(self.mapped.each_mut().map(Vec::as_mut_slice), self.form, y);
+        let y = self.mapped.each_ref().map(|plane| &plane[..taken]);
+        let logs = [&mut self.x, &mut self.y, &mut self.z].into_iter().flatten();
+        stream::copy(logs.map(|log| &mut log[place.clone()]).zip([x, y, z].into_iter().flatten()));
         self.len = place.end;
         taken
     }
 
-    /// Overwrites `claim` with one that is false if any gate is wrong, except with probability
-    /// 3 / 2⁶⁴. Transcripts must have been compared, since that is what fixes the errors.
-    pub fn reduce(&mut self, party: &mut Party, claim: &mut Claim) -> Result<(), Fault> {
+    /// Turns the log, in place, into a claim that is false if any gate is wrong, except with
+    /// probability 3 / 2⁶⁴, and merges that into `so_far`. Transcripts must have been compared,
+    /// since that is what fixes the errors.
+    pub fn reduce(&mut self, party: &mut Party, so_far: &mut Claim) -> Result<(), Fault> {
         let len = self.pad();
         let [x, y, z] = [&self.x, &self.y, &self.z].map(|log| log.each_ref().map(|plane| &plane[..len]));
 
@@ -78,13 +79,19 @@ impl Batch {
 
         let factors = party.toss(Step::BatchBlend, 2 * ROWS)?;
         let [s, t] = factors.as_chunks::<ROWS>().0 else { unreachable!("two rows were tossed") };
+        let mut cross = 0;
         for plane in 0..PLANES {
-            claim.u[plane].resize(len, 0);
-            claim.v[plane].resize(len, 0);
-            blend(&mut claim.u[plane], x[plane], s, Some(&weights));
-            blend(&mut claim.v[plane], y[plane], t, None);
+            cross ^= blend(&mut self.x[plane][..len], s, Some(&weights), &so_far.v[plane]);
+            cross ^= blend(&mut self.y[plane][..len], t, None, &so_far.u[plane]);
         }
-        claim.product = bilinear_form(s, &matrix, t);
+        let [u, v] = [&self.x, &self.y].map(|log| log.each_ref().map(|plane| &plane[..len]));
+        let latest = ClaimRef { u, v, product: bilinear_form(s, &matrix, t) };
+        if so_far.is_empty() {
+            so_far.copy_from(latest);
+        } else {
+            so_far.merge(latest, cross, party)?;
+        }
+        self.len = 0;
         Ok(())
     }
 

@@ -66,20 +66,14 @@ fn serve(
     give_back: impl Fn(Batch),
     answer: impl Fn(Option<BlindClaim>),
 ) -> Result<(), Fault> {
-    let (mut so_far, mut latest) = (Claim::default(), Claim::default());
+    let mut so_far = Claim::default();
     for request in requests {
         match request {
             Request::Check(mut batch, transcripts) => {
                 party.adopt_transcripts(&transcripts);
                 party.compare_transcripts(Step::BatchTranscript)?;
-                batch.reduce(party, &mut latest)?;
-                batch.clear();
+                batch.reduce(party, &mut so_far)?;
                 give_back(*batch);
-                if so_far.is_empty() {
-                    std::mem::swap(&mut so_far, &mut latest);
-                } else {
-                    so_far.merge(&latest, party)?;
-                }
             }
             Request::Conclude if so_far.is_empty() => answer(None),
             Request::Conclude => answer(Some(so_far.conclude(party)?)),

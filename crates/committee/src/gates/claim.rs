@@ -27,6 +27,14 @@ pub(super) struct Claim {
     pub product: Element,
 }
 
+/// A [`Claim`] whose vectors are kept elsewhere.
+#[derive(Clone, Copy)]
+pub(super) struct ClaimRef<'a> {
+    pub u: [&'a [u64]; PLANES],
+    pub v: [&'a [u64]; PLANES],
+    pub product: Element,
+}
+
 impl Claim {
     fn len(&self) -> usize {
         self.u[0].len()
@@ -36,13 +44,21 @@ impl Claim {
         self.len() == 0
     }
 
+    pub fn copy_from(&mut self, other: ClaimRef) {
+        for (ours, theirs) in self.u.iter_mut().zip(other.u).chain(self.v.iter_mut().zip(other.v)) {
+            theirs.clone_into(ours);
+        }
+        self.product = other.product;
+    }
+
     /// Becomes a claim that stands for both: `⟨u + r·u′, v + r·v′⟩ = c + r·cross + r²·c′`.
     /// This is the folding step of Bulletproofs, used to accumulate as in Nova.
-    pub fn merge(&mut self, other: &Self, party: &mut Party) -> Result<(), Fault> {
-        let cross = inner(slices(&self.u), slices(&other.v)) ^ inner(slices(&other.u), slices(&self.v));
+    ///
+    /// `cross` is my XOR share of `⟨u, v′⟩ + ⟨u′, v⟩`.
+    pub fn merge(&mut self, other: ClaimRef, cross: u64, party: &mut Party) -> Result<(), Fault> {
         let cross = party.reshare(Step::MergeCrossTerm, vec![cross])?;
         let r = party.toss(Step::MergeCoin, 1)?[0];
-        for (ours, theirs) in self.u.iter_mut().zip(&other.u).chain(self.v.iter_mut().zip(&other.v)) {
+        for (ours, theirs) in self.u.iter_mut().zip(other.u).chain(self.v.iter_mut().zip(other.v)) {
             ours.resize(ours.len().max(theirs.len()), 0);
             add_scaled(ours, r, theirs);
         }
@@ -63,7 +79,8 @@ impl Claim {
         let mut blind = Self { u, v: mapped(form, &v), product: Element::default() };
         let product = party.reshare(Step::BlindProduct, vec![inner(slices(&blind.u), slices(&blind.v))])?;
         blind.product = first(planes(&product));
-        blind.merge(self, party)?;
+        let last = ClaimRef { u: slices(&self.u), v: slices(&self.v), product: self.product };
+        blind.merge(last, inner(slices(&blind.u), last.v) ^ inner(last.u, slices(&blind.v)), party)?;
         party.compare_transcripts(Step::ClaimTranscript)?;
 
         self.u.iter_mut().chain(&mut self.v).for_each(Vec::clear);

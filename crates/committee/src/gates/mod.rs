@@ -20,7 +20,7 @@ use self::batch::Batch;
 use self::checker::Checker;
 use self::claim::BlindClaim;
 use crate::party::{Audience, Party};
-use crate::seating::{planes, planes_mut};
+use crate::seating::planes;
 use crate::{Fault, PLANES, Step, Tuning};
 
 /// A layer wider than this takes several round trips, which bounds the lane's working space.
@@ -44,18 +44,30 @@ impl Span {
     fn of<'a>(&self, column: &'a Column) -> [&'a [u64]; PLANES] {
         planes(column).map(|plane| &plane[self.words.clone()])
     }
+
+    /// Writes my part of a column with `words` in each plane. Most spans are whole, and need no zeroing first.
+    fn put(&self, shares: [&[u64]; PLANES], column: &mut Vec<u64>, words: usize) {
+        if self.words.len() == words {
+            *column = shares.concat();
+            return;
+        }
+        column.resize(PLANES * words, 0);
+        for (target, plane) in column.chunks_mut(words).zip(shares) {
+            target[self.words.clone()].copy_from_slice(plane);
+        }
+    }
 }
 
 impl gridlock_circuit::Lane for Lane {
     fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
         self.party.wire.check()?;
         assert!(pairs.iter().all(|(x, y)| x.len() == y.len()), "the columns of a pair differ in length");
-        let mut products: Vec<Column> = pairs.iter().map(|(x, _)| Column::zeros(PLANES, x.len())).collect();
+        let mut products = vec![Vec::new(); pairs.len()];
         for window in windows(pairs) {
             self.multiply(pairs, &window, &mut products)?;
         }
-        products.iter_mut().for_each(Column::clear_tail);
-        Ok(products)
+        let column = |((x, _), words): (&(&Column, _), _)| Column::from_words(PLANES, x.len(), words);
+        Ok(pairs.iter().zip(products).map(column).collect())
     }
 }
 
@@ -74,7 +86,7 @@ impl Lane {
         &mut self,
         pairs: &[(&Column, &Column)],
         window: &[Span],
-        products: &mut [Column],
+        products: &mut [Vec<u64>],
     ) -> Result<(), Fault> {
         let len = window.iter().map(|span| span.words.len()).sum();
         let mut scratch = std::mem::take(&mut self.scratch);
@@ -96,9 +108,7 @@ impl Lane {
         )?;
         for (span, place) in places(window) {
             let ((x, y), z) = (pairs[span.pair], shares.each_ref().map(|plane| &plane[place.clone()]));
-            for (target, z) in planes_mut(&mut products[span.pair]).into_iter().zip(z) {
-                target[span.words.clone()].copy_from_slice(z);
-            }
+            span.put(z, &mut products[span.pair], x.plane_words());
             self.log([span.of(x), span.of(y), z])?;
         }
         self.scratch = scratch;
