@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub stopping: AtomicBool,
     #[cfg(feature = "testing")]
     pub tamper: parking_lot::Mutex<Option<crate::testing::Tamper>>,
+    #[cfg(feature = "testing")]
+    pub false_source: parking_lot::Mutex<crate::testing::FalseSource>,
 }
 
 impl Context {

@@ -96,6 +96,8 @@ impl Runner {
             stopping: Default::default(),
             #[cfg(feature = "testing")]
             tamper: Default::default(),
+            #[cfg(feature = "testing")]
+            false_source: Default::default(),
         });
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;

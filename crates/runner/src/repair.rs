@@ -46,6 +46,8 @@ impl Source {
     pub fn serve(&self, cx: &Context, peer: ServerId, wanted: Wanted, mut wire: Wire) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
+        #[cfg(feature = "testing")]
+        crate::testing::serve_falsely(cx, &wanted, &mut wire)?;
         let deadline = || Instant::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
             Wanted::Keys(keys) => {

@@ -14,11 +14,12 @@ use std::{
 
 use gridlock_charter::{Charter, Digest, Operator, SecretKey, Terms};
 use gridlock_committee::{Channel, LinkError, Member, Tag, Transport, Tuning};
-use gridlock_sharing::ServerId;
+use gridlock_sharing::{Pair, Seed, ServerId};
 
 use crate::{
     Runner, Servers,
-    links::{Links, Meter, Plan, Port},
+    context::Context,
+    links::{Links, Meter, Plan, Port, Wanted, Wire},
     segments::seating,
 };
 
@@ -31,6 +32,35 @@ impl Runner {
     pub fn tamper(&self, tamper: Tamper) {
         *self.cx.tamper.lock() = Some(tamper);
     }
+
+    /// Makes this server a bad source of checkpoints, results and seeds.
+    pub fn serve_as(&self, source: FalseSource) {
+        *self.cx.false_source.lock() = source;
+    }
+}
+
+/// How a server answers requests for files. By default it does so honestly.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FalseSource {
+    /// How long it keeps the asker waiting.
+    pub delay: Duration,
+    /// Whether it then sends zeros for a blob, and random seeds.
+    pub forges: bool,
+}
+
+/// Fails if the request needs no honest answer any more.
+pub(crate) fn serve_falsely(cx: &Context, wanted: &Wanted, wire: &mut Wire) -> io::Result<()> {
+    let FalseSource { delay, forges } = *cx.false_source.lock();
+    thread::sleep(delay);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    match wanted {
+        _ if !forges => return Ok(()),
+        Wanted::Blob(blob) => wire.send_bytes(&vec![0; blob.bytes as usize], deadline)?,
+        Wanted::Keys(_) => {
+            wire.send(&Pair::all().map(|pair| (pair, Seed::random())).collect::<Vec<_>>(), deadline)?;
+        }
+    }
+    Err(io::Error::other("the file was forged"))
 }
 
 pub(crate) fn tampered(honest: Arc<dyn Transport>, tamper: Option<Tamper>) -> Arc<dyn Transport> {

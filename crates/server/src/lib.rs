@@ -11,6 +11,8 @@ mod books;
 mod fixtures;
 mod halt;
 mod ledger;
+#[cfg(feature = "liar")]
+pub mod liar;
 mod log;
 mod node;
 mod peers;

@@ -60,6 +60,50 @@ fn false_checkpoints_results_seeds_and_complaints_only_cost_committees() {
     assert!(setbacks.strikes.iter().any(|strike| strike.complaint.fault == Fault::Disagreed));
 }
 
+/// Both liars hold back their vote until an honest member has let go of what it vouched for. Then they
+/// vote ahead of its complaint, and take with them the seed of which it is the only other holder.
+fn hold_back_the_last_votes(segment: Duration, let_go: impl FnOnce(&mut Cooperative)) {
+    let (mut cooperative, night) = begun_with(segment, |cooperative| {
+        cooperative.log.lock().meddler = Some(Box::new(|_, _, from, entry| match entry.vote {
+            Vote::Checkpoint { .. } | Vote::Finish(_) => !liars().contains(from),
+            Vote::Complain(_) => false,
+            _ => true,
+        }));
+    });
+    let vote = cooperative.until(|| match &cooperative.state().active()?.stage {
+        Stage::Computing(attempt) if attempt.vouched.len() == 3 => attempt.vouched.values().next().cloned(),
+        _ => None,
+    });
+    let_go(&mut cooperative);
+    // Time for its keeper to look at the disk.
+    thread::sleep(Duration::from_millis(2500));
+    cooperative.crash(liars());
+    let mut log = cooperative.log.lock();
+    let entry = log.state.active().unwrap().entry(vote);
+    for liar in liars().iter() {
+        Arc::make_mut(&mut log.state).apply(&cooperative.charter, liar, &entry);
+    }
+    log.meddler = None;
+    drop(log);
+    cooperative.check(&night, liars().others());
+}
+
+#[test]
+fn a_checkpoint_or_result_that_counts_late_survives_a_restart() {
+    for segment in [SHORT, NEVER] {
+        hold_back_the_last_votes(segment, |cooperative| {
+            cooperative.crash(only(ServerId::ALL[2]));
+            cooperative.start(ServerId::ALL[2]);
+        });
+    }
+}
+
+#[test]
+#[ignore = "waits half a minute for the honest members to give up"]
+fn a_result_that_counts_just_as_the_honest_give_up_survives() {
+    hold_back_the_last_votes(NEVER, |_| thread::sleep(Duration::from_secs(31)));
+}
+
 #[test]
 fn false_files_do_not_stop_a_rebuild() {
     let (mut cooperative, night) = begun_with(NEVER, |_| {});

@@ -6,7 +6,7 @@
 
 mod intake;
 mod ration;
-mod repair;
+pub mod repair;
 mod tend;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -9,6 +9,8 @@ mod amnesia;
 mod blocks;
 mod entry;
 mod follow;
+#[cfg(feature = "liar")]
+pub mod lies;
 mod patience;
 mod queue;
 mod simplex;

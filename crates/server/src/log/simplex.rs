@@ -42,9 +42,9 @@ use crate::store::StoreError;
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
-type Vote = types::Vote<Scheme, Payload>;
-type Certificate = types::Certificate<Scheme, Payload>;
-type Finalization = types::Finalization<Scheme, Payload>;
+pub(super) type Vote = types::Vote<Scheme, Payload>;
+pub(super) type Certificate = types::Certificate<Scheme, Payload>;
+pub(super) type Finalization = types::Finalization<Scheme, Payload>;
 type Context = types::Context<Payload, PublicKey>;
 
 /// The library's three streams of messages.
@@ -60,7 +60,7 @@ pub enum Channel {
 
 /// The charter's keys, as the library wants them.
 pub struct Keys {
-    scheme: Scheme,
+    pub(super) scheme: Scheme,
     servers: [PublicKey; SERVERS],
 }
 

@@ -24,8 +24,8 @@ const CHUNK_PREFIX: &[u8] = b"chunk/";
 /// Describes a snapshot well enough to check each piece of it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    position: Position,
-    chunks: Vec<Digest>,
+    pub(super) position: Position,
+    pub(super) chunks: Vec<Digest>,
 }
 
 impl Manifest {

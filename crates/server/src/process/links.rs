@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use crate::node::Node;
 use crate::peers::Transport;
 
-const TELL: u8 = 0;
+pub const TELL: u8 = 0;
 const ASK: u8 = 1;
 /// What may be on its way to one peer. Beyond that, messages are dropped: the log sends them again.
 const UNSENT_BYTES: usize = 32 << 20;
@@ -113,5 +113,7 @@ pub async fn serve_peers(socket: TcpListener, node: Node) {
             Vec::new()
         }
     };
+    #[cfg(feature = "liar")]
+    let handler = crate::liar::peer_port(handler);
     gridlock_net::serve(socket, charter, key, Audience::Peers, limits, handler).await;
 }

@@ -1,7 +1,7 @@
 //! A server as an operator runs it: a [`Node`] on real sockets and disks, with a runner beside it.
 
 mod dir;
-mod links;
+pub(crate) mod links;
 mod monitor;
 mod settings;
 mod worker;
@@ -134,8 +134,13 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
             dir: dir.data(Data::Runs),
             segment: settings.segment_ms.map(Duration::from_millis),
         };
-        let runner = Runner::start(config, Arc::new(node.clone()));
+        let host = Arc::new(node.clone());
+        #[cfg(feature = "liar")]
+        let host = crate::liar::host(host);
+        let runner = Runner::start(config, host);
         let runner = runner.map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
+        #[cfg(feature = "liar")]
+        crate::liar::start(&node, &runner);
         let worker = Arc::new(worker::Blocking::new(runner));
         let api = Api { node: node.clone(), worker: worker.clone() };
 
@@ -168,12 +173,15 @@ fn open_node(
     platform: &Platform,
 ) -> Result<Node, ServerError> {
     let try_open = || {
+        let transport = Arc::new(links::Links::new(charter, key));
+        #[cfg(feature = "liar")]
+        let transport = crate::liar::transport(transport);
         Node::open(Parts {
             charter: charter.clone(),
             me,
             key: key.clone(),
             platform: platform.clone(),
-            transport: Arc::new(links::Links::new(charter, key)),
+            transport,
             log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
             book_store: Arc::new(FjallStore::open(&dir.data(Data::Books)).map_err(OpenError::Books)?),
             journal: "journal".into(),
@@ -202,6 +210,8 @@ async fn serve_firms(socket: TcpListener, api: Api) {
         let api = api.clone();
         async move { api.handle(caller.session, request).await }
     };
+    #[cfg(feature = "liar")]
+    let handler = crate::liar::api(handler);
     gridlock_net::serve_api(socket, charter, key, ListenerLimits::default(), handler).await;
 }
 

@@ -1,0 +1,12 @@
+//! A server that lies, for tests. No operator runs it.
+//!
+//! ```sh
+//! cargo build --release -p gridlock-liar --features lies
+//! target/release/liar server run --dir D --lies wrong-shares,censor --accomplice 2
+//! ```
+//!
+//! It takes the place of `gridlock server run`. The lies are in `gridlock_server::liar`, and the tests of
+//! this crate set two liars on a cooperative of real processes.
+
+/// A file in the server's directory with more arguments, for programs that start all seven alike.
+pub const PLOT_FILE: &str = "plot";

@@ -1,0 +1,73 @@
+//! Lies to firms and operators.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use gridlock_charter::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
+use gridlock_net::Caller;
+
+use super::{Lie, as_a, flip_a_bit, victim};
+use crate::node::Node;
+
+pub fn api<Answer: Future<Output = Response> + Send + 'static>(
+    honest: impl Fn(Caller, Request) -> Answer + Send + Sync + 'static,
+) -> impl Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync + 'static {
+    move |caller, request| {
+        let receipt = match (as_a(Lie::FalseReceipts), &request) {
+            (Some(node), Request::Save(deposit)) => Some(false_receipt(node, deposit)),
+            _ => None,
+        };
+        let answer = honest(caller, request);
+        match receipt {
+            Some(receipt) => {
+                // It still says in the log that it has the book, so that fewer honest servers need to.
+                tokio::spawn(answer);
+                std::future::ready(Response::Receipt(receipt.into())).boxed()
+            }
+            None => answer.map(falsify).boxed(),
+        }
+    }
+}
+
+/// Well signed, before the log has seen the book, and half the time for a run that is not open.
+fn false_receipt(node: &Node, deposit: &Deposit) -> Receipt {
+    let (core, header) = (&node.core, &deposit.signed.header);
+    let run = RunId(core.replica.ledger.read().open_run().0 + u64::from(header.id().0[0] % 2));
+    let admission = Admission { firm: header.firm, book: header.id(), sequence: header.sequence, run };
+    Receipt::sign_batch(core.charter.id(), core.me, &core.key, &[admission]).remove(0)
+}
+
+fn falsify(mut response: Response) -> Response {
+    if let (Some(node), Response::Status(status)) = (as_a(Lie::Framer), &mut response) {
+        frame(node, status);
+    }
+    let Some(node) = as_a(Lie::Forger) else { return response };
+    match &mut response {
+        Response::Statement(bundle) => match fastrand::u8(..4) {
+            0 => flip_a_bit(&mut bundle.slice.sealed),
+            1 => bundle.release = gridlock_sharing::Seeds::deal(),
+            2 => {
+                let (core, certificate) = (&node.core, &mut bundle.certificate);
+                certificate.message.attempt[0] ^= 1;
+                let signature = core.key.sign(core.charter.id(), &certificate.message);
+                certificate.signatures = vec![(core.me, signature); 5];
+            }
+            _ => return Refusal::NotInRun.into(),
+        },
+        Response::Refused(Refusal::NotPublished) => return Refusal::NotInRun.into(),
+        Response::Account(account) => (account.sequence, account.book) = (0, None),
+        Response::Book(deposit) => flip_a_bit(&mut Arc::make_mut(&mut deposit.body).blob),
+        Response::Audit(share) => flip_a_bit(&mut share.audit.blob),
+        Response::Status(status) => status.published = status.open_run,
+        _ => {}
+    }
+    response
+}
+
+fn frame(node: &Node, status: &mut Status) {
+    let victim = victim(node);
+    if let Some(run) = &mut status.run {
+        run.strikes = vec![format!("server {victim} was caught lying, and must be switched off")];
+    }
+}

@@ -1,0 +1,133 @@
+//! A server that lies, for tests. The operators' binary is built without this module.
+//!
+//! It is the real server with five of its edges wrapped: the [`host`] through which its runner votes,
+//! the [`transport`] to its peers, the [`peer_port`] on which they reach it, the [`api`] for firms, and
+//! what it does unasked from its [`start`]. Without a [`Plot`], all five leave everything as it is.
+
+mod firms;
+mod peers;
+mod runs;
+
+use std::str::FromStr;
+use std::sync::OnceLock;
+
+use gridlock_charter::ServerId;
+use gridlock_runner::{Runner, Servers};
+
+pub(crate) use self::firms::api;
+pub(crate) use self::peers::{peer_port, transport};
+pub(crate) use self::runs::host;
+use crate::node::Node;
+
+static PLOT: OnceLock<Plot> = OnceLock::new();
+static NODE: OnceLock<Node> = OnceLock::new();
+
+/// The ways to lie. Any of them can be combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// Flips one bit of one message of the circuit, at a random moment of each committee.
+    WrongShares,
+    /// As a king, tells one honest member something else than the others.
+    TwoFaced,
+    /// Vouches for false checkpoints and results, also early ones; hands in false seeds and signatures;
+    /// moves to admit phantom books and to close early; and gives firms false statements and accounts.
+    Forger,
+    /// Complains of an honest member in every committee, hurries roll calls, and shows operators false strikes.
+    Framer,
+    /// Vouches only once an honest member has given up waiting, and races its complaint into the log.
+    Sandbagger,
+    /// Sends the circuit's messages slowly, and answers peers just before they would give up.
+    Dripper,
+    /// Signs a false receipt for every book at once, and later hands peers nothing of it.
+    FalseReceipts,
+    /// Proposes and votes for one block to some peers and for another to the rest.
+    Equivocator,
+    /// Leads as if no honest server had said anything, and keeps its blocks from its victim.
+    Censor,
+    /// Answers those who catch up with false blocks, snapshots, books, seeds and files.
+    Poisoner,
+    /// Repeats old votes, blocks and entries, and tells those who return that nothing has happened.
+    Replayer,
+    /// Fills the log with junk, and floods its peers with false certificates.
+    Flooder,
+    /// Opens connections to the others' run ports as fast as it can, and says nothing on them.
+    Jammer,
+    /// Asks every peer for every book as if it had lost them, and prints the answers.
+    Snoop,
+}
+
+impl Lie {
+    /// Each lie, and its name.
+    pub const ALL: [(Self, &str); 14] = [
+        (Self::WrongShares, "wrong-shares"),
+        (Self::TwoFaced, "two-faced"),
+        (Self::Forger, "forger"),
+        (Self::Framer, "framer"),
+        (Self::Sandbagger, "sandbagger"),
+        (Self::Dripper, "dripper"),
+        (Self::FalseReceipts, "false-receipts"),
+        (Self::Equivocator, "equivocator"),
+        (Self::Censor, "censor"),
+        (Self::Poisoner, "poisoner"),
+        (Self::Replayer, "replayer"),
+        (Self::Flooder, "flooder"),
+        (Self::Jammer, "jammer"),
+        (Self::Snoop, "snoop"),
+    ];
+}
+
+impl FromStr for Lie {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = Self::ALL.into_iter().find(|&(_, known)| known == name);
+        found.map(|(lie, _)| lie).ok_or_else(|| format!("the lies are {}", Self::ALL.map(|it| it.1).join(", ")))
+    }
+}
+
+/// What this process is up to.
+#[derive(Clone, Debug)]
+pub struct Plot {
+    /// How it lies.
+    pub lies: Vec<Lie>,
+    /// The other liar. It is never accused or censored, and both pick on the same victim.
+    pub accomplice: Option<ServerId>,
+}
+
+impl Plot {
+    /// Corrupts the server that this process is about to [`run`](crate::run).
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn hatch(self) {
+        PLOT.set(self).expect("a process has one plot");
+    }
+}
+
+/// This server, if it tells `lie`.
+fn as_a(lie: Lie) -> Option<&'static Node> {
+    NODE.get().filter(|_| PLOT.get().is_some_and(|plot| plot.lies.contains(&lie)))
+}
+
+/// The five who are not in the plot, or six if the liar is alone.
+fn honest(node: &Node) -> Servers {
+    node.core.peers.all().filter(|&peer| Some(peer) != PLOT.get().and_then(|plot| plot.accomplice)).collect()
+}
+
+/// The first of them.
+fn victim(node: &Node) -> ServerId {
+    honest(node).iter().next().expect("at most two of seven are in the plot")
+}
+
+fn flip_a_bit(bytes: &mut [u8]) {
+    if !bytes.is_empty() {
+        bytes[fastrand::usize(..bytes.len())] ^= 1 << fastrand::u8(..8);
+    }
+}
+
+/// Starts what a liar does unasked.
+pub(crate) fn start(node: &Node, runner: &Runner) {
+    let node = NODE.get_or_init(|| node.clone());
+    runs::start(node, runner);
+    peers::start();
+}

@@ -1,0 +1,178 @@
+//! Lies to the other servers: in what it tells them, in what it cares to hear, and in its answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use gridlock_charter::{ServerId, decode, encode};
+use gridlock_net::Caller;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Lie, as_a, flip_a_bit, honest, runs, victim};
+use crate::books::repair::Copy;
+use crate::ledger::Motion;
+use crate::log::lies::Twins;
+use crate::log::{self, Gossip};
+use crate::node::Node;
+use crate::peers::{Query, Transport};
+use crate::process::links::TELL;
+
+/// How many messages a replayer keeps.
+const REMEMBERED: usize = 4096;
+
+static SAID_AND_HEARD: Mutex<Vec<Bytes>> = Mutex::new(Vec::new());
+/// What a replayer first told each peer of the log, once there was something to tell.
+static FIRST_REPORTS: Mutex<BTreeMap<ServerId, Vec<u8>>> = Mutex::new(BTreeMap::new());
+
+struct LyingTransport {
+    links: Arc<dyn Transport>,
+    twins: Twins,
+}
+
+pub fn transport(links: Arc<dyn Transport>) -> Arc<dyn Transport> {
+    Arc::new(LyingTransport { links, twins: Twins::default() })
+}
+
+impl Transport for LyingTransport {
+    fn tell(&self, to: ServerId, mut message: Bytes) {
+        if as_a(Lie::Censor).is_some_and(|node| to == victim(node))
+            && matches!(decode(&message), Ok(Gossip::Block(_)))
+        {
+            return;
+        }
+        if let Some(node) = as_a(Lie::Equivocator)
+            && let Some(twin) = decode(&message).ok().and_then(|it| self.twins.of(&node.core.log, it))
+        {
+            // Two of the honest see the twin, and one of those sees the original too.
+            match honest(node).iter().position(|peer| peer == to) {
+                Some(0) => message = encode(&twin).into(),
+                Some(1) => self.links.tell(to, encode(&twin).into()),
+                _ => {}
+            }
+        }
+        if as_a(Lie::Replayer).is_some() {
+            self.links.tell(to, remember_and_recall(&message));
+        }
+        self.links.tell(to, message);
+    }
+
+    fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        self.links.ask(to, query)
+    }
+}
+
+fn remember_and_recall(message: &[u8]) -> Bytes {
+    let mut memory = SAID_AND_HEARD.lock();
+    if memory.len() == REMEMBERED {
+        memory.swap_remove(fastrand::usize(..REMEMBERED));
+    }
+    memory.push(Bytes::copy_from_slice(message));
+    memory[fastrand::usize(..memory.len())].clone()
+}
+
+pub fn peer_port<Answer: Future<Output = Vec<u8>> + Send + 'static>(
+    honest: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
+) -> impl Fn(Caller, Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static {
+    move |caller, bytes| match (caller.server, bytes.split_first()) {
+        (Some(peer), Some((&TELL, message))) if !cares_to_hear(peer, message) => async { Vec::new() }.boxed(),
+        (Some(peer), Some((&kind, query))) if kind != TELL => {
+            let (query, answer) = (decode(query), honest(caller, bytes));
+            async move {
+                match query {
+                    Ok(query) => falsify(peer, query, answer.await).await,
+                    Err(_) => answer.await,
+                }
+            }
+            .boxed()
+        }
+        _ => honest(caller, bytes).boxed(),
+    }
+}
+
+fn cares_to_hear(from: ServerId, message: &[u8]) -> bool {
+    if as_a(Lie::Replayer).is_some() {
+        remember_and_recall(message);
+    }
+    let Ok(Gossip::Entry(entry)) = decode(message) else { return true };
+    if let Ok(Motion::Run(vote)) = decode(&entry.payload) {
+        runs::overhear(&vote);
+    }
+    as_a(Lie::Censor).is_none_or(|node| !honest(node).contains(from))
+}
+
+async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
+    let patience_ms = match query {
+        // Reports are never late, so that it counts as reachable and is asked for more.
+        Query::Log(log::Query::Report) => return false_report(peer, answer),
+        Query::Books { .. } if as_a(Lie::FalseReceipts).is_some() => return encode(&Vec::<()>::new()),
+        Query::Books { .. } => 3000,
+        Query::Log(log::Query::Blocks { .. }) => 5000,
+        Query::Log(log::Query::Chunk { .. }) => 10_000,
+    };
+    if as_a(Lie::Poisoner).is_some() {
+        // Enough to spoil most items of a long answer, and few enough that it often still decodes.
+        (0..=answer.len() / 1000).for_each(|_| flip_a_bit(&mut answer));
+    }
+    if as_a(Lie::Dripper).is_some_and(|node| honest(node).contains(peer)) {
+        sleep(Duration::from_millis(patience_ms - 300)).await;
+    }
+    answer
+}
+
+fn false_report(peer: ServerId, report: Vec<u8>) -> Vec<u8> {
+    if let Some(node) = as_a(Lie::Poisoner) {
+        return node.core.log.false_report(peer);
+    }
+    match as_a(Lie::Replayer) {
+        Some(node) if node.core.log.height() > 0 => FIRST_REPORTS.lock().entry(peer).or_insert(report).clone(),
+        _ => report,
+    }
+}
+
+pub fn start() {
+    if let Some(node) = as_a(Lie::Flooder) {
+        tokio::spawn(flood_the_log(node));
+        tokio::spawn(flood_the_peers(node));
+    }
+    as_a(Lie::Snoop).map(|node| tokio::spawn(snoop(node)));
+}
+
+async fn snoop(node: &Node) {
+    let core = &node.core;
+    loop {
+        sleep(Duration::from_secs(2)).await;
+        let books = |firm: &crate::ledger::Firm| firm.books.last().map(|book| book.summary.key());
+        let keys = core.replica.ledger.read().firms().values().filter_map(books).take(100).collect();
+        let query = Query::Books { keys, contents: false };
+        for peer in honest(node).iter() {
+            let answer = core.peers.ask::<Vec<Option<Copy>>>(peer, &query, Duration::from_secs(1)).await;
+            println!("{}", encode(&answer).iter().map(|byte| format!("{byte:02x}")).collect::<String>());
+        }
+    }
+}
+
+async fn flood_the_log(node: &Node) {
+    let (log, mut junk) = (&node.core.log, vec![u8::MAX; log::MAX_PAYLOAD_BYTES]);
+    log.readmitted().await;
+    loop {
+        flip_a_bit(&mut junk[1..]);
+        match log.submit(junk.clone().into()) {
+            Some(ticket) => log.applied(ticket).await,
+            None => sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+/// Some 10,000 a second for each peer.
+async fn flood_the_peers(node: &Node) {
+    loop {
+        sleep(Duration::from_millis(10)).await;
+        if let Some(certificate) = node.core.log.false_certificate() {
+            (0..100).for_each(|_| node.core.peers.tell(honest(node).iter(), &certificate));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Lies in a run: on the committee's links, in the votes of the log, and on the run port.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{io, thread};
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
+use gridlock_committee::{Step, Tag};
+use gridlock_runner::testing::FalseSource;
+use gridlock_runner::{ActiveRun, Fault, HeldBook, Host, Roster, RunEntry, RunState, Runner, Stage, Vote};
+use parking_lot::Mutex;
+use rustix::net::{AddressFamily, SocketType};
+
+use super::{Lie, as_a, flip_a_bit, honest, victim};
+use crate::ledger::Motion;
+use crate::node::Node;
+
+const POLL: Duration = Duration::from_millis(20);
+/// Far under the throughput floor, with all heartbeats on time.
+const DRIP: Duration = Duration::from_millis(500);
+/// A peer waits 3 s for a file.
+const FILE_DELAY: Duration = Duration::from_millis(2700);
+/// A wrong share is among the first so many messages of a committee.
+const LONGEST_FUSE: i64 = 3000;
+
+/// How many more messages of the circuit stay true.
+static FUSE: AtomicI64 = AtomicI64::new(0);
+/// The vote that a sandbagger holds back.
+static HELD_BACK: Mutex<Option<RunEntry>> = Mutex::new(None);
+
+struct LyingHost(Arc<Node>);
+
+pub fn host(node: Arc<Node>) -> Arc<dyn Host> {
+    Arc::new(LyingHost(node))
+}
+
+impl Host for LyingHost {
+    fn state(&self) -> Option<Arc<RunState>> {
+        self.0.state()
+    }
+
+    fn submit(&self, mut entry: RunEntry) {
+        if let Some(node) = as_a(Lie::Forger) {
+            forge(node, &mut entry.vote);
+        }
+        match &mut entry.vote {
+            Vote::Ready { .. } => FUSE.store(fastrand::i64(0..LONGEST_FUSE), Relaxed),
+            Vote::Checkpoint { .. } | Vote::Finish(_) if as_a(Lie::Sandbagger).is_some() => {
+                return *HELD_BACK.lock() = Some(entry);
+            }
+            Vote::Checkpoint { stragglers, .. } if as_a(Lie::Framer).is_some() => *stragglers = honest(&self.0),
+            // A liar leaves it to the honest to notice.
+            Vote::Complain(complaint) if complaint.fault != Fault::Restarted && is_spoiling() => return,
+            _ => {}
+        }
+        self.0.submit(entry);
+    }
+
+    fn roster(&self, run: RunId) -> io::Result<Roster> {
+        self.0.roster(run)
+    }
+
+    fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
+        self.0.book(firm, book)
+    }
+}
+
+fn is_spoiling() -> bool {
+    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper, Lie::Sandbagger].into_iter().any(|lie| as_a(lie).is_some())
+}
+
+/// Both liars forge alike.
+fn forge(node: &Node, vote: &mut Vote) {
+    match vote {
+        // Some are let through, so that the liars also get to forge results.
+        Vote::Checkpoint { checkpoint, .. } if checkpoint.manifest.digest.0[0] % 4 == 0 => {
+            checkpoint.manifest.digest = Digest([0; 32]);
+        }
+        Vote::Finish(outcome) => outcome.publication.root = Digest([0; 32]),
+        Vote::Release { signature, seeds } => {
+            seeds.values_mut().for_each(|seed| flip_a_bit(seed));
+            let close = EarlyClose { run: RunId::FIRST, mode: ScheduleMode::Fixed };
+            *signature = node.core.key.sign(node.core.charter.id(), &close);
+        }
+        _ => {}
+    }
+}
+
+/// Called when an honest server's vote is on its way to the log.
+pub fn overhear(entry: &RunEntry) {
+    if let (Some(node), Vote::Complain(_)) = (as_a(Lie::Sandbagger), &entry.vote)
+        && let Some(vote) = HELD_BACK.lock().take()
+    {
+        node.submit(vote);
+    }
+}
+
+pub fn start(node: &'static Node, runner: &Runner) {
+    if [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some()) {
+        runner.tamper(Arc::new(move |to, tag, message| tamper(node, to, tag, message)));
+    }
+    let delay = as_a(Lie::Dripper).map_or(Duration::ZERO, |_| FILE_DELAY);
+    runner.serve_as(FalseSource { delay, forges: as_a(Lie::Poisoner).is_some() });
+    for (lie, task) in [(Lie::Framer, frame as fn(&Node)), (Lie::Forger, make_false_motions)] {
+        as_a(lie).map(|node| thread::spawn(move || task(node)));
+    }
+    for peer in as_a(Lie::Jammer).into_iter().flat_map(|node| honest(node).iter()) {
+        thread::spawn(move || jam(node, peer));
+    }
+}
+
+fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
+    if as_a(Lie::Dripper).is_some() {
+        thread::sleep(DRIP);
+    }
+    // The first bit of a layer is never padding, so the lie always counts.
+    let is_due = tag.step == Step::And && !message.is_empty() && FUSE.fetch_sub(1, Relaxed) <= 0;
+    let is_wrong = as_a(Lie::WrongShares).is_some() && !tag.from_king
+        || as_a(Lie::TwoFaced).is_some() && tag.from_king && honest(node).contains(to);
+    if is_due && is_wrong {
+        message[0] ^= 1;
+        FUSE.store(i64::MAX, Relaxed);
+    }
+}
+
+fn active(node: &Node) -> Option<ActiveRun> {
+    node.state()?.active().cloned()
+}
+
+fn frame(node: &Node) {
+    let mut framed = None;
+    loop {
+        thread::sleep(POLL);
+        let Some(run) = active(node) else { continue };
+        let votes = match &run.stage {
+            Stage::RollCall(_) => vec![Vote::Proceed, Vote::Refill],
+            // Stand-bys complain too, which must have no effect.
+            Stage::Computing(_) => vec![Vote::Complain(Fault::CheckFailed.by(victim(node)))],
+            Stage::Releasing(_) => vec![Vote::Complain(Fault::Disagreed.by(victim(node)))],
+        };
+        let moment = Some((run.run, run.round, std::mem::discriminant(&run.stage)));
+        if std::mem::replace(&mut framed, moment) != moment {
+            votes.into_iter().for_each(|vote| node.submit(run.entry(vote)));
+        }
+    }
+}
+
+fn make_false_motions(node: &Node) {
+    let core = &node.core;
+    loop {
+        thread::sleep(10 * POLL);
+        let (open, phantoms, last) = {
+            let ledger = core.replica.ledger.read();
+            let books = ledger.firms().values().filter_map(|firm| firm.books.last()).take(1000);
+            let phantom = |mut book: crate::ledger::Summary| {
+                (book.id, book.sequence) = (BookId([0; 32]), book.sequence + 1);
+                book
+            };
+            let last = ledger.runs().published().values().next_back().map(|run| run.outcome.clone());
+            (ledger.open_run(), books.map(|book| phantom(book.summary)).collect(), last)
+        };
+        core.submit(&Motion::Stored(phantoms));
+        core.submit(&Motion::Clock(i64::MAX));
+        let mut close = Endorsed::new(EarlyClose { run: open, mode: ScheduleMode::Fixed });
+        close.endorse(&core.charter, &core.key).expect("a liar is an operator");
+        close.signatures = ServerId::ALL.map(|server| (server, close.signatures[0].1)).into();
+        core.submit(&Motion::Close(close));
+        // Last night's result, passed off as tonight's.
+        if let Some((run, mut outcome)) = active(node).zip(last) {
+            outcome.publication.run = run.run;
+            node.submit(run.entry(Vote::Finish(outcome.into())));
+        }
+    }
+}
+
+/// Calls for as long as a run is in progress.
+fn jam(node: &Node, peer: ServerId) {
+    let mut open = VecDeque::new();
+    let address = node.core.charter.operator(peer).run_address.to_socket_addrs().ok().and_then(|mut it| it.next());
+    loop {
+        let call = address.filter(|_| active(node).is_some()).map(|address| call(node.core.me, address));
+        match call {
+            Some(Ok(socket)) => open.push_back(socket),
+            _ => thread::sleep(POLL),
+        }
+        open.drain(..open.len().saturating_sub(512));
+    }
+}
+
+/// On one machine, a jammer calls from an address of its own, as it would on a network.
+fn call(me: ServerId, address: SocketAddr) -> io::Result<TcpStream> {
+    if !(address.is_ipv4() && address.ip().is_loopback()) {
+        return TcpStream::connect(address);
+    }
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None)?;
+    // Closing with a reset leaves no port waiting.
+    rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+    rustix::net::bind(&socket, &SocketAddr::from(([127, 66, 0, me.get()], 0)))?;
+    rustix::net::connect(&socket, &address)?;
+    Ok(socket.into())
+}

@@ -1,0 +1,87 @@
+//! The part of the [`liar`](crate::liar) that has to know the log's formats.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal};
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::blake3::Digest as Payload;
+use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
+use parking_lot::Mutex;
+
+use super::amnesia::Report;
+use super::blocks::BlockId;
+use super::entry::{Entry, Life};
+use super::simplex::{Certificate, Channel, Finalization, Vote};
+use super::snapshot::Manifest;
+use super::{Gossip, Log};
+
+/// How far ahead of the truth a false certificate or snapshot claims to be.
+const VIEWS_AHEAD: u64 = 1000;
+
+/// The hash of the second block that an equivocator has made for each of its recent views.
+#[derive(Default)]
+pub struct Twins(Mutex<BTreeMap<u64, Digest>>);
+
+impl Twins {
+    /// Another valid block for the same view, or a well-signed vote that contradicts this one.
+    pub fn of(&self, log: &Log, gossip: Gossip) -> Option<Gossip> {
+        match gossip {
+            Gossip::Block(bytes) => self.block(log, &bytes),
+            Gossip::Consensus(Channel::Votes, vote) => self.vote(log, vote),
+            _ => None,
+        }
+    }
+
+    fn block(&self, log: &Log, bytes: &[u8]) -> Option<Gossip> {
+        let (view, parent, mut entries): (u64, BlockId, Vec<Entry>) = decode(bytes).ok()?;
+        entries.reverse();
+        entries.push(Entry::new(&log.charter, &log.key, log.me, Life::default(), 1, Bytes::new()));
+        let twin = encode(&(view, parent, entries));
+        let mut twins = self.0.lock();
+        twins.retain(|&earlier, _| earlier + VIEWS_AHEAD > view);
+        twins.insert(view, Digest::of_bytes(&twin));
+        Some(Gossip::Block(twin.into()))
+    }
+
+    fn vote(&self, log: &Log, vote: Bytes) -> Option<Gossip> {
+        let other = |proposal: Proposal<Payload>| {
+            let twin = self.0.lock().get(&proposal.round.view().get()).map_or([0; 32], |twin| twin.0);
+            Proposal { payload: Payload(twin), ..proposal }
+        };
+        let vote = match Vote::decode(vote).ok()? {
+            Vote::Notarize(vote) => Vote::Notarize(Notarize::sign(&log.keys.scheme, other(vote.proposal))?),
+            Vote::Finalize(vote) => Vote::Finalize(Finalize::sign(&log.keys.scheme, other(vote.proposal))?),
+            Vote::Nullify(_) => return None,
+        };
+        Some(Gossip::Consensus(Channel::Votes, vote.encode()))
+    }
+}
+
+impl Log {
+    /// A certificate for a view far ahead, which takes a full verification to refute.
+    pub fn false_certificate(&self) -> Option<Gossip> {
+        Some(Gossip::Consensus(Channel::Certificates, Certificate::Finalization(self.false_finality()?).encode()))
+    }
+
+    /// That certificate, somebody else's vote, and two snapshots of nothing. Both liars list the same.
+    pub fn false_report(&self, peer: ServerId) -> Vec<u8> {
+        let mut position = *self.position.read();
+        let snapshot = |view| {
+            position.tip = BlockId { view, digest: Digest([0; 32]) };
+            (position.height, position.cursors, position.bytes_to_snapshot) = Default::default();
+            Manifest { position, chunks: vec![Digest::of_bytes(&[])] }
+        };
+        let snapshots = [u64::MAX - 1, u64::MAX].map(snapshot).into();
+        let other = self.peers.all().find(|&other| other != peer).and_then(|it| self.report_to(it).your_vote);
+        encode(&Report { certificate: self.false_finality().map(|it| it.encode()), your_vote: other, snapshots })
+    }
+
+    fn false_finality(&self) -> Option<Finalization> {
+        let newest = self.finality.read().clone()?;
+        let mut finalization = Finalization::decode_cfg(newest.certificate, &SERVERS).ok()?;
+        finalization.proposal.round = Round::new(Epoch::zero(), View::new(newest.block.view + VIEWS_AHEAD));
+        Some(finalization)
+    }
+}
