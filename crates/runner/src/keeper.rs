@@ -12,8 +12,8 @@ use std::{
 use gridlock_charter::Digest;
 
 use crate::{
-    BlobRef, Outcome, RunState, Stage, checkpoint, context::Context, links::Wanted, repair::Fetcher, results,
-    store::Store,
+    BlobRef, Outcome, RunState, Stage, Vote, checkpoint, context::Context, links::Wanted, repair::Fetcher,
+    results, store::Store,
 };
 
 /// How often it looks for missing files when the log has not moved, or after a failure to get one.
@@ -37,7 +37,7 @@ pub(crate) fn run(cx: &Context) {
             continue;
         }
         // Erasing comes first, because a full disk is one reason for a file to be missing.
-        if let Err(error) = cx.store.sweep(|| names(&cx.store, &holdings_now(cx)?)) {
+        if let Err(error) = cx.store.sweep(|| names(&cx.store, &worth_keeping(cx)?)) {
             tracing::warn!(%error, "cannot erase old files of runs");
         }
         for holding in &due {
@@ -55,15 +55,33 @@ pub(crate) fn holds_all(cx: &Context) -> bool {
     holdings_now(cx).is_some_and(|due| due.iter().all(|holding| holding.is_complete(&cx.store)))
 }
 
-/// The most urgent first.
 fn holdings_now(cx: &Context) -> Option<Vec<Holding>> {
-    let state: &RunState = &*cx.host.state()?;
+    Some(holdings(&*cx.host.state()?))
+}
+
+/// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a restart,
+/// and outlives our patience: the last member can complete the five at any moment of the attempt.
+fn worth_keeping(cx: &Context) -> Option<Vec<Holding>> {
+    let state = cx.host.state()?;
+    let vouched = state.active().and_then(|active| match &active.stage {
+        Stage::Computing(attempt) => match attempt.vouched.get(&cx.me)? {
+            Vote::Checkpoint { checkpoint, .. } => Some(Holding::Checkpoint(checkpoint.manifest)),
+            Vote::Finish(outcome) => Some(Holding::Unreleased((**outcome).clone())),
+            _ => None,
+        },
+        _ => None,
+    });
+    Some(holdings(&state).into_iter().chain(vouched).collect())
+}
+
+/// The most urgent first.
+fn holdings(state: &RunState) -> Vec<Holding> {
     let active = state.active().and_then(|active| match &active.stage {
         Stage::Releasing(release) => Some(Holding::Unreleased((*release.outcome).clone())),
         _ => active.checkpoint.map(|checkpoint| Holding::Checkpoint(checkpoint.manifest)),
     });
     let published = state.published().values().rev().map(|run| Holding::Published(run.outcome.clone()));
-    Some(active.into_iter().chain(published).collect())
+    active.into_iter().chain(published).collect()
 }
 
 /// The names of all files that are needed, unless a missing manifest leaves that unknown.
