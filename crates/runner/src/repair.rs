@@ -24,7 +24,7 @@ const PIECE_BYTES: usize = 128 << 10;
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const PIECE_TIME: Duration = Duration::from_millis(32);
 const MAX_STRETCH: u32 = 64;
-/// A peer that failed us goes to the back of the queue for this long.
+/// A peer that ran out of time goes to the back of the queue for this long.
 const GRUDGE: Duration = Duration::from_secs(60);
 
 /// Answers requests for files, a few at a time for each peer.
@@ -36,9 +36,11 @@ pub(crate) struct Source {
 /// Asks for them.
 #[derive(Default)]
 pub(crate) struct Fetcher {
-    turn: usize,
+    /// How long each peer has kept us waiting, in all. The least is asked first, which spreads the load
+    /// and keeps a liar who delivers at the slowest pace allowed from setting ours.
+    waited: [Duration; ServerId::COUNT],
     stretch: u32,
-    failed_at: [Option<Instant>; ServerId::COUNT],
+    timed_out_at: [Option<Instant>; ServerId::COUNT],
 }
 
 impl Source {
@@ -74,13 +76,17 @@ impl Fetcher {
     /// Tries each peer once, and says whether the file is now on disk.
     pub fn fetch(&mut self, cx: &Context, wanted: &Wanted) -> bool {
         let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
-        self.turn = (self.turn + 1) % peers.len();
-        peers.rotate_left(self.turn);
-        peers.sort_by_key(|peer| self.failed_at[peer.index()].filter(|at| at.elapsed() < GRUDGE));
+        peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
+        let has_grudge =
+            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| at.elapsed() < GRUDGE);
+        peers.sort_by_cached_key(|peer| (has_grudge(peer), self.waited[peer.index()]));
 
         let (mut seeds, mut too_slow) = (BTreeMap::new(), false);
         for peer in peers.into_iter().take_while(|_| !cx.is_stopping()) {
-            match self.ask(cx, peer, wanted, &mut seeds) {
+            let began = Instant::now();
+            let outcome = self.ask(cx, peer, wanted, &mut seeds);
+            self.waited[peer.index()] += began.elapsed();
+            match outcome {
                 Ok(true) => {
                     self.stretch /= 2;
                     return true;
@@ -88,8 +94,9 @@ impl Fetcher {
                 Ok(false) => {}
                 Err(error) => {
                     tracing::debug!(%peer, %error, "a peer did not deliver a file");
-                    too_slow |= error.kind() == ErrorKind::TimedOut;
-                    self.failed_at[peer.index()] = Some(Instant::now());
+                    if error.kind() == ErrorKind::TimedOut {
+                        (too_slow, self.timed_out_at[peer.index()]) = (true, Some(Instant::now()));
+                    }
                 }
             }
         }

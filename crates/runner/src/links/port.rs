@@ -1,9 +1,9 @@
 //! The one port on which a server takes part in runs. Only the charter's servers get past the handshake.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io::{self, ErrorKind},
-    net::{TcpListener, TcpStream, ToSocketAddrs},
+    net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -22,7 +22,8 @@ use crate::{BlobRef, keys::KeyRef};
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
-/// When more callers than this have not yet said so, the oldest is hung up on.
+/// When more callers than this have not yet said so, the oldest from the busiest address is hung up on.
+/// So whoever floods the port displaces only its own calls.
 const MAX_STRANGERS: usize = 256;
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
@@ -50,7 +51,7 @@ pub(crate) struct Port {
     listener: TcpListener,
     answering: Arc<ServerConfig>,
     calling: [Arc<ClientConfig>; ServerId::COUNT],
-    strangers: Mutex<VecDeque<Arc<TcpStream>>>,
+    strangers: Mutex<VecDeque<(IpAddr, Arc<TcpStream>)>>,
     /// Links may arrive before this server has read in the log that it is seated.
     unclaimed: Mutex<[VecDeque<(Digest, usize, Wire)>; ServerId::COUNT]>,
     arrival: Condvar,
@@ -94,14 +95,14 @@ impl Port {
     ) {
         thread::scope(|scope| {
             while is_open() {
-                let socket = match self.listener.accept() {
-                    Ok((socket, _)) => Arc::new(socket),
+                let (socket, address) = match self.listener.accept() {
+                    Ok((socket, address)) => (Arc::new(socket), address.ip()),
                     Err(error) => {
                         self.await_caller(&error);
                         continue;
                     }
                 };
-                self.admit_stranger(socket.clone());
+                self.admit_stranger(address, socket.clone());
                 let serve = &serve;
                 let answer = move || match self.greet(socket)? {
                     (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
@@ -140,11 +141,15 @@ impl Port {
         }
     }
 
-    fn admit_stranger(&self, socket: Arc<TcpStream>) {
+    fn admit_stranger(&self, address: IpAddr, socket: Arc<TcpStream>) {
         let mut strangers = self.strangers.lock();
-        strangers.push_back(socket);
+        strangers.push_back((address, socket));
         if strangers.len() > MAX_STRANGERS {
-            strangers.drain(..1).for_each(hang_up);
+            let mut calls = BTreeMap::<IpAddr, usize>::new();
+            strangers.iter().for_each(|(address, _)| *calls.entry(*address).or_default() += 1);
+            let most = calls.values().max();
+            let oldest = strangers.iter().position(|(address, _)| calls.get(address) == most);
+            oldest.and_then(|at| strangers.remove(at)).into_iter().for_each(hang_up);
         }
     }
 
@@ -156,7 +161,7 @@ impl Port {
                 let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
                 Ok((peer, wire.recv(deadline)?, wire))
             });
-        self.strangers.lock().retain(|stranger| !Arc::ptr_eq(stranger, &socket));
+        self.strangers.lock().retain(|(_, stranger)| !Arc::ptr_eq(stranger, &socket));
         greeting
     }
 
@@ -170,7 +175,7 @@ impl Port {
     }
 }
 
-fn hang_up(socket: Arc<TcpStream>) {
+fn hang_up((_, socket): (IpAddr, Arc<TcpStream>)) {
     // It fails only if the caller has gone already.
     socket.shutdown(std::net::Shutdown::Both).ok();
 }

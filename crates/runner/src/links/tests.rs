@@ -166,3 +166,33 @@ fn strangers_get_nothing_and_keep_nobody_out() {
     });
     assert_eq!(answers, [None, Some(TWO)]);
 }
+
+/// Only Linux lets a caller choose among many loopback addresses.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_another() {
+    use rustix::net::{AddressFamily, SocketType};
+
+    let (charter, ports) = ports();
+    let address: std::net::SocketAddr = charter.operator(ONE).run_address.parse().unwrap();
+    let is_open = AtomicBool::new(true);
+    thread::scope(|scope| {
+        scope.spawn(|| ports[0].listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        let honest = Arc::new(TcpStream::connect(address).unwrap());
+        let jam = |_| {
+            let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+            rustix::net::bind(&socket, &std::net::SocketAddr::from(([127, 66, 0, 1], 0))).unwrap();
+            rustix::net::connect(&socket, &address).unwrap();
+            TcpStream::from(socket)
+        };
+        let mut jammed: Vec<_> = (0..300).map(jam).collect();
+        // The port has begun to hang up on callers.
+        std::io::Read::read(&mut jammed[0], &mut [0]).ok();
+
+        let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
+        let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
+        let wire = Wire::establish(honest, tls.into(), Instant::now() + Duration::from_secs(120));
+        is_open.store(false, Ordering::Relaxed);
+        assert!(wire.is_ok());
+    });
+}
