@@ -282,7 +282,7 @@ impl Log {
                         *last = Some((view, message.clone()));
                     }
                 }
-                self.inboxes.deliver(&self.keys, from, channel, message);
+                self.deliver(from, channel, message);
             }
             Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
                 self.mempool.update(|mempool| mempool.insert(entry));

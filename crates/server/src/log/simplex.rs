@@ -30,7 +30,7 @@ use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::blocks::BlockId;
 use super::patience::Patience;
@@ -41,6 +41,8 @@ use crate::store::StoreError;
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
+/// How long nothing but votes is taken from a server that has broken the rules.
+const MUTE: Duration = Duration::from_secs(5);
 
 pub(super) type Vote = types::Vote<Scheme, Payload>;
 pub(super) type Certificate = types::Certificate<Scheme, Payload>;
@@ -174,10 +176,10 @@ pub async fn vote<T>(
             inboxes.push(inbox);
             (
                 Outgoing { log: log.clone(), channel, queue: outgoing.clone(), to: Vec::new() },
-                Incoming(incoming),
+                Incoming { log: log.clone(), channel, queue: incoming },
             )
         });
-    *log.inboxes.0.lock() = inboxes;
+    *log.inboxes.queues.lock() = inboxes;
     let mut engine =
         simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
     let stopped = tokio::select! {
@@ -207,17 +209,41 @@ async fn send_behind_mark(
 }
 
 /// Where peers' messages go while this server votes.
-#[derive(Default)]
-pub struct Inboxes(parking_lot::Mutex<Vec<mpsc::Sender<(PublicKey, IoBuf)>>>);
+pub struct Inboxes {
+    queues: parking_lot::Mutex<Vec<mpsc::Sender<Letter>>>,
+    /// Each peer's share of the queues, so that none can crowd out another.
+    room: [Arc<Semaphore>; SERVERS],
+    muted_at: parking_lot::Mutex<[Option<SystemTime>; SERVERS]>,
+}
 
-impl Inboxes {
+type Letter = (ServerId, Bytes, OwnedSemaphorePermit);
+
+impl Default for Inboxes {
+    fn default() -> Self {
+        let room = ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUEUE.get() / SERVERS)));
+        Self { queues: Default::default(), room, muted_at: Default::default() }
+    }
+}
+
+impl Log {
     /// Hands a message to the library, or drops it.
-    pub fn deliver(&self, keys: &Keys, from: ServerId, channel: Channel, message: Bytes) {
-        if let Some(inbox) = self.0.lock().get(channel as usize)
-            && message.len() <= MAX_MESSAGE_BYTES
+    pub(super) fn deliver(&self, from: ServerId, channel: Channel, message: Bytes) {
+        if message.len() <= MAX_MESSAGE_BYTES
+            && self.listens_to(from, channel)
+            && let Ok(room) = self.inboxes.room[from.index()].clone().try_acquire_owned()
+            && let Some(inbox) = self.inboxes.queues.lock().get(channel as usize)
         {
-            let _ = inbox.try_send((keys.servers[from.index()].clone(), message.into()));
+            let _ = inbox.try_send((from, message, room));
         }
+    }
+
+    /// Votes are cheap to refute, and a faulty server's good ones may be needed.
+    fn listens_to(&self, server: ServerId, channel: Channel) -> bool {
+        channel == Channel::Votes || !self.is_muted(server)
+    }
+
+    fn is_muted(&self, server: ServerId) -> bool {
+        self.inboxes.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
     }
 }
 
@@ -289,13 +315,17 @@ impl Reporter for Callbacks {
     }
 }
 
-/// Nobody is ever shut out: there are only seven, and a faulty one may be mended.
+/// Nobody is shut out for good: there are only seven, and a faulty one may be mended. But the library
+/// reads certificates before votes, so a stream of false ones must be cut off or no vote is ever counted.
 impl Blocker for Callbacks {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
         let server = ServerId::ALL.into_iter().find(|server| self.0.keys.servers[server.index()] == peer);
-        tracing::warn!(server = server.map(ServerId::get), "a server broke the rules of the log");
+        if let Some(server) = server.filter(|&server| !self.0.is_muted(server)) {
+            tracing::warn!(server = server.get(), "a server broke the rules of the log");
+            self.0.inboxes.muted_at.lock()[server.index()] = Some(self.0.platform.now());
+        }
         Feedback::Ok
     }
 
@@ -342,18 +372,29 @@ impl CheckedSender for Outgoing {
     }
 }
 
-#[derive(Debug)]
-struct Incoming(mpsc::Receiver<(PublicKey, IoBuf)>);
+struct Incoming {
+    log: Arc<Log>,
+    channel: Channel,
+    queue: mpsc::Receiver<Letter>,
+}
+
+impl std::fmt::Debug for Incoming {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Incoming").finish_non_exhaustive()
+    }
+}
 
 impl Receiver for Incoming {
     type Error = Infallible;
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Infallible> {
-        match self.0.recv().await {
-            Some(message) => Ok(message),
-            None => std::future::pending().await,
+        while let Some((from, message, _room)) = self.queue.recv().await {
+            if self.log.listens_to(from, self.channel) {
+                return Ok((self.log.keys.servers[from.index()].clone(), message.into()));
+            }
         }
+        std::future::pending().await
     }
 
     fn capacity(&self) -> NonZeroUsize {
