@@ -1,7 +1,6 @@
 //! The other six servers, as this one talks to them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -17,9 +16,6 @@ use crate::platform::Platform;
 
 /// A peer that has been silent for this long counts as unreachable. That only orders whom we ask first.
 const SILENCE: Duration = Duration::from_secs(4);
-
-/// A peer that has kept us waiting is asked after the others for this long.
-const GRUDGE: Duration = Duration::from_secs(30);
 
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
 pub trait Transport: Send + Sync {
@@ -50,21 +46,14 @@ pub struct Peers {
     transport: Arc<dyn Transport>,
     platform: Platform,
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
-    dawdled_at: Mutex<[Option<SystemTime>; SERVERS]>,
-    turn: AtomicUsize,
+    /// How long each has kept us waiting for data, in all. A query under way counts with its limit.
+    waited: Mutex<[Duration; SERVERS]>,
 }
 
 impl Peers {
     /// The peers of `me`.
     pub fn new(me: ServerId, transport: Arc<dyn Transport>, platform: Platform) -> Self {
-        Self {
-            me,
-            transport,
-            platform,
-            answered_at: Mutex::default(),
-            dawdled_at: Mutex::default(),
-            turn: AtomicUsize::new(me.index()),
-        }
+        Self { me, transport, platform, answered_at: Mutex::default(), waited: Mutex::default() }
     }
 
     /// All six.
@@ -79,17 +68,14 @@ impl Peers {
         self.all().filter(|peer| answered_at[peer.index()].is_some_and(lately)).collect()
     }
 
-    /// All six: the prompt, then the slow, then the silent. Each call starts with another, to spread the load.
+    /// All six, the reachable ones first, and of those the one that has cost us the least time. That
+    /// spreads the load, and at whatever pace a liar answers, it costs little more than an honest peer.
     pub fn in_turn(&self) -> Vec<ServerId> {
-        let mut order = self.reachable();
-        let first = self.turn.fetch_add(1, Ordering::Relaxed) % order.len().max(1);
-        order.rotate_left(first);
-        let dawdled_at = *self.dawdled_at.lock();
-        order.sort_by_key(|peer| {
-            dawdled_at[peer.index()].is_some_and(|then| self.platform.since(then) < GRUDGE)
-        });
-        let silent: Vec<_> = self.all().filter(|peer| !order.contains(peer)).collect();
-        [order, silent].concat()
+        let (reachable, waited) = (self.reachable(), *self.waited.lock());
+        let mut order: Vec<_> = self.all().collect();
+        order.rotate_left(self.me.index() % (SERVERS - 1));
+        order.sort_by_key(|peer| (!reachable.contains(peer), waited[peer.index()]));
+        order
     }
 
     /// Sends `gossip` to each of `to`.
@@ -100,6 +86,18 @@ impl Peers {
         }
     }
 
+    /// [`Self::ask`] for data that others have too, which counts toward the order of [`Self::in_turn`].
+    pub async fn fetch<T: DeserializeOwned>(
+        &self,
+        peer: ServerId,
+        query: &Query,
+        limit: Duration,
+    ) -> Option<T> {
+        self.waited.lock()[peer.index()] += limit;
+        let _wait = Wait { peers: self, peer, limit, began: self.platform.now() };
+        self.ask(peer, query, limit).await
+    }
+
     /// Asks one peer. Silence and nonsense both give `None`.
     pub async fn ask<T: DeserializeOwned>(
         &self,
@@ -107,13 +105,23 @@ impl Peers {
         query: &Query,
         limit: Duration,
     ) -> Option<T> {
-        let asked_at = self.platform.now();
-        let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await;
-        if self.platform.since(asked_at) > limit / 4 {
-            self.dawdled_at.lock()[peer.index()] = Some(self.platform.now());
-        }
-        let answer = answer??;
+        let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
         self.answered_at.lock()[peer.index()] = Some(self.platform.now());
         decode(&answer).ok()
+    }
+}
+
+/// Gives back the unused part of a query's limit, whether the query ends or is dropped.
+struct Wait<'a> {
+    peers: &'a Peers,
+    peer: ServerId,
+    limit: Duration,
+    began: SystemTime,
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        let unused = self.limit.saturating_sub(self.peers.platform.since(self.began));
+        self.peers.waited.lock()[self.peer.index()] -= unused;
     }
 }

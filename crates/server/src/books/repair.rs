@@ -118,7 +118,7 @@ impl Books {
             }
             let query = Query::Books { keys: wanted.iter().map(|pieces| pieces.key).collect(), contents };
             let copies: Vec<Option<Copy>> =
-                self.core.peers.ask(peer, &query, patience).await.unwrap_or_default();
+                self.core.peers.fetch(peer, &query, patience).await.unwrap_or_default();
             for (pieces, copy) in wanted.into_iter().zip(copies) {
                 if let Some(copy) = copy {
                     self.add(pieces, copy);

@@ -81,7 +81,9 @@ impl FromStr for Lie {
 
     fn from_str(name: &str) -> Result<Self, String> {
         let found = Self::ALL.into_iter().find(|&(_, known)| known == name);
-        found.map(|(lie, _)| lie).ok_or_else(|| format!("the lies are {}", Self::ALL.map(|it| it.1).join(", ")))
+        found
+            .map(|(lie, _)| lie)
+            .ok_or_else(|| format!("the lies are {}", Self::ALL.map(|it| it.1).join(", ")))
     }
 }
 

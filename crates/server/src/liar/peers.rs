@@ -128,7 +128,9 @@ fn false_report(peer: ServerId, report: Vec<u8>) -> Vec<u8> {
         return node.core.log.false_report(peer);
     }
     match as_a(Lie::Replayer) {
-        Some(node) if node.core.log.height() > 0 => FIRST_REPORTS.lock().entry(peer).or_insert(report).clone(),
+        Some(node) if node.core.log.height() > 0 => {
+            FIRST_REPORTS.lock().entry(peer).or_insert(report).clone()
+        }
         _ => report,
     }
 }

@@ -52,7 +52,9 @@ impl Host for LyingHost {
             Vote::Checkpoint { .. } | Vote::Finish(_) if as_a(Lie::Sandbagger).is_some() => {
                 return *HELD_BACK.lock() = Some(entry);
             }
-            Vote::Checkpoint { stragglers, .. } if as_a(Lie::Framer).is_some() => *stragglers = honest(&self.0),
+            Vote::Checkpoint { stragglers, .. } if as_a(Lie::Framer).is_some() => {
+                *stragglers = honest(&self.0)
+            }
             // A liar leaves it to the honest to notice.
             Vote::Complain(complaint) if complaint.fault != Fault::Restarted && is_spoiling() => return,
             _ => {}
@@ -70,7 +72,9 @@ impl Host for LyingHost {
 }
 
 fn is_spoiling() -> bool {
-    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper, Lie::Sandbagger].into_iter().any(|lie| as_a(lie).is_some())
+    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper, Lie::Sandbagger]
+        .into_iter()
+        .any(|lie| as_a(lie).is_some())
 }
 
 /// Both liars forge alike.
@@ -180,7 +184,8 @@ fn make_false_motions(node: &Node) {
 /// Calls for as long as a run is in progress.
 fn jam(node: &Node, peer: ServerId) {
     let mut open = VecDeque::new();
-    let address = node.core.charter.operator(peer).run_address.to_socket_addrs().ok().and_then(|mut it| it.next());
+    let address =
+        node.core.charter.operator(peer).run_address.to_socket_addrs().ok().and_then(|mut it| it.next());
     loop {
         let call = address.filter(|_| active(node).is_some()).map(|address| call(node.core.me, address));
         match call {

@@ -189,7 +189,7 @@ impl Log {
     async fn fetch(&self, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
         let query = peers::Query::Log(Query::Blocks { newest, above_view });
         for peer in self.peers.in_turn() {
-            let answer: Vec<Bytes> = self.peers.ask(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
+            let answer: Vec<Bytes> = self.peers.fetch(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
             let mut wanted = newest;
             let linked = answer.into_iter().map_while(|bytes| {
                 let block =

@@ -62,7 +62,10 @@ impl Twins {
 impl Log {
     /// A certificate for a view far ahead, which takes a full verification to refute.
     pub fn false_certificate(&self) -> Option<Gossip> {
-        Some(Gossip::Consensus(Channel::Certificates, Certificate::Finalization(self.false_finality()?).encode()))
+        Some(Gossip::Consensus(
+            Channel::Certificates,
+            Certificate::Finalization(self.false_finality()?).encode(),
+        ))
     }
 
     /// That certificate, somebody else's vote, and two snapshots of nothing. Both liars list the same.
@@ -75,7 +78,11 @@ impl Log {
         };
         let snapshots = [u64::MAX - 1, u64::MAX].map(snapshot).into();
         let other = self.peers.all().find(|&other| other != peer).and_then(|it| self.report_to(it).your_vote);
-        encode(&Report { certificate: self.false_finality().map(|it| it.encode()), your_vote: other, snapshots })
+        encode(&Report {
+            certificate: self.false_finality().map(|it| it.encode()),
+            your_vote: other,
+            snapshots,
+        })
     }
 
     fn false_finality(&self) -> Option<Finalization> {

@@ -127,7 +127,7 @@ impl Log {
     async fn fetch_chunk(&self, view: u64, digest: Digest) -> Option<Bytes> {
         let query = peers::Query::Log(Query::Chunk { view, digest });
         for peer in self.peers.in_turn() {
-            let chunk = self.peers.ask::<Option<Bytes>>(peer, &query, CHUNK_LIMIT).await.flatten();
+            let chunk = self.peers.fetch::<Option<Bytes>>(peer, &query, CHUNK_LIMIT).await.flatten();
             if let Some(chunk) = chunk.filter(|chunk| Digest::of_bytes(chunk) == digest) {
                 return Some(chunk);
             }
