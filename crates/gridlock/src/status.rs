@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use gridlock_charter::{Charter, Health, QUORUM, RunStatus, ServerId, Status};
+use gridlock_charter::{Charter, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
 use gridlock_firm::{Client, Trouble};
 use serde_json::json;
 
@@ -82,8 +82,8 @@ fn health(status: &Status) -> String {
     }
 }
 
-/// The cooperative as a whole, by the word of a server in the middle: two liars can claim to be
-/// ahead of everyone, and two honest servers can be behind.
+/// The cooperative as a whole, by the word of three servers: two liars can say anything, and two honest
+/// servers can be behind.
 fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     let mut lines = Vec::new();
     if serving < QUORUM {
@@ -95,7 +95,13 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     }
     let run_of = |status: &Status| status.run.as_ref().map(|run| (run.run, (run.progress * 1e6) as u64));
     statuses.sort_by_key(|status| (status.open_run, status.published, run_of(status)));
-    let Some(status) = statuses.get(statuses.len() / 2) else { return lines };
+    let is_confirmed =
+        |status: &&&Status| statuses.iter().filter(|other| agree(status, other)).count() >= WITNESSES;
+    let confirmed: Vec<_> = statuses.iter().filter(is_confirmed).collect();
+    let Some(status) = confirmed.get(confirmed.len() / 2) else {
+        lines.push("No three servers say the same of the runs just now. Ask again, or see --json.".into());
+        return lines;
+    };
 
     if let Some(run) = &status.run {
         lines.extend(describe_run(run, status.published >= Some(run.run)));
@@ -106,6 +112,15 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
         lines.push(format!("Run {open} is open, has {} books, and closes {closes}.", status.books));
     }
     lines
+}
+
+/// Whether both tell the same of what the log has decided.
+fn agree(one: &Status, other: &Status) -> bool {
+    fn decided(status: &Status) -> impl PartialEq {
+        let run = status.run.as_ref().map(|run| (run.run, &run.committee, &run.strikes, run.segments_redone));
+        (status.open_run, status.next_cutoff, status.published, run)
+    }
+    decided(one) == decided(other)
 }
 
 fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
@@ -127,4 +142,26 @@ fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
 /// A server's words may hold anything, and must not drive the terminal.
 fn printable(text: &str) -> String {
     text.replace(char::is_control, " ")
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_charter::RunId;
+
+    use super::*;
+
+    #[test]
+    fn two_liars_cannot_choose_the_strikes_that_operators_see() {
+        let saying = |strike: &str| {
+            let run = RunStatus { strikes: vec![strike.into()], ..RunStatus::new(RunId::FIRST) };
+            Status { run: Some(run), ..Status::default() }
+        };
+        let (truth, lie) = (saying("the truth"), saying("a lie"));
+        for first_liar in 0..6 {
+            let mut statuses = vec![&truth; 7];
+            statuses[first_liar..][..2].fill(&lie);
+            assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
+        }
+        assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));
+    }
 }
