@@ -44,7 +44,11 @@ impl Firm {
 
     /// Its invoices with a few bits flipped: unsorted, too large, or owed to nobody.
     fn junk(&self) -> Vec<u8> {
-        self.book.bytes.iter().map(|byte| byte ^ if fastrand::u8(..16) == 0 { fastrand::u8(..) } else { 0 }).collect()
+        self.book
+            .bytes
+            .iter()
+            .map(|byte| byte ^ if fastrand::u8(..16) == 0 { fastrand::u8(..) } else { 0 })
+            .collect()
     }
 }
 
@@ -69,8 +73,12 @@ impl Firms {
 
     pub fn members(&self, charter: &Charter) -> Vec<Member> {
         let max_slots = charter.limits().max_book_slots;
-        let member =
-            |firm: &Firm| Member { id: firm.id.clone(), key: firm.owner.key.public(), generation: 0, max_slots };
+        let member = |firm: &Firm| Member {
+            id: firm.id.clone(),
+            key: firm.owner.key.public(),
+            generation: 0,
+            max_slots,
+        };
         self.honest.iter().chain(&self.hostile).map(member).collect()
     }
 
@@ -121,7 +129,7 @@ impl Firms {
         let mut firms: Vec<_> =
             self.honest.iter_mut().chain(&mut self.hostile).filter(|firm| firm.saved.is_some()).collect();
         firms.sort_by_key(|firm| firm.owner.tag);
-        let (mut job, mut input) = (Job { firms: Vec::new(), mode: Mode::Fixed, audited: false }, Vec::new());
+        let (mut job, mut input) = (Job { firms: Vec::new(), mode: Mode::Fixed, audited: true }, Vec::new());
         for firm in &firms {
             let (book, shape) = (firm.saved.as_ref().unwrap(), firm.book.shape);
             input.extend(book.unseal().slots);

@@ -11,10 +11,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use gridlock_charter::{Health, RunStatus};
+use gridlock_promises::record::{Load, Recording};
+use gridlock_promises::{check, history};
 use gridlock_server::ServerDir;
 use gridlock_server::liar::Lie;
 
-use self::trial::Trial;
+use self::trial::{Trial, corrupt_cluster};
 
 /// Only there to turn a hang into a failure. Twenty committees that drip take ten minutes.
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -60,7 +62,8 @@ async fn forgers_who_poison_recovery_and_snoop() {
     night_and_recovery(&mut trial).await;
 
     // Between them they have been handed 20 of a book's 21 seeds, and never the last.
-    let loot = trial.liars.map(|liar| fs::read_to_string(trial.cluster.server_dir(liar).join("log")).unwrap());
+    let loot =
+        trial.liars.map(|liar| fs::read_to_string(trial.cluster.server_dir(liar).join("log")).unwrap());
     for firm in &trial.firms.honest {
         let book = firm.saved.as_ref().unwrap();
         let seeds = trial.honest.iter().map(|&server| book.deposit(server).seeds).collect::<Vec<_>>();
@@ -159,4 +162,30 @@ async fn random_mixes() {
         let lies = [(); 2].map(|()| random.choose_multiple(Lie::ALL.map(|(_, name)| name), 3).join(","));
         Trial::with([(liars[0], &lies[0]), (liars[1], &lies[1])]).await.night().await;
     }
+}
+
+/// Two nights of the independent recorder's firms, judged by its checker.
+async fn keep_the_promises(plots: [(usize, &str); 2]) {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, liars) = corrupt_cluster(dir.path(), plots);
+    let (load, path) =
+        (Load { nights: 2, patience_s: PATIENCE.as_secs(), ..Load::SMALL }, dir.path().join("history"));
+    let recording = Recording::start(cluster.operators(), &load, &liars, &path).await.unwrap();
+    let played = recording.play(Duration::from_secs(2)).await;
+    let verdict = check::check(&history::read(&path).unwrap()).unwrap();
+    println!("{plots:?}: {verdict}");
+    assert!(verdict.violations.is_empty() && played.is_ok(), "{played:?}{}", cluster.last_words(8));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "part of the long campaign"]
+async fn promises_hold_against_forgers() {
+    let lies = "forger,false-receipts,equivocator,poisoner,replayer";
+    keep_the_promises([(2, lies), (5, lies)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "part of the long campaign"]
+async fn promises_hold_against_spoilers() {
+    keep_the_promises([(6, "wrong-shares,censor,false-receipts"), (7, "two-faced,framer,censor")]).await;
 }

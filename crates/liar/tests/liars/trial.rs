@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use gridlock_charter::{
@@ -36,6 +37,25 @@ pub struct Trial {
     _dir: TempDir,
 }
 
+/// Starts seven servers. Each plot is the number of a liar, and its lies.
+pub fn corrupt_cluster(dir: &Path, plots: [(usize, &str); 2]) -> (Cluster, [ServerId; 2]) {
+    let founding = Founding {
+        audited: true,
+        limits: Limits { max_books_a_run: 10_000, ..Limits::default() },
+        settings: Settings { threads: Some(2), segment_ms: Some(200), ..Settings::default() },
+        ..Founding::default()
+    };
+    Cluster::found(dir, &founding).unwrap();
+    let cluster = Cluster::open(env!("CARGO_BIN_EXE_liar").as_ref(), dir, Lifetime::WithUs).unwrap();
+    let liars = plots.map(|(number, _)| ServerId::ALL[number - 1]);
+    for (place, (_, lies)) in plots.into_iter().enumerate() {
+        let plot = format!("--lies {lies} --accomplice {}", liars[1 - place]);
+        fs::write(cluster.server_dir(liars[place]).join(PLOT_FILE), plot).unwrap();
+    }
+    cluster.start_all().unwrap();
+    (cluster, liars)
+}
+
 impl Trial {
     /// Servers 1 and 4 tell the same lies. The first deals most seeds, and the other is in the middle.
     pub async fn of(lies: &str) -> Self {
@@ -45,19 +65,7 @@ impl Trial {
     /// Starts a cooperative, and has all its firms send their books.
     pub async fn with(plots: [(usize, &str); 2]) -> Self {
         let dir = TempDir::new().unwrap();
-        let founding = Founding {
-            limits: Limits { max_books_a_run: 10_000, ..Limits::default() },
-            settings: Settings { threads: Some(2), segment_ms: Some(200), ..Settings::default() },
-            ..Founding::default()
-        };
-        Cluster::found(dir.path(), &founding).unwrap();
-        let cluster = Cluster::open(env!("CARGO_BIN_EXE_liar").as_ref(), dir.path(), Lifetime::WithUs).unwrap();
-        let liars = plots.map(|(number, _)| ServerId::ALL[number - 1]);
-        for (place, (_, lies)) in plots.into_iter().enumerate() {
-            let plot = format!("--lies {lies} --accomplice {}", liars[1 - place]);
-            fs::write(cluster.server_dir(liars[place]).join(PLOT_FILE), plot).unwrap();
-        }
-        cluster.start_all().unwrap();
+        let (cluster, liars) = corrupt_cluster(dir.path(), plots);
         let options = Options { patience: PATIENCE, ..Options::default() };
         let mut trial = Self {
             client: Client::with_options(cluster.operators().charter().clone(), options),
@@ -94,7 +102,8 @@ impl Trial {
         self.cluster.pause(self.honest[4]);
         self.cluster.operators().close(&self.client, self.run, ScheduleMode::Fixed).await.unwrap();
         let has_begun = |run: &RunStatus| {
-            run.run == self.run && (!run.committee.is_empty() || run.segments_redone > 0 || run.progress > 0.0)
+            run.run == self.run
+                && (!run.committee.is_empty() || run.segments_redone > 0 || run.progress > 0.0)
         };
         self.until(self.honest[3], |status| status.run.as_ref().is_some_and(has_begun)).await;
         self.cluster.resume(self.honest[4]);
@@ -134,7 +143,8 @@ impl Trial {
     /// This one server holds every firm's book of the run, and gives each its statement.
     pub async fn check_alone(&self, server: ServerId) {
         for (owner, book, _) in self.expected.values() {
-            let Response::Statement(bundle) = self.ask(server, owner, Question::Statement(owner.tag, self.run)).await
+            let Response::Statement(bundle) =
+                self.ask(server, owner, Question::Statement(owner.tag, self.run)).await
             else {
                 panic!("server {server} gave no statement")
             };
@@ -167,7 +177,11 @@ impl Trial {
     pub async fn until(&self, server: ServerId, test: impl Fn(&Status) -> bool) {
         let began = Instant::now();
         while !self.status(server).await.is_some_and(|status| test(&status)) {
-            assert!(began.elapsed() < PATIENCE, "server {server} is stuck at {:#?}", self.status(server).await);
+            assert!(
+                began.elapsed() < PATIENCE,
+                "server {server} is stuck at {:#?}",
+                self.status(server).await
+            );
             sleep(POLL).await;
         }
     }
