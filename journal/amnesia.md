@@ -16,8 +16,8 @@ The proof is our own signature. Before anything about a view leaves a server, it
 keep the last vote that they saw from it, and show it at every start. No mark, or a vote beyond the mark, means an empty or
 old disk. A power cut cannot cause that, since the mark is written first, and a liar cannot forge it.
 
-We considered reserving views in blocks, to save that sync. But a rollback within the block would go unseen, and the sync
-did not show in the 72 ms that a receipt takes.
+We considered reserving views in blocks, to save that sync. But a rollback within the block would go unseen, and with
+the sync a receipt takes only 72 ms.
 
 Such a server follows the log, and submits a readmission with a fresh nonce. The view that commits it cannot have ended
 before the server went down, so all forgotten votes are for that view or earlier ones. It then votes only in later ones.

@@ -49,3 +49,6 @@ which would hide it.
 3. **A server with an old disk voted twice** (seed 405 at b6f25b5). The log was stalled, so its peers had no vote on record that
    its old disk did not know. We had known of that gap and thought it remote. Starts are now counted on the peers' disks: see
    `amnesia.md`. The fix changes what every seed does, so the case is kept as a fixed scenario, which failed before it.
+4. **The log stopped for good** (seed 957 at 7505d97). A recovering server announced itself whole a moment before its disk said
+   that it may vote, a gap that the last fix had widened. It crashed in that gap, two others then lost their disks, as they
+   were entitled to, and three servers waited to be readmitted by four. A server now serves only once it may vote.

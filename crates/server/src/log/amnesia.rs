@@ -11,7 +11,7 @@
 //! only in later ones.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,8 +68,7 @@ impl Log {
                 report.snapshots.truncate(snapshot::KEPT);
                 self.reports.update(|reports| reports[peer.index()] = Some(report));
             }
-            let is_settled =
-                self.may_vote.load(Ordering::Relaxed) && *self.standing.read() == Standing::Readmitted;
+            let is_settled = *self.may_vote.read() && *self.standing.read() == Standing::Readmitted;
             self.platform.sleep(if is_settled { PROBE_EVERY } else { PROBE_EVERY_WHILE_STARTING }).await;
         }
     }
@@ -113,7 +112,7 @@ impl Log {
             self.standing.update(|standing| *standing = Standing::Voting);
             self.register(Start { count: last.count + 1, ..last }).await;
         }
-        self.may_vote.store(true, Ordering::Relaxed);
+        self.may_vote.update(|may_vote| *may_vote = true);
 
         let mut patience = Patience::LEAST;
         loop {

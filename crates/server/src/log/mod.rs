@@ -18,7 +18,7 @@ mod snapshot;
 mod starts;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -169,7 +169,7 @@ pub struct Log {
     reports: Watched<[Option<amnesia::Report>; SERVERS]>,
     starts: Mutex<starts::Starts>,
     /// Whether all checks at the start are over.
-    may_vote: AtomicBool,
+    may_vote: Watched<bool>,
     /// Each peer's last vote, and its view.
     witnessed: Mutex<[Option<(u64, Bytes)>; SERVERS]>,
 }
@@ -210,7 +210,7 @@ impl Log {
             storing_snapshot: tokio::sync::Mutex::default(),
             reports: Watched::default(),
             starts: Mutex::default(),
-            may_vote: AtomicBool::default(),
+            may_vote: Watched::default(),
             witnessed: Mutex::new(witnessed.unwrap_or_default()),
             charter,
             me,
@@ -255,9 +255,11 @@ impl Log {
         ]
     }
 
-    /// Waits until this server has caught up and the log takes its entries.
+    /// Waits until this server has caught up, the log takes its entries, and its disk says that it may
+    /// vote. Without the last, a crash would turn a server that passes for recovered back into a faulty one.
     pub async fn readmitted(&self) {
         self.standing.when(|standing| *standing == Standing::Readmitted).await;
+        self.may_vote.when(|may_vote| *may_vote).await;
     }
 
     /// How many blocks have been applied.

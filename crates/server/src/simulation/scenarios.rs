@@ -141,6 +141,24 @@ fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved()
 }
 
 #[test]
+fn a_recovery_survives_a_crash_at_the_moment_that_it_is_announced() {
+    simulate(10, 0, async |world| {
+        world.start_all();
+        for server in ServerId::ALL.into_iter().take(3) {
+            serving(world, &ServerId::ALL).await;
+            world.crash(server);
+            world.dice.pause(50..60).await;
+            world.restore(server, Image::default()).await;
+            world.start(server);
+            while !world.api(server).is_some_and(|api| api.node.books.is_complete()) {
+                world.dice.pause(1..2).await;
+            }
+            assert!(world.disks(server)[0].lock().records.contains_key(&b"mark"[..]));
+        }
+    });
+}
+
+#[test]
 fn four_servers_pause_and_say_why_and_a_fifth_resumes() {
     simulate(3, 0, async |world| {
         start_with_books(world).await;
