@@ -23,19 +23,18 @@ pub fn bits(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64])
 /// The bytes that a 16-bit index can reach, and three more so that they can be read four at a time.
 pub const WINDOW_BYTES: usize = (1 << 16) + 3;
 
-/// Sets `gathered[i]` to `window[indices[i]]`.
-pub fn bytes(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
-    assert_eq!(gathered.len(), indices.len());
+/// `window[index]` for each index.
+pub fn bytes(window: &[u8; WINDOW_BYTES], indices: &[u16]) -> Vec<u8> {
     #[cfg(target_arch = "x86_64")]
     if Level::current() == Level::Avx512 {
         // SAFETY: the processor has the instructions.
-        return unsafe { x86::bytes_avx512(window, indices, gathered) };
+        return unsafe { x86::bytes_avx512(window, indices) };
     }
-    bytes_one_by_one(window, indices, gathered);
+    bytes_one_by_one(window, indices).collect()
 }
 
-fn bytes_one_by_one(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
-    gathered.iter_mut().zip(indices).for_each(|(byte, &index)| *byte = window[usize::from(index)]);
+fn bytes_one_by_one(window: &[u8; WINDOW_BYTES], indices: &[u16]) -> impl Iterator<Item = u8> {
+    indices.iter().map(|&index| window[usize::from(index)])
 }
 
 /// Hints that `items` will be read soon.
@@ -112,9 +111,9 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512f")]
-    pub fn bytes_avx512(window: &[u8; WINDOW_BYTES], indices: &[u16], gathered: &mut [u8]) {
-        let ((whole, rest), (lines, tail)) = (indices.as_chunks::<64>(), gathered.as_chunks_mut::<64>());
-        for (indices, line) in whole.iter().zip(lines) {
+    pub fn bytes_avx512(window: &[u8; WINDOW_BYTES], indices: &[u16]) -> Vec<u8> {
+        let ((whole, rest), mut gathered) = (indices.as_chunks::<64>(), Vec::with_capacity(indices.len()));
+        for (indices, line) in whole.iter().zip(gathered.spare_capacity_mut().as_chunks_mut::<64>().0) {
             look_ahead(indices);
             for (indices, bytes) in indices.as_chunks::<16>().0.iter().zip(line.as_chunks_mut::<16>().0) {
                 // SAFETY: there are 32 bytes to read and 16 to write, and the window has four bytes
@@ -126,7 +125,10 @@ mod x86 {
                 }
             }
         }
-        bytes_one_by_one(window, rest, tail);
+        // SAFETY: the loop wrote that many bytes.
+        unsafe { gathered.set_len(64 * whole.len()) };
+        gathered.extend(bytes_one_by_one(window, rest));
+        gathered
     }
 
     #[target_feature(enable = "avx2")]
@@ -181,12 +183,9 @@ mod tests {
     #[test]
     fn gathered_bytes_agree_with_the_portable_twin() {
         let window = std::array::from_fn(|i| (i % 251) as u8);
-        for len in [0, 1, 64, 100, 1 << 16] {
+        for len in [0_usize, 1, 64, 100, 1 << 16] {
             let indices: Vec<u16> = (0..len).map(|i| (i * 40_503 + 65_535) as u16).collect();
-            let (mut gathered, mut expected) = (vec![1; len], vec![2; len]);
-            bytes(&window, &indices, &mut gathered);
-            bytes_one_by_one(&window, &indices, &mut expected);
-            assert_eq!(gathered, expected);
+            assert!(bytes(&window, &indices).into_iter().eq(bytes_one_by_one(&window, &indices)));
         }
     }
 }

@@ -15,6 +15,11 @@ pub fn sum(a: &[u64], b: &[u64]) -> Vec<u64> {
     Level::current().run(Sum(a, b))
 }
 
+/// Fills `pairs` with the inputs of a cipher in counter mode: `[first, nonce]`, `[first + 1, nonce]`, …
+pub fn count(pairs: &mut [[u8; 16]], first: u64, nonce: u64) {
+    Level::current().run(Count(pairs, first, nonce));
+}
+
 /// `target = matrix · source`.
 ///
 /// # Panics
@@ -62,6 +67,22 @@ impl Kernel for Sum<'_> {
         // SAFETY: the loop wrote that many words.
         unsafe { sum.set_len(len) };
         sum
+    }
+}
+
+struct Count<'a>(&'a mut [[u8; 16]], u64, u64);
+
+impl Kernel for Count<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self(pairs, mut counter, nonce) = self;
+        for pair in pairs {
+            pair[..8].copy_from_slice(&counter.to_le_bytes());
+            pair[8..].copy_from_slice(&nonce.to_le_bytes());
+            counter = counter.wrapping_add(1);
+        }
     }
 }
 

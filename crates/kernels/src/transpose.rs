@@ -3,18 +3,15 @@
 //! Gates want one plane for each bit of a number; a permutation wants each number in one piece.
 //! Bit `j` of `rows[i]` is bit `i % 64` of word `i / 64` of plane `j`.
 //!
-//! Both directions go through bytes: eight planes make one byte of each row. Only that step needs
-//! special instructions. Widening bytes to rows is left to the compiler.
+//! Both directions go through bytes: eight planes make one byte of each row. Wider rows are
+//! then put together from up to eight such bytes.
 
 use std::fmt::Debug;
-use std::ops::{BitOrAssign, BitXor, BitXorAssign};
 
 use crate::gather::prefetch_line;
 
 /// An unsigned integer that holds one row of a table.
-pub trait Row:
-    Copy + Default + Eq + Debug + Send + Sync + BitOrAssign + BitXor<Output = Self> + BitXorAssign + 'static
-{
+pub trait Row: Copy + Default + Eq + Debug + Send + Sync + 'static {
     /// The number of planes that it can hold.
     const BITS: usize;
 
@@ -53,6 +50,8 @@ const AHEAD_WORDS: usize = 4 * TILE_WORDS;
 type Words = [[u64; TILE_WORDS]; 8];
 /// The same bits as one byte for each row.
 type Bytes = [[u8; 64]; TILE_WORDS];
+/// The first byte of each of 64 rows, then the second, and so on.
+type Slices = [[u8; 64]; 8];
 
 /// Overwrites `rows` with the bits of `planes`. Bits that have no plane become zero.
 ///
@@ -68,7 +67,7 @@ pub fn to_rows<T: Row>(planes: &[&[u64]], rows: &mut [T]) {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::to_rows_avx2(planes, rows) };
     }
-    to_rows_with(planes, rows, portable::spread);
+    to_rows_with(planes, rows, portable::spread, portable::join);
 }
 
 /// Overwrites the first `rows.len().div_ceil(64)` words of each plane with the bits of `rows`.
@@ -86,17 +85,20 @@ pub fn to_planes<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::to_planes_avx2(rows, planes) };
     }
-    to_planes_with(rows, planes, portable::collect);
+    to_planes_with(rows, planes, portable::slice, portable::collect);
 }
 
 #[inline(always)]
-fn to_rows_with<T: Row>(planes: &[&[u64]], rows: &mut [T], spread: impl Fn(&Words) -> Bytes) {
-    if planes.is_empty() {
-        rows.fill(T::default());
-    }
+fn to_rows_with<T: Row>(
+    planes: &[&[u64]],
+    rows: &mut [T],
+    spread: impl Fn(&Words) -> Bytes,
+    join: impl Fn(&Slices) -> [u64; 64],
+) {
+    let mut groups: [Bytes; 8] = [[[0; 64]; TILE_WORDS]; 8];
     for (tile, rows) in rows.chunks_mut(64 * TILE_WORDS).enumerate() {
         let (start, count) = (tile * TILE_WORDS, rows.len().div_ceil(64));
-        for (byte, planes) in planes.chunks(8).enumerate() {
+        for (bytes, planes) in groups.iter_mut().zip(planes.chunks(8)) {
             let mut words = [[0; TILE_WORDS]; 8];
             for (words, plane) in words.iter_mut().zip(planes) {
                 prefetch_line(plane.as_ptr().wrapping_add(start + AHEAD_WORDS));
@@ -105,30 +107,49 @@ fn to_rows_with<T: Row>(planes: &[&[u64]], rows: &mut [T], spread: impl Fn(&Word
                     None => words[..count].copy_from_slice(&plane[start..][..count]),
                 }
             }
-            let bytes = spread(&words);
-            let pairs = rows.iter_mut().zip(bytes.as_flattened());
-            if byte == 0 {
-                pairs.for_each(|(row, &value)| *row = T::truncate(value.into()));
-            } else {
-                pairs.for_each(|(row, &value)| *row |= T::truncate(u64::from(value) << (8 * byte)));
+            *bytes = spread(&words);
+        }
+        if T::BITS == 8 || planes.len() <= 8 {
+            let pairs = rows.iter_mut().zip(groups[0].as_flattened());
+            pairs.for_each(|(row, &value)| *row = T::truncate(value.into()));
+            continue;
+        }
+        for (at, rows) in rows.chunks_mut(64).enumerate() {
+            let values = join(&std::array::from_fn(|byte| groups[byte][at]));
+            match rows.first_chunk_mut::<64>() {
+                Some(rows) => (0..64).for_each(|i| rows[i] = T::truncate(values[i])),
+                None => rows.iter_mut().zip(values).for_each(|(row, value)| *row = T::truncate(value)),
             }
         }
     }
 }
 
 #[inline(always)]
-fn to_planes_with<T: Row>(rows: &[T], planes: &mut [&mut [u64]], collect: impl Fn(&Bytes) -> Words) {
-    let mut bytes = [[0; 64]; TILE_WORDS];
+fn to_planes_with<T: Row>(
+    rows: &[T],
+    planes: &mut [&mut [u64]],
+    slice: impl Fn(&[u64; 64]) -> Slices,
+    collect: impl Fn(&Bytes) -> Words,
+) {
+    let mut groups: [Bytes; 8] = [[[0; 64]; TILE_WORDS]; 8];
     for (tile, rows) in rows.chunks(64 * TILE_WORDS).enumerate() {
         let (start, count) = (tile * TILE_WORDS, rows.len().div_ceil(64));
-        if rows.len() < 64 * TILE_WORDS {
-            bytes = [[0; 64]; TILE_WORDS];
-        }
-        for (byte, planes) in planes.chunks_mut(8).enumerate() {
-            for (value, row) in bytes.as_flattened_mut().iter_mut().zip(rows) {
-                *value = (row.widen() >> (8 * byte)) as u8;
+        if T::BITS == 8 || planes.len() <= 8 {
+            let bytes = groups[0].as_flattened_mut();
+            bytes.iter_mut().zip(rows).for_each(|(byte, row)| *byte = row.widen() as u8);
+            bytes[rows.len()..].fill(0);
+        } else {
+            for (at, rows) in rows.chunks(64).enumerate() {
+                let values = match rows.first_chunk::<64>() {
+                    Some(rows) => std::array::from_fn(|i| rows[i].widen()),
+                    None => std::array::from_fn(|i| rows.get(i).map_or(0, |row| row.widen())),
+                };
+                groups.iter_mut().zip(slice(&values)).for_each(|(bytes, slice)| bytes[at] = slice);
             }
-            for (plane, words) in planes.iter_mut().zip(&collect(&bytes)) {
+        }
+        for (bytes, planes) in groups.iter().zip(planes.chunks_mut(8)) {
+            for (plane, words) in planes.iter_mut().zip(&collect(bytes)) {
+                prefetch_line(plane.as_ptr().wrapping_add(start + AHEAD_WORDS));
                 match plane[start..][..count].first_chunk_mut() {
                     Some(tile) => *tile = *words,
                     None => plane[start..][..count].copy_from_slice(&words[..count]),
@@ -138,28 +159,10 @@ fn to_planes_with<T: Row>(rows: &[T], planes: &mut [&mut [u64]], collect: impl F
     }
 }
 
-/// Spreads a tile with a function that turns one word of each plane into 64 bytes.
-#[inline(always)]
-fn spread_words(words: &Words, spread: impl Fn([u64; 8]) -> [u8; 64]) -> Bytes {
-    let mut bytes = [[0; 64]; TILE_WORDS];
-    for (at, bytes) in bytes.iter_mut().enumerate() {
-        *bytes = spread(std::array::from_fn(|bit| words[bit][at]));
-    }
-    bytes
-}
-
-/// The inverse of [`spread_words`].
-#[inline(always)]
-fn collect_words(bytes: &Bytes, collect: impl Fn(&[u8; 64]) -> [u64; 8]) -> Words {
-    let mut words = [[0; TILE_WORDS]; 8];
-    for (at, bytes) in bytes.iter().enumerate() {
-        words.iter_mut().zip(collect(bytes)).for_each(|(words, word)| words[at] = word);
-    }
-    words
-}
-
 mod portable {
-    use super::{Bytes, Words, collect_words, spread_words};
+    use std::array::from_fn;
+
+    use super::{Bytes, Slices, Words};
 
     /// Transposes the 8 x 8 matrix of bits whose rows are the bytes of `word`.
     fn flip(mut word: u64) -> u64 {
@@ -171,11 +174,20 @@ mod portable {
     }
 
     pub fn spread(words: &Words) -> Bytes {
-        spread_words(words, spread_word)
+        from_fn(|at| spread_word(from_fn(|bit| words[bit][at])))
     }
 
     pub fn collect(bytes: &Bytes) -> Words {
-        collect_words(bytes, collect_word)
+        let words = bytes.each_ref().map(collect_word);
+        from_fn(|bit| from_fn(|at| words[at][bit]))
+    }
+
+    pub fn join(slices: &Slices) -> [u64; 64] {
+        from_fn(|row| u64::from_le_bytes(from_fn(|byte| slices[byte][row])))
+    }
+
+    pub fn slice(rows: &[u64; 64]) -> Slices {
+        from_fn(|byte| from_fn(|row| rows[row].to_le_bytes()[byte]))
     }
 
     fn spread_word(words: [u64; 8]) -> [u8; 64] {
@@ -188,17 +200,17 @@ mod portable {
 
     fn collect_word(bytes: &[u8; 64]) -> [u64; 8] {
         let eights = bytes.as_chunks().0;
-        let flipped: [_; 8] = std::array::from_fn(|at| flip(u64::from_le_bytes(eights[at])).to_le_bytes());
-        std::array::from_fn(|bit| u64::from_le_bytes(flipped.map(|eight| eight[bit])))
+        let flipped: [_; 8] = from_fn(|at| flip(u64::from_le_bytes(eights[at])).to_le_bytes());
+        from_fn(|bit| u64::from_le_bytes(flipped.map(|eight| eight[bit])))
     }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
-    use std::mem::transmute;
+    use std::mem::transmute_copy;
 
-    use super::{Bytes, Row, Words, collect_words, spread_words, to_planes_with, to_rows_with};
+    use super::{Bytes, Row, Slices, Words, to_planes_with, to_rows_with};
     use crate::simd::Level;
 
     pub fn has_avx512() -> bool {
@@ -211,33 +223,51 @@ mod x86 {
         Level::current() >= Level::Avx2
     }
 
+    /// 512 bytes, any pattern of which is valid.
+    trait Tile: Copy {
+        #[inline(always)]
+        fn cast<U: Tile>(&self) -> U {
+            const { assert!(size_of::<Self>() == size_of::<U>()) };
+            // SAFETY: both types are 512 plain bytes.
+            unsafe { transmute_copy(self) }
+        }
+    }
+    impl Tile for Words {}
+    impl Tile for Bytes {}
+    impl Tile for [u64; 64] {}
+    impl Tile for Wide {}
+    impl Tile for [[__m256i; 2]; 8] {}
+    impl Tile for [[[__m128i; 8]; 2]; 2] {}
+
+    type Wide = [__m512i; 8];
+
     // A tile is transposed in three steps: its 8 x 8 words, then the 8 x 8 bytes of each vector, then
-    // the 8 x 8 bits of each word. Going back takes the same steps in the opposite order.
+    // the 8 x 8 bits of each word. Bytes are joined into rows by the first two alone. Going back takes
+    // the same steps in the opposite order.
 
     #[target_feature(enable = "avx512vbmi,gfni")]
     pub fn to_rows_avx512<T: Row>(planes: &[&[u64]], rows: &mut [T]) {
-        to_rows_with(planes, rows, |words| {
-            // SAFETY: both types are 512 plain bytes.
-            let mut vectors = flip_words(unsafe { transmute::<Words, [__m512i; 8]>(*words) });
-            for vector in &mut vectors {
-                *vector = flip_bits(flip_bytes(*vector));
-            }
-            // SAFETY: as above.
-            unsafe { transmute::<[__m512i; 8], Bytes>(vectors) }
-        });
+        let spread =
+            |words: &Words| each(flip_words(words.cast()), |vector| flip_bits(flip_bytes(vector))).cast();
+        let join = |slices: &Slices| each(flip_words(slices.cast()), |vector| flip_bytes(vector)).cast();
+        to_rows_with(planes, rows, spread, join);
     }
 
     #[target_feature(enable = "avx512vbmi,gfni")]
     pub fn to_planes_avx512<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
-        to_planes_with(rows, planes, |bytes| {
-            // SAFETY: both types are 512 plain bytes.
-            let mut vectors = unsafe { transmute::<Bytes, [__m512i; 8]>(*bytes) };
-            for vector in &mut vectors {
-                *vector = flip_bytes(flip_bits(*vector));
-            }
-            // SAFETY: as above.
-            unsafe { transmute::<[__m512i; 8], Words>(flip_words(vectors)) }
-        });
+        let slice = |rows: &[u64; 64]| flip_words(each(rows.cast(), |vector| flip_bytes(vector))).cast();
+        let collect =
+            |bytes: &Bytes| flip_words(each(bytes.cast(), |vector| flip_bytes(flip_bits(vector)))).cast();
+        to_planes_with(rows, planes, slice, collect);
+    }
+
+    /// `map`, which would not be inlined.
+    #[inline(always)]
+    fn each(mut vectors: Wide, change: impl Fn(__m512i) -> __m512i) -> Wide {
+        for vector in &mut vectors {
+            *vector = change(*vector);
+        }
+        vectors
     }
 
     /// Three perfect shuffles of 64 words.
@@ -273,43 +303,82 @@ mod x86 {
         _mm512_gf2p8affine_epi64_epi8::<0>(units, _mm512_shuffle_epi8(vector, upside_down))
     }
 
-    /// Copies each byte of a word to eight lanes, each of which tests its own bit.
+    // With AVX2, bits are first swapped among eight vectors, so that each has every eighth row. What
+    // is left is to interleave their bytes, which is also how bytes are joined into rows.
+
     #[target_feature(enable = "avx2")]
     pub fn to_rows_avx2<T: Row>(planes: &[&[u64]], rows: &mut [T]) {
-        let eight = 0x0101_0101_0101_0101;
-        let copies = [0, 4]
-            .map(|at| _mm256_setr_epi64x(at * eight, (at + 1) * eight, (at + 2) * eight, (at + 3) * eight));
-        let own_bit = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64 as i64);
-        let spread = |words: [u64; 8]| {
-            let mut halves = [_mm256_setzero_si256(); 2];
-            for word in words.into_iter().rev() {
-                for (half, copies) in halves.iter_mut().zip(copies) {
-                    let copied = _mm256_shuffle_epi8(_mm256_set1_epi64x(word as i64), copies);
-                    let minus_bit = _mm256_cmpeq_epi8(_mm256_and_si256(copied, own_bit), own_bit);
-                    *half = _mm256_sub_epi8(_mm256_add_epi8(*half, *half), minus_bit);
-                }
-            }
-            // SAFETY: both types are 64 plain bytes.
-            unsafe { transmute::<[__m256i; 2], [u8; 64]>(halves) }
-        };
-        to_rows_with(planes, rows, |words| spread_words(words, spread));
+        let spread = |words: &Words| interleave(words.cast(), |vectors| swap_bits(vectors)).cast();
+        to_rows_with(planes, rows, spread, |slices| interleave(slices.cast(), |vectors| vectors).cast());
     }
 
-    /// Reads off the top bit of every byte, and doubles the bytes to bring up the next.
     #[target_feature(enable = "avx2")]
     pub fn to_planes_avx2<T: Row>(rows: &[T], planes: &mut [&mut [u64]]) {
-        let collect = |bytes: &[u8; 64]| {
-            // SAFETY: both types are 64 plain bytes.
-            let [mut low, mut high] = unsafe { transmute::<[u8; 64], [__m256i; 2]>(*bytes) };
-            let mut words = [0; 8];
-            for word in words.iter_mut().rev() {
-                *word =
-                    u64::from(_mm256_movemask_epi8(low) as u32) | (_mm256_movemask_epi8(high) as u64) << 32;
-                (low, high) = (_mm256_add_epi8(low, low), _mm256_add_epi8(high, high));
+        let collect = |bytes: &Bytes| separate(bytes.cast(), |vectors| swap_bits(vectors)).cast();
+        to_planes_with(rows, planes, |rows| separate(rows.cast(), |vectors| vectors).cast(), collect);
+    }
+
+    type Narrow = [__m256i; 8];
+
+    /// Byte `i` of line `k`, after `first`, becomes byte `8i + k`.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn interleave(lines: [[__m256i; 2]; 8], first: impl Fn(Narrow) -> Narrow) -> [[[__m128i; 8]; 2]; 2] {
+        let mut quarters = [[[_mm_setzero_si128(); 8]; 2]; 2];
+        for (half, [low, high]) in quarters.iter_mut().enumerate() {
+            let vectors = shuffle::<3>(first(std::array::from_fn(|line| lines[line][half])));
+            for at in 0..8 {
+                (low[at], high[at]) =
+                    (_mm256_castsi256_si128(vectors[at]), _mm256_extracti128_si256::<1>(vectors[at]));
             }
-            words
-        };
-        to_planes_with(rows, planes, |bytes| collect_words(bytes, collect));
+        }
+        quarters
+    }
+
+    /// The inverse of [`interleave`].
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn separate(quarters: [[[__m128i; 8]; 2]; 2], last: impl Fn(Narrow) -> Narrow) -> [[__m256i; 2]; 8] {
+        let mut lines = [[_mm256_setzero_si256(); 2]; 8];
+        for (half, [low, high]) in quarters.iter().enumerate() {
+            let mut vectors = [_mm256_setzero_si256(); 8];
+            for at in 0..8 {
+                vectors[at] = _mm256_set_m128i(high[at], low[at]);
+            }
+            lines.iter_mut().zip(last(shuffle::<4>(vectors))).for_each(|(line, vector)| line[half] = vector);
+        }
+        lines
+    }
+
+    /// Perfect shuffles of the 128 bytes in the low halves, and of those in the high. Seven restore them.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn shuffle<const TIMES: usize>(mut vectors: Narrow) -> Narrow {
+        for _ in 0..TIMES {
+            let old = vectors;
+            for at in 0..4 {
+                vectors[2 * at] = _mm256_unpacklo_epi8(old[at], old[at + 4]);
+                vectors[2 * at + 1] = _mm256_unpackhi_epi8(old[at], old[at + 4]);
+            }
+        }
+        vectors
+    }
+
+    /// In every byte, bit `j` of vector `k` changes places with bit `k` of vector `j`.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn swap_bits(mut vectors: Narrow) -> Narrow {
+        for (gap, mask) in [(4, 0x0f), (2, 0x33), (1, 0x55)] {
+            let (shift, mask) = (_mm_cvtsi32_si128(gap as i32), _mm256_set1_epi8(mask));
+            for pair in 0..4 {
+                let at = pair + pair / gap * gap;
+                let differing = _mm256_xor_si256(_mm256_srl_epi64(vectors[at], shift), vectors[at + gap]);
+                let swapped = _mm256_and_si256(differing, mask);
+                vectors[at] = _mm256_xor_si256(vectors[at], _mm256_sll_epi64(swapped, shift));
+                vectors[at + gap] = _mm256_xor_si256(vectors[at + gap], swapped);
+            }
+        }
+        vectors
     }
 }
 
@@ -324,7 +393,10 @@ mod tests {
         #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
         let mut all: Vec<(ToRows<T>, ToPlanes<T>)> = vec![
             (to_rows, to_planes),
-            (|p, r| to_rows_with(p, r, portable::spread), |r, p| to_planes_with(r, p, portable::collect)),
+            (
+                |p, r| to_rows_with(p, r, portable::spread, portable::join),
+                |r, p| to_planes_with(r, p, portable::slice, portable::collect),
+            ),
         ];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {

@@ -2,6 +2,7 @@
 
 use aes::Aes128Enc;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
+use gridlock_kernels::planes;
 
 const BLOCK_BYTES: usize = 16;
 /// How much keystream is made at a time when it cannot be written in place. It fits the L1 cache.
@@ -65,13 +66,15 @@ impl Prg {
 
     /// XORs keystream into `words`.
     pub fn mask(&mut self, words: &mut [u64]) {
-        self.mask_bytes(bytemuck::cast_slice_mut(words));
+        let mut pad = [0; STRIDE_BYTES / 8];
+        for stride in words.chunks_mut(pad.len()) {
+            self.fill(&mut pad[..stride.len()]);
+            planes::xor(stride, &pad);
+        }
     }
 
     fn fill_blocks(&mut self, blocks: &mut [[u8; BLOCK_BYTES]]) {
-        for (block, counter) in blocks.iter_mut().zip(self.counter..) {
-            *block = bytemuck::cast([counter, self.nonce]);
-        }
+        planes::count(blocks, self.counter, self.nonce);
         self.counter += blocks.len() as u64;
         self.cipher.encrypt_blocks(Array::cast_slice_from_core_mut(blocks));
     }

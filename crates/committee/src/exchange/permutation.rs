@@ -187,18 +187,16 @@ impl Plan {
 
 #[inline(never)]
 fn sort_bytes(planes: &[&[u64]], sort: &[u16]) -> Vec<u8> {
-    let (mut window, mut sorted) = ([0; gather::WINDOW_BYTES], vec![0; sort.len()]);
+    let mut window = [0; gather::WINDOW_BYTES];
     to_rows(planes, &mut window[..sort.len()]);
-    gather::bytes(&window, sort, &mut sorted);
-    sorted
+    gather::bytes(&window, sort)
 }
 
 #[inline(never)]
 fn place_bytes(runs: &[Run], sorted: &[Vec<u8>], place: &[u16], planes: &mut [&mut [u64]]) {
-    let (mut window, rows) = ([0; gather::WINDOW_BYTES], &mut [0; BLOCK_ROWS][..place.len()]);
+    let mut window = [0; gather::WINDOW_BYTES];
     collect(runs, sorted, &mut window);
-    gather::bytes(&window, place, rows);
-    to_planes(rows, planes);
+    to_planes(&gather::bytes(&window, place), planes);
 }
 
 #[inline(never)]
