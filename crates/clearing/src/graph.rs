@@ -10,7 +10,7 @@ pub struct Graph {
     accounts: Sides<Segments>,
     capacity: Sides<Int>,
     to_mates: Sides<Route>,
-    /// A public pseudo-random number for each account, never zero.
+    /// Each account's [`codes`].
     codes: Sides<Int>,
 }
 
@@ -23,9 +23,7 @@ impl Graph {
     ) -> Result<Self, Abort> {
         let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
         let to_mates = Sides([route(Payable)?, route(Receivable)?]);
-        let codes = Sides::from_fn(|side| {
-            Int::public(capacity[side].span(), 0..=127, |account| code(2 * account + side as usize))
-        });
+        let codes = Sides::from_fn(|side| codes(capacity[side].span(), side as u64));
         Ok(Self {
             firms: layout.firms.clone(),
             accounts: Sides::from_fn(|side| layout.accounts(side)),
@@ -131,7 +129,10 @@ impl Graph {
     }
 }
 
-fn code(account: usize) -> i64 {
-    let hash = (account as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-    1 + ((hash ^ hash >> 31).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as i64 % 127
+/// A public pseudo-random number from 1 to 127 for each position.
+pub fn codes(span: &Span, salt: u64) -> Int {
+    Int::public(span, 0..=127, |position| {
+        let hash = (2 * position as u64 + salt).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        1 + ((hash ^ hash >> 31).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as i64 % 127
+    })
 }

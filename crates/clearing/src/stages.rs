@@ -13,7 +13,7 @@ use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
 use crate::solver::descent::{self, Descent, PRICE_FRACTION};
-use crate::solver::islands;
+use crate::solver::{chains, islands};
 use crate::solver::schedule::{Phase, Schedule};
 use crate::solver::settlement::Settlement;
 use crate::vault::Vault;
@@ -195,9 +195,10 @@ impl Step<'_, '_> {
     }
 
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let mainland = islands::mainland(self.machine, self.job, graph, self.schedule.flood_passes / 2)?;
+        let capacity = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
+        let mainland = islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
         self.vault.put(self.machine, &[(MAINLAND, &Int::from(&mainland))])?;
-        Descent::start(self.machine, graph, &mainland, self.schedule.tightenings)?
+        Descent::start(self.machine, graph, &capacity[Payable], &mainland, self.schedule.tightenings)?
             .store(self.machine, self.vault)?;
         Ok(Stage::Descend { epoch: 0 })
     }

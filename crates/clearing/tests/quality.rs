@@ -47,6 +47,18 @@ fn until_optimal_is_exact_and_proves_it() {
 }
 
 #[test]
+fn a_long_chain_tied_into_the_economy_loses_only_itself() {
+    let rest = economy(Kind::Market, 300, 3);
+    let best = best_total(rest.rows());
+    let mut rows = with_ring(&rest, 500).rows().to_vec();
+    let (first, last) = (rest.firms().len() as u32, rows.len() - 1);
+    rows[last].creditor = 1;
+    rows.push(Row::new(2, first, 1_000_000_000));
+    rows.extend((0..500).step_by(3).map(|firm| Row::new(first + firm, firm / 2, 5_000)));
+    assert!(clear(&Economy::numbered(rows), Mode::Fixed).audit.total_cents >= best - best / 10_000);
+}
+
+#[test]
 fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
     let rest = economy(Kind::Market, 300, 2);
     let best = best_total(rest.rows());

@@ -50,10 +50,11 @@ impl Descent {
     pub fn start(
         machine: &mut Machine,
         graph: &Graph,
+        capacity: &Int,
         mainland: &Bits,
         tightenings: usize,
     ) -> Result<Self, Abort> {
-        let mut capacity = graph.capacity(Payable).saturate(CAPACITY_BITS);
+        let mut capacity = capacity.saturate(CAPACITY_BITS);
         for _ in 0..tightenings {
             capacity = tighten(machine, graph, &capacity)?;
         }

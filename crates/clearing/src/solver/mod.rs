@@ -5,8 +5,10 @@
 //! 2. [`settlement`] pushes what imbalance is left along arcs that cost little at those prices.
 //! 3. [`islands`] keeps what it can if the rounds run out.
 //!
-//! The first two touch only a narrow [`window`] of each flow.
+//! The first two touch only a narrow [`window`] of each flow. Before all three, [`chains`] cuts loose
+//! what no schedule could balance.
 
+pub mod chains;
 pub mod descent;
 pub mod islands;
 pub mod schedule;

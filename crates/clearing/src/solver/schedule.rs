@@ -27,6 +27,7 @@ pub struct Phase {
 }
 
 pub struct Schedule {
+    pub longest_chain: usize,
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
     pub phases: Vec<Phase>,
@@ -67,6 +68,7 @@ impl Schedule {
             vec![Phase { weight, first_labels, rounds, labels }; count]
         };
         Self {
+            longest_chain: firms.min(32),
             tightenings: 4,
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
             phases: phases.iter().flat_map(run).collect(),

@@ -1,0 +1,56 @@
+//! Cutting long chains of debt loose from the rest before solving.
+//!
+//! Imbalance travels one hop a round. Along a chain of hundreds of firms it cannot finish in any
+//! practical schedule, and what is left over would spoil everything that the chain touches. So we
+//! give up such a chain's value at the start, and keep everybody else's.
+//!
+//! This sees chains that are one account wide. Firms that collude can build others that it misses.
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+
+use crate::graph::{Graph, codes};
+use crate::layout::Sides;
+
+/// The capacities, with zero where a chain or ring of more than `hops` firms meets anything else.
+pub fn cut(machine: &mut Machine, graph: &Graph, hops: usize) -> Result<Sides<Int>, Abort> {
+    let links = links(machine, graph)?;
+    let is_long = on_long_chain(machine, graph, &links, hops)?;
+    let has_other_trade = graph.any(|side| graph.capacity(side).is_nonzero() & !&links[side]);
+
+    let cutters = is_long & has_other_trade;
+    let neighbours = graph.neighbours(machine, std::slice::from_ref(&cutters))?;
+    let is_cut = |side| &links[side] & (graph.accounts(side).spread_bits(&cutters) | &neighbours[side][0]);
+    Ok(Sides::from_fn(|side| graph.capacity(side).when(&!is_cut(side))))
+}
+
+/// A link is more than half of what its debtor owes, and more than half of what its creditor is
+/// owed. So a firm has at most one on each side, and the links form paths and rings.
+fn links(machine: &mut Machine, graph: &Graph) -> Result<Sides<Bits>, Abort> {
+    let dominant = Sides::from_fn(|side| {
+        let (accounts, capacity) = (graph.accounts(side), graph.capacity(side));
+        vec![accounts.spread(&accounts.sum(capacity)).is_below(&(capacity << 1))]
+    });
+    let at_mate = graph.swap(machine, &dominant)?;
+    Ok(Sides::from_fn(|side| &dominant[side][0] & &at_mate[side][0]))
+}
+
+fn on_long_chain(machine: &mut Machine, graph: &Graph, links: &Sides<Bits>, hops: usize) -> Result<Bits, Abort> {
+    // Each firm looks at the codes of the firms ahead of it, and sees zero after the end of a path.
+    // On a short ring it sees its own.
+    let own = codes(&graph.firms, 0);
+    let (mut ahead, mut never_own) = (own.clone(), Bits::constant(&graph.firms, true));
+    for _ in 0..hops {
+        machine.hurry(std::slice::from_ref(&never_own));
+        ahead = graph.accounts(Payable).xor(&graph.of_creditors(machine, &ahead)?.when(&links[Payable]));
+        never_own = never_own & Bits::differ(ahead.bits(), own.bits());
+    }
+    // That misses the last firms of a path, and those that saw their code by chance. They are told.
+    let mut is_long = ahead.is_nonzero() & never_own;
+    for _ in 0..hops {
+        let neighbours = graph.neighbours(machine, std::slice::from_ref(&is_long))?;
+        let told = |side| graph.accounts(side).xor(&Int::from(&(&links[side] & &neighbours[side][0]))).bit(0);
+        is_long = is_long | told(Payable) | told(Receivable);
+    }
+    Ok(is_long)
+}
