@@ -13,9 +13,9 @@ use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
 use crate::solver::descent::{self, Descent, PRICE_FRACTION};
-use crate::solver::{chains, islands};
 use crate::solver::schedule::{Phase, Schedule};
 use crate::solver::settlement::Settlement;
+use crate::solver::{chains, islands};
 use crate::vault::Vault;
 use crate::{Job, Mode, accounts, join, result};
 
@@ -196,7 +196,8 @@ impl Step<'_, '_> {
 
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let capacity = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
-        let mainland = islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
+        let mainland =
+            islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
         self.vault.put(self.machine, &[(MAINLAND, &Int::from(&mainland))])?;
         Descent::start(self.machine, graph, &capacity[Payable], &mainland, self.schedule.tightenings)?
             .store(self.machine, self.vault)?;

@@ -35,7 +35,12 @@ fn links(machine: &mut Machine, graph: &Graph) -> Result<Sides<Bits>, Abort> {
     Ok(Sides::from_fn(|side| &dominant[side][0] & &at_mate[side][0]))
 }
 
-fn on_long_chain(machine: &mut Machine, graph: &Graph, links: &Sides<Bits>, hops: usize) -> Result<Bits, Abort> {
+fn on_long_chain(
+    machine: &mut Machine,
+    graph: &Graph,
+    links: &Sides<Bits>,
+    hops: usize,
+) -> Result<Bits, Abort> {
     // Each firm looks at the codes of the firms ahead of it, and sees zero after the end of a path.
     // On a short ring it sees its own.
     let own = codes(&graph.firms, 0);
@@ -45,9 +50,10 @@ fn on_long_chain(machine: &mut Machine, graph: &Graph, links: &Sides<Bits>, hops
         ahead = graph.accounts(Payable).xor(&graph.of_creditors(machine, &ahead)?.when(&links[Payable]));
         never_own = never_own & Bits::differ(ahead.bits(), own.bits());
     }
-    // That misses the last firms of a path, and those that saw their code by chance. They are told.
+    // That misses the last firms of a path, and those that saw their code by chance. They are
+    // told, with passes to spare in case the last few that should have known were all unlucky.
     let mut is_long = ahead.is_nonzero() & never_own;
-    for _ in 0..hops {
+    for _ in 0..hops + hops / 4 {
         let neighbours = graph.neighbours(machine, std::slice::from_ref(&is_long))?;
         let told = |side| graph.accounts(side).xor(&Int::from(&(&links[side] & &neighbours[side][0]))).bit(0);
         is_long = is_long | told(Payable) | told(Receivable);

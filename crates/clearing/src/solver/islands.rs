@@ -17,7 +17,13 @@ const ANCHORS: [std::ops::Range<usize>; 3] = [0..1, 1..5, 5..37];
 
 /// The firms whose amounts should set the solver's scales: those that trade, directly or not, with
 /// the largest firms. If that cannot be settled, all firms.
-pub fn mainland(machine: &mut Machine, job: &Job, graph: &Graph, capacity: &Sides<Int>, passes: usize) -> Result<Bits, Abort> {
+pub fn mainland(
+    machine: &mut Machine,
+    job: &Job,
+    graph: &Graph,
+    capacity: &Sides<Int>,
+    passes: usize,
+) -> Result<Bits, Abort> {
     let trades = Sides::from_fn(|side| capacity[side].is_nonzero());
     let mut mainland = Bits::constant(&graph.firms, false);
     for Flood { wet, rising } in flood(machine, graph, anchors(job, graph), &trades, passes)? {
