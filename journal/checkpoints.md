@@ -42,6 +42,11 @@ Fetch what the log refers to, and erase the rest. We expected separate code for 
 retention, and needed none. Damage is found on reading, the file is removed, and the same rule brings it back. Stand-bys
 copy eagerly although three honest members hold everything, because then a takeover waits for no download.
 
+**A bug in that rule, found by review.** A member's files were shielded by a pin in memory until the log named them. But a
+vote outlives the process that cast it: after a power loss all five erased a result whose votes were still on their way,
+the votes then fixed it, and the run could never be published. A test now holds those votes back across a restart. A
+server erases nothing until it has seen the end of any attempt that it sat in before it started.
+
 ## Not done
 
 A new committee derives its routes afresh, even if the same five sat before: after a failed check their keys must go

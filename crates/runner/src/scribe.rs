@@ -51,7 +51,7 @@ impl<'a> Scribe<'a> {
                 self.office.local_fault()
             })?;
             let stored_in = began.elapsed();
-            self.vouch(vote)?;
+            self.vouch(vote);
             tracing::debug!(?stored_in, logged_in = ?began.elapsed(), "vouched");
             self.next_number += 1;
         }
@@ -87,9 +87,10 @@ impl<'a> Scribe<'a> {
         }
     }
 
-    /// Returns when all five have vouched, or the attempt is over. A slow log is no member's fault, so
-    /// the others' time runs only once the log shows our own vote.
-    fn vouch(&self, vote: Vote) -> Result<(), Complaint> {
+    /// Returns only when all five have vouched or the attempt is over, since until then our vote can
+    /// count and its files must stay pinned. A slow log is no member's fault, so the others' time
+    /// runs only once the log shows our own vote.
+    fn vouch(&self, vote: Vote) {
         let Office { cx, active, .. } = self.office;
         let (mut ballot, mut counted_at) = (cx.ballot(active.entry(vote)), None);
         while let Some((now, attempt)) = computing(cx, active) {
@@ -100,10 +101,9 @@ impl<'a> Scribe<'a> {
                 ballot.cast();
             } else if counted_at.get_or_insert_with(Instant::now).elapsed() > now.timeout() * VOUCH_TIMEOUTS {
                 let accused = attempt.members().iter().find(|member| !attempt.vouched.contains_key(member));
-                return Err(Complaint { fault: Fault::DidNotVouch, accused });
+                self.office.meter.halt(Complaint { fault: Fault::DidNotVouch, accused });
             }
             cx.pause();
         }
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use gridlock_charter::{Digest, decode, encode};
@@ -29,6 +29,8 @@ pub(crate) struct Store {
     drafts: AtomicU64,
     /// Files that the log does not refer to yet, and how many [`Pin`]s hold each.
     pinned: Mutex<BTreeMap<Digest, usize>>,
+    /// Pins do not survive a restart and votes do, so at first nothing is erased.
+    may_sweep: AtomicBool,
 }
 
 /// Shields files from [`Store::sweep`] until it is dropped.
@@ -60,7 +62,12 @@ impl Store {
         for folder in dir.ancestors().take(2).filter(|folder| folder.is_dir()) {
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0), pinned: Mutex::default() })
+        Ok(Self {
+            dir: dir.into(),
+            drafts: AtomicU64::new(0),
+            pinned: Mutex::default(),
+            may_sweep: AtomicBool::new(false),
+        })
     }
 
     pub fn has_blob(&self, blob: BlobRef) -> bool {
@@ -116,11 +123,18 @@ impl Store {
         Pin { store: self, names: Vec::new() }
     }
 
+    /// Says that no vote from before the start can count any more.
+    pub fn allow_sweeps(&self) {
+        self.may_sweep.store(true, Ordering::Release);
+    }
+
     /// Erases all that is neither pinned nor `needed`. That is asked under the lock, so that no file
     /// slips through between losing its pin and being named by the log.
     pub fn sweep(&self, needed: impl FnOnce() -> Option<BTreeSet<Digest>>) -> io::Result<()> {
         let pinned = self.pinned.lock();
-        let Some(needed) = needed() else { return Ok(()) };
+        let Some(needed) = self.may_sweep.load(Ordering::Acquire).then(needed).flatten() else {
+            return Ok(());
+        };
         for folder in [KEYS, BLOBS] {
             for file in fs::read_dir(self.dir.join(folder))? {
                 let path = file?.path();

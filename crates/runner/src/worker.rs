@@ -44,6 +44,10 @@ pub(crate) fn run(cx: &Context) {
     while cx.pause() {
         let Some(state) = cx.host.state() else { continue };
         cx.report.follow(&state, cx);
+        let is_seated = |stage: &Stage| matches!(stage, Stage::Computing(it) if it.members().contains(cx.me));
+        if !state.active().is_some_and(|active| is_seated(&active.stage)) {
+            cx.store.allow_sweeps();
+        }
         let Some(active) = state.active() else {
             books = None;
             continue;
@@ -52,7 +56,7 @@ pub(crate) fn run(cx: &Context) {
         let outcome = match &active.stage {
             Stage::RollCall(_) => take_part(cx, &state, active, &mut books),
             // Whatever we knew of this attempt is gone. To join it again could reuse its masks.
-            Stage::Computing(attempt) if attempt.members().contains(cx.me) => {
+            stage if is_seated(stage) => {
                 attempt::complain(cx, active, Fault::Restarted.by(cx.me));
                 Ok(())
             }

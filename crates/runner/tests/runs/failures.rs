@@ -1,10 +1,16 @@
 //! Servers that crash, and disks that are lost.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use gridlock_charter::ServerId;
 use gridlock_clearing::Mode;
-use gridlock_runner::{Servers, Stage, Vote};
+use gridlock_runner::{MEMBERS, Servers, Stage, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, only};
 
@@ -49,6 +55,31 @@ fn all_seven_can_lose_power_and_none_rejoins_its_attempt() {
             assert!(checkpoint.progress_ppm >= before.checkpoint.unwrap().progress_ppm);
         }
     }
+}
+
+#[test]
+fn votes_that_were_in_flight_at_a_power_loss_still_find_their_result_on_disk() {
+    let (mut cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(0, Mode::Fixed));
+    let (hold, held) = mpsc::channel();
+    cooperative.log.lock().meddler = Some(Box::new(move |_, _, from, entry| match entry.vote {
+        Vote::Finish(_) => hold.send((from, entry.clone())).is_err(),
+        Vote::Complain(_) => false,
+        _ => true,
+    }));
+    cooperative.close(&night);
+    let mut in_flight = BTreeMap::new();
+    while in_flight.len() < MEMBERS {
+        in_flight.extend(held.recv());
+    }
+    cooperative.crash(Servers::ALL);
+    ServerId::ALL.into_iter().for_each(|server| cooperative.start(server));
+    thread::sleep(Duration::from_secs(3));
+
+    for (from, vote) in in_flight {
+        assert!(!cooperative.files(from, "blobs").is_empty());
+        Arc::make_mut(&mut cooperative.log.lock().state).apply(&cooperative.charter, from, &vote);
+    }
+    cooperative.check(&night, Servers::ALL);
 }
 
 #[test]
