@@ -129,9 +129,11 @@ impl From<fjall::Error> for StoreError {
             _ => return Self::Damaged(error.to_string()),
         };
         match io.kind() {
-            // Where a marker file is missing, fjall tries to create what is already there.
+            // Where a marker file is missing, fjall tries to create what is already there. Where a file
+            // is cut short, it seeks before the start.
             ErrorKind::NotFound
             | ErrorKind::AlreadyExists
+            | ErrorKind::InvalidInput
             | ErrorKind::UnexpectedEof
             | ErrorKind::InvalidData => Self::Damaged(error.to_string()),
             _ => Self::Failed(error.to_string()),
@@ -162,14 +164,34 @@ mod tests {
         assert_eq!(store.get(b"a/kept").unwrap().unwrap(), vec![99; 5000]);
     }
 
+    fn files(dir: &Path) -> Vec<std::path::PathBuf> {
+        let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+    }
+
     #[test]
-    fn a_missing_file_is_damage_and_not_a_failing_disk() {
-        for file in ["version", "lock", "0.jnl", "keyspaces/0/current", "keyspaces/1/current"] {
+    fn any_file_that_is_missing_or_cut_short_is_damage_and_not_a_failing_disk() {
+        let filled = || {
             let dir = tempfile::tempdir().unwrap();
             block_on(FjallStore::open(dir.path()).unwrap().write(Batch::put("a", Bytes::new()))).unwrap();
-            std::fs::remove_file(dir.path().join(file)).unwrap();
-            let error = FjallStore::open(dir.path()).err();
-            assert!(matches!(error, None | Some(StoreError::Damaged(_))), "without {file}: {error:?}");
+            dir
+        };
+        let sample = filled();
+        for path in files(sample.path()) {
+            for length in [None, Some(0), Some(14), Some(100)] {
+                let dir = filled();
+                let path = dir.path().join(path.strip_prefix(sample.path()).unwrap());
+                let bytes = std::fs::read(&path).unwrap();
+                match length {
+                    None => std::fs::remove_file(&path).unwrap(),
+                    Some(length) => std::fs::write(&path, &bytes[..bytes.len().min(length)]).unwrap(),
+                }
+                let error = FjallStore::open(dir.path()).err();
+                assert!(
+                    matches!(error, None | Some(StoreError::Damaged(_))),
+                    "{path:?} at {length:?}: {error:?}"
+                );
+            }
         }
     }
 
