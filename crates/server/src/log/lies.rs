@@ -68,7 +68,7 @@ impl Log {
         ))
     }
 
-    /// That certificate, somebody else's vote, and two snapshots of nothing. Both liars list the same.
+    /// That certificate, somebody else's vote and start, and two snapshots of nothing. Both liars list the same.
     pub fn false_report(&self, peer: ServerId) -> Vec<u8> {
         let mut position = *self.position.read();
         let snapshot = |view| {
@@ -77,11 +77,11 @@ impl Log {
             Manifest { position, chunks: vec![Digest::of_bytes(&[])] }
         };
         let snapshots = [u64::MAX - 1, u64::MAX].map(snapshot).into();
-        let other = self.peers.all().find(|&other| other != peer).and_then(|it| self.report_to(it).your_vote);
+        let other = self.peers.all().find(|&other| other != peer).unwrap_or(peer);
         encode(&Report {
             certificate: self.false_finality().map(|it| it.encode()),
-            your_vote: other,
             snapshots,
+            ..self.report_to(other, None)
         })
     }
 
