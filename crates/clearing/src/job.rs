@@ -99,7 +99,7 @@ pub struct Audit {
     pub total_cents: u128,
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
-    /// Whether the solver ran out of rounds, so that some flow had to be given up.
+    /// Whether the solver gave something up: it ran out of rounds, or cut a long chain loose.
     pub fell_back: bool,
 }
 

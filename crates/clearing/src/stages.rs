@@ -195,10 +195,11 @@ impl Step<'_, '_> {
     }
 
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let capacity = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
+        let (capacity, has_cut) = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
         let mainland =
             islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
-        self.vault.put(self.machine, &[(MAINLAND, &Int::from(&mainland))])?;
+        self.vault
+            .put(self.machine, &[(MAINLAND, &Int::from(&mainland)), (FELL_BACK, &Int::from(&has_cut))])?;
         Descent::start(self.machine, graph, &capacity[Payable], &mainland, self.schedule.tightenings)?
             .store(self.machine, self.vault)?;
         Ok(Stage::Descend { epoch: 0 })
@@ -233,6 +234,7 @@ impl Step<'_, '_> {
         let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
         let (best, fell_back) =
             islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
+        let fell_back = fell_back | self.fell_back();
         let price = &self.vault.get(descent::PRICE, &graph.firms) >> (PRICE_FRACTION - FIRST_WEIGHT_LOG);
         let weight = Int::constant(&Span::scalar(self.machine.lanes()), 1 << FIRST_WEIGHT_LOG);
         self.vault.put(

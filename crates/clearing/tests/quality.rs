@@ -55,7 +55,8 @@ fn a_long_chain_tied_into_the_economy_loses_only_itself() {
     rows[last].creditor = 1;
     rows.push(Row::new(2, first, 1_000_000_000));
     rows.extend((0..500).step_by(3).map(|firm| Row::new(first + firm, firm / 2, 5_000)));
-    assert!(clear(&Economy::numbered(rows), Mode::Fixed).audit.total_cents >= best - best / 10_000);
+    let audit = clear(&Economy::numbered(rows), Mode::Fixed).audit;
+    assert!(audit.fell_back && audit.total_cents >= best - best / 10_000);
 }
 
 #[test]
