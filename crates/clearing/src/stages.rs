@@ -1,18 +1,17 @@
 //! The whole computation, as a chain of short steps. Read this file first.
 
 use gridlock_book::Side::{self, Payable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+use gridlock_circuit::{Abort, Bits, Int, Machine};
 use serde::{Deserialize, Serialize};
 
 use crate::books::Reader;
 use crate::catch_up::CatchUp;
-use crate::exact::certificate::{self, LEVEL_BITS};
-use crate::exact::relaxation::{self, PRICE_BITS, Solution};
+use crate::exact::Exact;
 use crate::graph::Graph;
 use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
-use crate::solver::descent::{self, Descent, PRICE_FRACTION};
+use crate::solver::descent::{self, Descent};
 use crate::solver::schedule::{Phase, Schedule};
 use crate::solver::settlement::Settlement;
 use crate::solver::{chains, islands};
@@ -29,17 +28,9 @@ const ENDS_ACCOUNT: &str = "ends of accounts";
 const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
 const MAINLAND: &str = "mainland";
-/// The solution that aims at the exact optimum, with its weight as a power of two.
-const EXACT_FLOW: &str = "exact flows";
-const EXACT_PRICE: &str = "exact prices";
-const EXACT_WEIGHT: &str = "exact weight";
 /// The best balanced flow so far.
 const BEST: &str = "best flows";
 const FELL_BACK: &str = "fell back";
-
-/// The exact solver's weight starts as 2 to this power, and may double up to so many bits.
-const FIRST_WEIGHT_LOG: usize = 5;
-const WEIGHT_BITS: usize = 11;
 
 /// The next thing to do. All of it is public.
 #[derive(Clone, Serialize, Deserialize)]
@@ -234,41 +225,26 @@ impl Step<'_, '_> {
         let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
         let (best, fell_back) =
             islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
-        let fell_back = fell_back | self.fell_back();
-        let price = &self.vault.get(descent::PRICE, &graph.firms) >> (PRICE_FRACTION - FIRST_WEIGHT_LOG);
-        let weight = Int::constant(&Span::scalar(self.machine.lanes()), 1 << FIRST_WEIGHT_LOG);
-        self.vault.put(
-            self.machine,
-            &[(BEST, &best), (FELL_BACK, &Int::from(&fell_back)), (EXACT_WEIGHT, &weight)],
-        )?;
-        self.store(&Solution { flow, price })?;
+        let fell_back = Int::from(&(fell_back | self.fell_back()));
+        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &fell_back)])?;
+        let price = self.vault.get(descent::PRICE, &graph.firms);
+        Exact::start(self.machine, flow, &price).store(self.machine, self.vault)?;
         Ok(match self.job.mode {
             Mode::Fixed => Stage::Finish(Ending::default()),
             Mode::UntilOptimal { .. } => Stage::Certify { blocks: 0 },
         })
     }
 
-    /// Takes the exact solver's flow if it is balanced and better, and opens whether the best flow
-    /// is optimal. A balanced flow that is not shows that the weight was too coarse.
+    /// Opens one bit: is the best flow so far optimal?
     fn certify(&mut self, graph: &Graph, blocks: u32) -> Result<Stage, Abort> {
-        let (exact, weight, best) = (self.solution(graph), self.weight(), self.best(graph));
-        let flows = graph.share(self.machine, &exact.flow)?;
-        let balanced = !self.machine.any(&graph.imbalance(&flows).is_nonzero())?;
-        let better = &balanced & !self.machine.total(&(&exact.flow - &best))?.is_negative();
-        let best = Int::choose(&better.fill(best.span()), &exact.flow, &best);
-        let fell_back = self.fell_back() & !better;
-
-        let (guess, passes) = (levels(&exact.price, &weight), self.schedule.certificate_passes);
-        let optimal = certificate::certify(self.machine, graph, &best, &guess, passes)?;
-        let refine = balanced & !weight.bit(WEIGHT_BITS - 1);
-        let price =
-            Int::choose(&refine.fill(&graph.firms), &(&exact.price << 1), &exact.price).saturate(PRICE_BITS);
-        let weight = Int::choose(&refine, &(&weight << 1), &weight).within(0..=1 << (WEIGHT_BITS - 1));
-        let fell_back = Int::from(&(fell_back & !&optimal));
-        self.vault.put(
-            self.machine,
-            &[(BEST, &best), (FELL_BACK, &fell_back), (EXACT_PRICE, &price), (EXACT_WEIGHT, &weight)],
-        )?;
+        let (mut exact, mut best) = (Exact::load(self.machine, self.vault, graph), self.best(graph));
+        let mut fell_back = self.fell_back();
+        if blocks > 0 {
+            fell_back = fell_back & !exact.end_block(self.machine, graph, &mut best)?;
+            exact.store(self.machine, self.vault)?;
+        }
+        let optimal = exact.certifies(self.machine, graph, &best, self.schedule.certificate_passes)?;
+        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &Int::from(&(fell_back & !&optimal)))])?;
 
         let certified = self.machine.open(&optimal)?[0];
         Ok(match self.job.mode {
@@ -280,10 +256,9 @@ impl Step<'_, '_> {
     }
 
     fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
-        let (start, weight, rounds) = (self.solution(graph), self.weight(), self.schedule.block_rounds);
-        let end =
-            relaxation::phase(self.machine, graph, &start, &weight, Direction::of_phase(phase), rounds)?;
-        self.store(&end)?;
+        let mut exact = Exact::load(self.machine, self.vault, graph);
+        exact.phase(self.machine, graph, Direction::of_phase(phase), self.schedule.block_rounds)?;
+        exact.store(self.machine, self.vault)?;
         Ok(match phase + 1 {
             phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
             _ => Stage::Certify { blocks: blocks + 1 },
@@ -300,8 +275,7 @@ impl Step<'_, '_> {
         let upper_bound = match ending.certified {
             Some(true) => self.machine.total(&best)?,
             _ if self.job.audited => {
-                let levels = levels(&self.solution(graph).price, &self.weight());
-                certificate::upper_bound(self.machine, graph, &levels)?
+                Exact::load(self.machine, self.vault, graph).upper_bound(self.machine, graph)?
             }
             _ => self.machine.total(graph.capacity(Payable))?,
         };
@@ -329,35 +303,7 @@ impl Step<'_, '_> {
         self.vault.get(BEST, graph.accounts(Payable).inner())
     }
 
-    fn weight(&mut self) -> Int {
-        self.vault.get_scalar(EXACT_WEIGHT, self.machine.lanes())
-    }
-
     fn fell_back(&mut self) -> Bits {
         self.vault.get_scalar(FELL_BACK, self.machine.lanes()).bit(0)
     }
-
-    fn solution(&mut self, graph: &Graph) -> Solution {
-        Solution {
-            flow: self.vault.get(EXACT_FLOW, graph.accounts(Payable).inner()),
-            price: self.vault.get(EXACT_PRICE, &graph.firms),
-        }
-    }
-
-    fn store(&mut self, solution: &Solution) -> Result<(), Abort> {
-        self.vault.put(self.machine, &[(EXACT_FLOW, &solution.flow), (EXACT_PRICE, &solution.price)])
-    }
-}
-
-/// Prices in whole units of the weight, which is a secret power of two.
-fn levels(price: &Int, weight: &Int) -> Int {
-    let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
-    let zero = Int::constant(price.span(), 0);
-    weight
-        .bits()
-        .iter()
-        .enumerate()
-        .map(shifted)
-        .fold(zero, |level, term| level.merge(&term))
-        .saturate(LEVEL_BITS)
 }

@@ -1,4 +1,103 @@
 //! The way on from the fixed schedule to an optimum that is proved: [`crate::Mode::UntilOptimal`].
 
-pub mod certificate;
-pub mod relaxation;
+mod certificate;
+mod relaxation;
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+
+use self::certificate::LEVEL_BITS;
+use self::relaxation::{PRICE_BITS, Solution};
+use crate::graph::Graph;
+use crate::slopes::Direction;
+use crate::solver::descent::PRICE_FRACTION;
+use crate::vault::Vault;
+
+/// The weight starts as 2 to the first power, and may double up to the second.
+const FIRST_WEIGHT_LOG: usize = 5;
+const LAST_WEIGHT_LOG: usize = 10;
+
+const FLOW: &str = "exact: flows";
+const PRICE: &str = "exact: prices";
+const WEIGHT: &str = "exact: weight";
+
+/// The exact solver between phases.
+pub struct Exact {
+    solution: Solution,
+    /// A scalar, and a secret power of two.
+    weight: Int,
+}
+
+impl Exact {
+    /// Takes over the fixed schedule's flow and prices.
+    pub fn start(machine: &Machine, flow: Int, price: &Int) -> Self {
+        let solution = Solution { flow, price: price >> (PRICE_FRACTION - FIRST_WEIGHT_LOG) };
+        Self { solution, weight: Int::constant(&Span::scalar(machine.lanes()), 1 << FIRST_WEIGHT_LOG) }
+    }
+
+    pub fn phase(
+        &mut self,
+        machine: &mut Machine,
+        graph: &Graph,
+        direction: Direction,
+        rounds: usize,
+    ) -> Result<(), Abort> {
+        self.solution = relaxation::phase(machine, graph, &self.solution, &self.weight, direction, rounds)?;
+        Ok(())
+    }
+
+    /// Replaces `best` by this solver's flow if that is balanced and no worse, and returns whether it was.
+    ///
+    /// A balanced flow has nothing more to gain at this weight, so the weight then doubles, in case
+    /// the flow turns out not to be optimal.
+    pub fn end_block(&mut self, machine: &mut Machine, graph: &Graph, best: &mut Int) -> Result<Bits, Abort> {
+        let Solution { flow, price } = &mut self.solution;
+        let flows = graph.share(machine, flow)?;
+        let balanced = !machine.any(&graph.imbalance(&flows).is_nonzero())?;
+        let better = &balanced & !machine.total(&(&*flow - &*best))?.is_negative();
+        *best = Int::choose(&better.fill(best.span()), flow, best);
+
+        let doubles = balanced & !self.weight.bit(LAST_WEIGHT_LOG);
+        *price = Int::choose(&doubles.fill(&graph.firms), &(&*price << 1), price).saturate(PRICE_BITS);
+        self.weight =
+            Int::choose(&doubles, &(&self.weight << 1), &self.weight).within(0..=1 << LAST_WEIGHT_LOG);
+        Ok(better)
+    }
+
+    /// Whether the prices lead to a proof that a valid flow is optimal.
+    pub fn certifies(
+        &self,
+        machine: &mut Machine,
+        graph: &Graph,
+        flow: &Int,
+        passes: usize,
+    ) -> Result<Bits, Abort> {
+        certificate::certify(machine, graph, flow, &self.levels(), passes)
+    }
+
+    /// No valid flow has a larger total.
+    pub fn upper_bound(&self, machine: &mut Machine, graph: &Graph) -> Result<Int, Abort> {
+        certificate::upper_bound(machine, graph, &self.levels())
+    }
+
+    /// The prices in whole units of the weight.
+    fn levels(&self) -> Int {
+        let price = &self.solution.price;
+        let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
+        let terms = self.weight.bits().iter().enumerate().skip(FIRST_WEIGHT_LOG).map(shifted);
+        terms.fold(Int::constant(price.span(), 0), |level, term| level.merge(&term)).saturate(LEVEL_BITS)
+    }
+
+    pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
+        let (flow, price) =
+            (vault.get(FLOW, graph.accounts(Payable).inner()), vault.get(PRICE, &graph.firms));
+        Self { solution: Solution { flow, price }, weight: vault.get_scalar(WEIGHT, machine.lanes()) }
+    }
+
+    pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
+        vault.put(
+            machine,
+            &[(FLOW, &self.solution.flow), (PRICE, &self.solution.price), (WEIGHT, &self.weight)],
+        )
+    }
+}
