@@ -132,6 +132,12 @@ async fn flooders() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "part of the long campaign"]
+async fn flooders_who_censor_and_drip() {
+    night_and_recovery(&mut Trial::of("flooder,censor,dripper,framer").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "part of the long campaign"]
 async fn every_lie_at_once() {
     night_and_recovery(&mut Trial::of(&Lie::ALL.map(|(_, name)| name).join(",")).await).await;
 }

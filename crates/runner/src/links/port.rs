@@ -1,7 +1,7 @@
 //! The one port on which a server takes part in runs. Only the charter's servers get past the handshake.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs},
     sync::Arc,
@@ -22,9 +22,14 @@ use crate::{BlobRef, keys::KeyRef};
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
-/// When more callers than this have not yet said so, the oldest from the busiest address is hung up on.
-/// So whoever floods the port displaces only its own calls.
-const MAX_STRANGERS: usize = 256;
+/// When more callers than this have not yet said so, the oldest is hung up on.
+const MAX_STRANGERS: usize = 1024;
+/// One address's share of those, so that two servers cannot displace the others' calls. It has room for
+/// a whole committee on one machine.
+const STRANGERS_AN_ADDRESS: usize = 256;
+/// A call is not displaced by another from the same address before it has had this long. Turning the
+/// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
 const POLL: Duration = Duration::from_millis(50);
@@ -45,13 +50,20 @@ pub(crate) enum Wanted {
     Keys(Box<KeyRef>),
 }
 
+/// A caller that has not yet said who it is.
+struct Stranger {
+    address: IpAddr,
+    since: Instant,
+    socket: Arc<TcpStream>,
+}
+
 pub(crate) struct Port {
     pub me: ServerId,
     charter: Arc<Charter>,
     listener: TcpListener,
     answering: Arc<ServerConfig>,
     calling: [Arc<ClientConfig>; ServerId::COUNT],
-    strangers: Mutex<VecDeque<(IpAddr, Arc<TcpStream>)>>,
+    strangers: Mutex<VecDeque<Stranger>>,
     /// Links may arrive before this server has read in the log that it is seated.
     unclaimed: Mutex<[VecDeque<(Digest, usize, Wire)>; ServerId::COUNT]>,
     arrival: Condvar,
@@ -102,7 +114,7 @@ impl Port {
                         continue;
                     }
                 };
-                self.admit_stranger(address, socket.clone());
+if !self.admit(Stranger { address, since: Instant::now(), socket: socket.clone() }) { continue; }
                 let serve = &serve;
                 let answer = move || match self.greet(socket)? {
                     (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
@@ -141,16 +153,19 @@ impl Port {
         }
     }
 
-    fn admit_stranger(&self, address: IpAddr, socket: Arc<TcpStream>) {
+    fn admit(&self, newcomer: Stranger) -> bool {
         let mut strangers = self.strangers.lock();
-        strangers.push_back((address, socket));
-        if strangers.len() > MAX_STRANGERS {
-            let mut calls = BTreeMap::<IpAddr, usize>::new();
-            strangers.iter().for_each(|(address, _)| *calls.entry(*address).or_default() += 1);
-            let most = calls.values().max();
-            let oldest = strangers.iter().position(|(address, _)| calls.get(address) == most);
-            oldest.and_then(|at| strangers.remove(at)).into_iter().for_each(hang_up);
-        }
+        let is_neighbour = |stranger: &Stranger| stranger.address == newcomer.address;
+        let displaced = if strangers.iter().filter(|it| is_neighbour(it)).count() >= STRANGERS_AN_ADDRESS {
+            let oldest = strangers.iter().position(is_neighbour);
+            let Some(at) = oldest.filter(|&at| strangers[at].since.elapsed() > HEAD_START) else { return false };
+            Some(at)
+        } else {
+            (strangers.len() >= MAX_STRANGERS).then_some(0)
+        };
+        displaced.and_then(|at| strangers.remove(at)).into_iter().for_each(hang_up);
+        strangers.push_back(newcomer);
+        true
     }
 
     fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Wire)> {
@@ -161,7 +176,7 @@ impl Port {
                 let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
                 Ok((peer, wire.recv(deadline)?, wire))
             });
-        self.strangers.lock().retain(|(_, stranger)| !Arc::ptr_eq(stranger, &socket));
+        self.strangers.lock().retain(|stranger| !Arc::ptr_eq(&stranger.socket, &socket));
         greeting
     }
 
@@ -175,7 +190,7 @@ impl Port {
     }
 }
 
-fn hang_up((_, socket): (IpAddr, Arc<TcpStream>)) {
+fn hang_up(Stranger { socket, .. }: Stranger) {
     // It fails only if the caller has gone already.
     socket.shutdown(std::net::Shutdown::Both).ok();
 }

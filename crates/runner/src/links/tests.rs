@@ -171,6 +171,7 @@ fn strangers_get_nothing_and_keep_nobody_out() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_another() {
+    use rustix::event::{PollFd, PollFlags};
     use rustix::net::{AddressFamily, SocketType};
 
     let (charter, ports) = ports();
@@ -185,9 +186,10 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
             rustix::net::connect(&socket, &address).unwrap();
             TcpStream::from(socket)
         };
-        let mut jammed: Vec<_> = (0..300).map(jam).collect();
-        // The port has begun to hang up on callers.
-        std::io::Read::read(&mut jammed[0], &mut [0]).ok();
+        let jammed: Vec<_> = (0..300).map(jam).collect();
+        // Wait until the port has begun to hang up on callers.
+        let mut sockets: Vec<_> = jammed.iter().map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
+        wire::wait_for_any(&mut sockets, Duration::from_secs(120)).unwrap();
 
         let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
         let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
