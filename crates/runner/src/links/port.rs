@@ -114,7 +114,9 @@ impl Port {
                         continue;
                     }
                 };
-if !self.admit(Stranger { address, since: Instant::now(), socket: socket.clone() }) { continue; }
+                if !self.admit(Stranger { address, since: Instant::now(), socket: socket.clone() }) {
+                    continue;
+                }
                 let serve = &serve;
                 let answer = move || match self.greet(socket)? {
                     (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
@@ -158,7 +160,9 @@ if !self.admit(Stranger { address, since: Instant::now(), socket: socket.clone()
         let is_neighbour = |stranger: &Stranger| stranger.address == newcomer.address;
         let displaced = if strangers.iter().filter(|it| is_neighbour(it)).count() >= STRANGERS_AN_ADDRESS {
             let oldest = strangers.iter().position(is_neighbour);
-            let Some(at) = oldest.filter(|&at| strangers[at].since.elapsed() > HEAD_START) else { return false };
+            let Some(at) = oldest.filter(|&at| strangers[at].since.elapsed() > HEAD_START) else {
+                return false;
+            };
             Some(at)
         } else {
             (strangers.len() >= MAX_STRANGERS).then_some(0)
