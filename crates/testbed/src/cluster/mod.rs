@@ -225,6 +225,10 @@ fn init_server(
     if founding.hosts.is_some() {
         // On the machine itself, its own name may stand for loopback.
         [settings.listen, settings.listen_peers, settings.listen_runs] = addresses("0.0.0.0").map(Some);
+    } else {
+        // Three members work on each hop of an exchange. More threads would only take turns at spinning.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        settings.threads.get_or_insert(cores.div_ceil(3).max(2));
     }
     let path = server_dir(dir, server);
     let dir = ServerDir::new(&path);
