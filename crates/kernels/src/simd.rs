@@ -122,8 +122,16 @@ pub(crate) trait Vector: Copy {
 #[inline(always)]
 pub(crate) fn padded(words: &[u64]) -> Block {
     let mut block = [0; LANES];
-    block[..words.len()].copy_from_slice(words);
+    copy_ragged(&mut block[..words.len()], words);
     block
+}
+
+/// Fills `target` from the start of `source`. Inlined, this would be merged with the copy of a whole
+/// block that it stands beside, and both would become calls to `memmove`.
+#[cold]
+#[inline(never)]
+pub(crate) fn copy_ragged(target: &mut [u64], source: &[u64]) {
+    target.copy_from_slice(&source[..target.len()]);
 }
 
 /// Repeatable filler for the kernels' tests.

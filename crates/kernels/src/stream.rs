@@ -10,13 +10,13 @@ const FEWEST_WORDS: usize = 128;
 ///
 /// # Panics
 /// If a target and its source differ in length.
-pub fn copy<'a>(pairs: impl IntoIterator<Item = (&'a mut [u64], &'a [u64])>) {
+pub fn copy(pairs: &mut [(&mut [u64], &[u64])]) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::Level::current() >= crate::simd::Level::Avx2 {
         // SAFETY: the processor has the instructions.
-        return unsafe { x86::copy(&mut pairs.into_iter().collect::<Vec<_>>()) };
+        return unsafe { x86::copy(pairs) };
     }
-    pairs.into_iter().for_each(|(target, source)| target.copy_from_slice(source));
+    pairs.iter_mut().for_each(|(target, source)| target.copy_from_slice(source));
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -32,11 +32,11 @@ mod x86 {
         assert!(pairs.iter().all(|(target, source)| target.len() == source.len()));
         let mut streamed = false;
         for (target, source) in pairs {
-            let head = target.as_ptr().addr().wrapping_neg() / 8 % LINE_WORDS;
             if source.len() < FEWEST_WORDS {
                 target.copy_from_slice(source);
                 continue;
             }
+            let head = target.as_ptr().addr().wrapping_neg() / 8 % LINE_WORDS;
             let end = source.len() - (source.len() - head) % LINE_WORDS;
             target[..head].copy_from_slice(&source[..head]);
             target[end..].copy_from_slice(&source[end..]);
@@ -70,7 +70,7 @@ mod tests {
             let (source, mut target) = (noise(1, len), noise(2, len + 20));
             let mut expected = target.clone();
             expected[start..][..len].copy_from_slice(&source);
-            copy([(&mut target[start..][..len], &source[..])]);
+            copy(&mut [(&mut target[start..][..len], &source[..])]);
             assert_eq!(target, expected);
         }
     }

@@ -9,6 +9,7 @@
 use std::fmt::Debug;
 
 use crate::gather::prefetch_line;
+use crate::simd::copy_ragged;
 
 /// An unsigned integer that holds one row of a table.
 pub trait Row: Copy + Default + Eq + Debug + Send + Sync + 'static {
@@ -104,7 +105,7 @@ fn to_rows_with<T: Row>(
                 prefetch_line(plane.as_ptr().wrapping_add(start + AHEAD_WORDS));
                 match plane[start..].first_chunk() {
                     Some(tile) => *words = *tile,
-                    None => words[..count].copy_from_slice(&plane[start..][..count]),
+                    None => copy_ragged(&mut words[..count], &plane[start..]),
                 }
             }
             *bytes = spread(&words);
@@ -152,7 +153,7 @@ fn to_planes_with<T: Row>(
                 prefetch_line(plane.as_ptr().wrapping_add(start + AHEAD_WORDS));
                 match plane[start..][..count].first_chunk_mut() {
                     Some(tile) => *tile = *words,
-                    None => plane[start..][..count].copy_from_slice(&words[..count]),
+                    None => copy_ragged(&mut plane[start..][..count], words),
                 }
             }
         }

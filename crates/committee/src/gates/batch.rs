@@ -54,8 +54,9 @@ impl Batch {
         self.grow(place.end);
         planes::map(self.mapped.each_mut().map(Vec::as_mut_slice), self.form, y);
         let y = self.mapped.each_ref().map(|plane| &plane[..taken]);
-        let logs = [&mut self.x, &mut self.y, &mut self.z].into_iter().flatten();
-        stream::copy(logs.map(|log| &mut log[place.clone()]).zip([x, y, z].into_iter().flatten()));
+        let mut logs = [&mut self.x, &mut self.y, &mut self.z].into_iter().flatten();
+        let mut target = || &mut logs.next().expect("a log for each plane")[place.clone()];
+        stream::copy([x, y, z].map(|shares| shares.map(|plane| (target(), plane))).as_flattened_mut());
         self.len = place.end;
         taken
     }
