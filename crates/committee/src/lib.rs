@@ -11,6 +11,7 @@ mod fault;
 mod gates;
 mod keys;
 mod member;
+mod mixer;
 mod party;
 mod seating;
 #[cfg(feature = "testing")]
