@@ -11,7 +11,6 @@ mod fault;
 mod gates;
 mod keys;
 mod member;
-mod mixer;
 mod party;
 mod seating;
 #[cfg(feature = "testing")]

@@ -12,7 +12,6 @@ use gridlock_sharing::{Gf8, Label, Prg};
 
 use crate::fault::Alarm;
 use crate::keys::Keys;
-use crate::mixer::{Mixer, STRIDE_WORDS};
 use crate::seating::{Seat, Seating, Trio, add_plane, add_weighted, planes, planes_mut};
 use crate::{Channel, Committee, Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, PLANES, Step, Tag, Tuning};
 
@@ -20,6 +19,8 @@ const MESSAGE_WORDS: usize = MAX_MESSAGE_BYTES / 8;
 /// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
 /// next window may follow before it has read them.
 const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
+/// Keystreams are applied this much at a time, which stays in the L1 cache.
+const STRIDE_WORDS: usize = 512;
 
 /// A channel that speaks in seats and words, and raises the alarm when it fails.
 pub(crate) struct Wire {
@@ -108,7 +109,6 @@ pub(crate) struct Party {
     owes_comparison: bool,
     next_king: Seat,
     inbox: Vec<u64>,
-    mixer: Box<Mixer>,
 }
 
 impl Party {
@@ -127,7 +127,6 @@ impl Party {
             owes_comparison: false,
             next_king: Seat::ALL[index % Committee::SIZE],
             inbox: Vec::new(),
-            mixer: Box::new(Mixer::new()),
         }
     }
 
@@ -320,16 +319,28 @@ impl Party {
     }
 
     /// Each trio's keystream, times its weight (Cramer, Damgård and Ishai, TCC 2005).
-    fn fill_random(&mut self, shares: [&mut [u64]; PLANES]) {
-        let seating = self.wire.seating;
-        let weights = Trio::all().filter(|trio| trio.contains(seating.me())).map(|trio| seating.weight(trio));
-        self.mixer.fill(shares, self.trio_pads.iter_mut().flatten().zip(weights));
+    fn fill_random(&mut self, mut shares: [&mut [u64]; PLANES]) {
+        let (len, mut pad) = (shares[0].len(), [0; STRIDE_WORDS]);
+        shares.iter_mut().for_each(|plane| plane.fill(0));
+        for start in (0..len).step_by(STRIDE_WORDS) {
+            let pad = &mut pad[..STRIDE_WORDS.min(len - start)];
+            for (trio, prg) in Trio::all().zip(&mut self.trio_pads) {
+                if let Some(prg) = prg {
+                    prg.fill(pad);
+                    add_weighted(&mut shares, start, self.wire.seating.weight(trio), pad);
+                }
+            }
+        }
     }
 
     /// Adds a fresh sharing of zero, so that the honest parts of a sum show nothing but their total.
     fn add_zero(&mut self, xor_share: &mut [u64]) {
+        let mut pad = [0; STRIDE_WORDS];
         for part in xor_share.chunks_mut(STRIDE_WORDS) {
-            self.pair_pads.iter_mut().flatten().for_each(|prg| self.mixer.mask(part, prg));
+            for prg in self.pair_pads.iter_mut().flatten() {
+                prg.fill(&mut pad[..part.len()]);
+                xor(part, &pad);
+            }
         }
     }
 

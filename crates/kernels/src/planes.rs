@@ -1,6 +1,6 @@
 //! Word-wise logic on the three bit-planes of GF(8) shares.
 
-use crate::simd::{Kernel, LANES, Level, Vector, copy_ragged, padded};
+use crate::simd::{Kernel, Level, Vector};
 
 /// A GF(2)-linear map on three planes: output `m` is the XOR of the planes named by row `m`'s bits.
 pub type Matrix = [u8; 3];
@@ -13,14 +13,6 @@ pub fn xor(target: &mut [u64], source: &[u64]) {
 /// `a ^ b`, for as long as both last.
 pub fn sum(a: &[u64], b: &[u64]) -> Vec<u64> {
     Level::current().run(Sum(a, b))
-}
-
-/// `target = Σ weights[k] · sources[k]`, where bit `m` of a weight says whether it adds to plane `m`.
-///
-/// # Panics
-/// If a plane is shorter than the first of `target`.
-pub fn combine<const N: usize>(target: [&mut [u64]; 3], weights: [u8; N], sources: [&[u64]; N]) {
-    Level::current().run(Combine(target, weights, sources));
 }
 
 /// Fills `pairs` with the inputs of a cipher in counter mode: `[first, nonce]`, `[first + 1, nonce]`, …
@@ -75,38 +67,6 @@ impl Kernel for Sum<'_> {
         // SAFETY: the loop wrote that many words.
         unsafe { sum.set_len(len) };
         sum
-    }
-}
-
-struct Combine<'a, const N: usize>([&'a mut [u64]; 3], [u8; N], [&'a [u64]; N]);
-
-impl<const N: usize> Kernel for Combine<'_, N> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<V: Vector>(self) {
-        let Self(mut target, weights, sources) = self;
-        let (len, masks) = (target[0].len(), weights.map(|weight| masks([weight; 3])[0]));
-        for start in (0..len).step_by(LANES) {
-            let mut sums = [V::splat(0); 3];
-            for (source, masks) in sources.iter().zip(&masks) {
-                let source = &source[start..len];
-                let bits = if let Some(whole) = source.first_chunk() {
-                    V::load(whole)
-                } else {
-                    V::load(&padded(source))
-                };
-                for plane in 0..3 {
-                    sums[plane] = sums[plane].xor(bits.and(V::splat(masks[plane])));
-                }
-            }
-            for (target, sum) in target.iter_mut().zip(sums) {
-                match target[start..len].first_chunk_mut() {
-                    Some(whole) => *whole = sum.store(),
-                    None => copy_ragged(&mut target[start..len], &sum.store()),
-                }
-            }
-        }
     }
 }
 
@@ -186,14 +146,6 @@ mod tests {
             let sum = level.run(Sum(&product, x[0]));
             level.run(Xor(&mut product, x[0]));
             assert_eq!(sum, product);
-
-            let mut combined = [(); 3].map(|()| vec![7; len]);
-            level.run(Combine(combined.each_mut().map(Vec::as_mut_slice), [0b110, 0b101, 0b110], y));
-            assert_eq!(combined, mapped);
-
-            let mut pairs = vec![[7; 16]; len];
-            level.run(Count(&mut pairs, 254, !1));
-            assert!(pairs.iter().zip(254..).all(|(&pair, i)| u128::from_le_bytes(pair) == !1 << 64 | i));
 
             for i in 0..len {
                 let expected = [y[1][i], y[0][i] ^ y[2][i], y[0][i] ^ y[1][i] ^ y[2][i]];

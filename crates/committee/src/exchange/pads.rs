@@ -4,10 +4,9 @@ use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Prg, Seed};
 use rayon::prelude::*;
 
-use super::sheet::{BLOCK_ROWS, blocks_of};
-use crate::mixer::Mixer;
+use super::sheet::{BLOCK_WORDS, blocks_of};
 use crate::party::Party;
-use crate::seating::{Seat, Trio};
+use crate::seating::{Seat, Trio, add_weighted};
 use crate::{Committee, PLANES};
 
 /// A seed for each pair and each trio that I am in. No stream of it may be used twice.
@@ -38,19 +37,17 @@ impl Pads {
     pub fn into_random_table(self, width: usize, rows: usize) -> Vec<Column> {
         let random_column = |column| {
             let mut shares = Column::zeros(PLANES, rows);
-            blocks_of(&mut shares).enumerate().for_each(|(block, planes)| self.fill(planes, column, block));
+            blocks_of(&mut shares).enumerate().for_each(|(block, mut planes)| {
+                let bits = &mut [0; BLOCK_WORDS][..planes[0].len()];
+                for (seed, weight) in &self.trios {
+                    keystream(seed, column, block).fill(bits);
+                    add_weighted(&mut planes, 0, *weight, bits);
+                }
+            });
             shares.clear_tail();
             shares
         };
-        (0..width).into_par_iter().with_min_len(BLOCK_ROWS.div_ceil(rows.max(1))).map(random_column).collect()
-    }
-
-    /// Inlined, its mixer would be in every frame of rayon's recursion.
-    #[inline(never)]
-    fn fill(&self, planes: [&mut [u64]; PLANES], column: usize, block: usize) {
-        let mut trios: Vec<_> =
-            self.trios.iter().map(|(seed, weight)| (keystream(seed, column, block), *weight)).collect();
-        Mixer::new().fill(planes, trios.iter_mut().map(|(prg, weight)| (prg, *weight)));
+        (0..width).map(random_column).collect()
     }
 }
 
