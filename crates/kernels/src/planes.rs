@@ -147,6 +147,10 @@ mod tests {
             level.run(Xor(&mut product, x[0]));
             assert_eq!(sum, product);
 
+            let mut pairs = vec![[7; 16]; len];
+            level.run(Count(&mut pairs, 254, !1));
+            assert!(pairs.iter().zip(254..).all(|(&pair, i)| u128::from_le_bytes(pair) == !1 << 64 | i));
+
             for i in 0..len {
                 let expected = [y[1][i], y[0][i] ^ y[2][i], y[0][i] ^ y[1][i] ^ y[2][i]];
                 assert_eq!(mapped.each_ref().map(|plane| plane[i]), expected);
