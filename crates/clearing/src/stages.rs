@@ -274,9 +274,11 @@ impl Step<'_, '_> {
         let total = self.machine.total(&setoffs.compress(&self.layout.on_side[Payable]))?;
         let upper_bound = match ending.certified {
             Some(true) => self.machine.total(&best)?,
-            _ if self.job.audited => {
-                Exact::load(self.machine, self.vault, graph).upper_bound(self.machine, graph)?
-            }
+            _ if self.job.audited => Exact::load(self.machine, self.vault, graph).upper_bound(
+                self.machine,
+                graph,
+                self.schedule.tightenings,
+            )?,
             _ => self.machine.total(graph.capacity(Payable))?,
         };
         let fell_back = self.fell_back() | refused;

@@ -5,7 +5,6 @@
 //! times gain over the invoices that gain. A result meets that bound exactly if it sets off whole
 //! every invoice that gains, and nothing of any that loses.
 
-use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 
 use super::relaxation::{slopes, tension};
@@ -40,10 +39,19 @@ pub fn certify(
     Ok(!machine.any(&violated)?)
 }
 
-/// The bound that any levels give, or the sum of all confirmed invoices if that is less.
-pub fn upper_bound(machine: &mut Machine, graph: &Graph, level: &Int) -> Result<Int, Abort> {
-    let difference = graph.difference(machine, level)?;
-    let gain = (Int::constant(difference.span(), 1) - difference).positive_part();
-    let capacity = graph.capacity(Payable);
-    Ok(machine.total(&capacity.times(&gain))?.min(&machine.total(capacity)?))
+/// The least of the bounds that some guesses at the levels give, and of the sum of all capacities.
+///
+/// The capacities may be any that leave the set of valid results as it is.
+pub fn upper_bound(
+    machine: &mut Machine,
+    graph: &Graph,
+    capacity: &Int,
+    guesses: &[Int],
+) -> Result<Int, Abort> {
+    let mut bounds = vec![capacity.clone()];
+    for level in guesses {
+        bounds.push(capacity.times(&(-&graph.difference(machine, level)?).plus(1).positive_part()));
+    }
+    let bounds = machine.totals(&bounds)?;
+    Ok(bounds[1..].iter().fold(bounds[0].clone(), |least, bound| least.min(bound)))
 }

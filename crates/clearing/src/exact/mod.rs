@@ -10,7 +10,7 @@ use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
 use crate::graph::Graph;
 use crate::slopes::Direction;
-use crate::solver::descent::PRICE_FRACTION;
+use crate::solver::descent::{PRICE_FRACTION, tighten};
 use crate::vault::Vault;
 
 /// The weight starts as 2 to the first power, and may double up to the second.
@@ -72,17 +72,32 @@ impl Exact {
         flow: &Int,
         passes: usize,
     ) -> Result<Bits, Abort> {
-        certificate::certify(machine, graph, flow, &self.levels(), passes)
+        certificate::certify(machine, graph, flow, &self.levels(&self.solution.price), passes)
     }
 
     /// No valid flow has a larger total.
-    pub fn upper_bound(&self, machine: &mut Machine, graph: &Graph) -> Result<Int, Abort> {
-        certificate::upper_bound(machine, graph, &self.levels())
+    ///
+    /// The fixed schedule's prices fit the capacities as it tightened them. Good prices differ by whole
+    /// levels and a little noise, so of two ways of rounding them, one is likely to remove the noise.
+    pub fn upper_bound(
+        &self,
+        machine: &mut Machine,
+        graph: &Graph,
+        tightenings: usize,
+    ) -> Result<Int, Abort> {
+        let capacity = (0..tightenings)
+            .try_fold(graph.capacity(Payable).clone(), |capacity, _| tighten(machine, graph, &capacity))?;
+        let (price, half) = (&self.solution.price, (&self.weight >> 1).fill(&graph.firms));
+        certificate::upper_bound(
+            machine,
+            graph,
+            &capacity,
+            &[self.levels(price), self.levels(&(price + half))],
+        )
     }
 
-    /// The prices in whole units of the weight.
-    fn levels(&self) -> Int {
-        let price = &self.solution.price;
+    /// Prices in whole units of the weight.
+    fn levels(&self, price: &Int) -> Int {
         let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
         let terms = self.weight.bits().iter().enumerate().skip(FIRST_WEIGHT_LOG).map(shifted);
         terms.fold(Int::constant(price.span(), 0), |level, term| level.merge(&term)).saturate(LEVEL_BITS)

@@ -206,7 +206,7 @@ pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Ab
 }
 
 /// An account cannot carry more than its debtor can receive or its creditor can pay.
-fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
+pub fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
     let capacities = graph.share(machine, capacity)?;
     let sums =
         Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(capacity.bits().len()));
