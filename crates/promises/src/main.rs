@@ -56,6 +56,7 @@ enum Command {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<ExitCode> {
+    gridlock_testbed::allow_many_connections();
     let verdict = match Command::parse() {
         Command::Schedule { dir, gridlock, load } => {
             let gridlock = gridlock.unwrap_or(std::env::current_exe()?.with_file_name("gridlock"));

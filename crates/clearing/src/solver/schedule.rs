@@ -52,7 +52,7 @@ const FULL: Phases =
 impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
         let (passes, first_to_lean, labels, phases) = match firms {
-            0..=16 => (10, 6, 2, TINY),
+            0..=16 => (16, 6, 2, TINY),
             17..=512 => (16, 6, 2, SMALL),
             513..=8192 => (22, 6, 2, MEDIUM),
             _ => (26, 8, 3, FULL),

@@ -78,11 +78,18 @@ async fn relay(listener: TcpListener, target: Arc<str>, way: Way) {
     }
 }
 
-async fn connect(near: TcpStream, target: Arc<str>, mut way: Way) -> std::io::Result<()> {
-    way.until_open().await;
-    let far = TcpStream::connect(&*target).await?;
+/// A handshake needs both directions. If the caller gives up before they are open, the callee never hears of it.
+async fn connect(mut near: TcpStream, target: Arc<str>, mut way: Way) -> std::io::Result<()> {
+    let mut back = Way { from: way.to, to: way.from, cuts: way.cuts.clone() };
+    let mut early = Vec::new();
+    tokio::select! {
+        biased;
+        _ = async { tokio::join!(way.until_open(), back.until_open()) } => {}
+        ended = near.read_to_end(&mut early) => return ended.map(drop),
+    }
+    let mut far = TcpStream::connect(&*target).await?;
     near.set_nodelay(true).and(far.set_nodelay(true))?;
-    let back = Way { from: way.to, to: way.from, cuts: way.cuts.clone() };
+    far.write_all(&early).await?;
     let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
     let (there, back) = tokio::join!(pump(near_in, far_out, way), pump(far_in, near_out, back));
     there.and(back)
