@@ -121,11 +121,13 @@ fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
     if as_a(Lie::Dripper).is_some() {
         thread::sleep(DRIP);
     }
-    // The first bit of a layer is never padding, so the lie always counts.
-    let is_due = tag.step == Step::And && !message.is_empty() && FUSE.fetch_sub(1, Relaxed) <= 0;
-    let is_wrong = as_a(Lie::WrongShares).is_some() && !tag.from_king
-        || as_a(Lie::TwoFaced).is_some() && tag.from_king && honest(node).contains(to);
-    if is_due && is_wrong {
+    let fuse = FUSE.fetch_sub((tag.step == Step::And).into(), Relaxed);
+    let is_wrong = as_a(Lie::WrongShares).is_some() && fuse <= 0 && tag.step == Step::And && !tag.from_king;
+    // Kings answer only in exchanges and in wide layers, which a small run does not have.
+    let is_two_faced =
+        as_a(Lie::TwoFaced).is_some() && fuse <= 0 && tag.from_king && honest(node).contains(to);
+    if (is_wrong || is_two_faced) && !message.is_empty() {
+        // The first bit is never padding, so the lie always counts.
         message[0] ^= 1;
         FUSE.store(i64::MAX, Relaxed);
     }
