@@ -132,7 +132,8 @@ fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
         format!("Run {run} is published.{}", took.unwrap_or_default())
     } else {
         let committee: Vec<_> = view.committee.iter().map(ServerId::to_string).collect();
-        format!("Run {run} is {:.0}% done: {phase}. Committee: {}.", 100.0 * progress, committee.join(", "))
+        let committee = (!committee.is_empty()).then(|| format!(" Committee: {}.", committee.join(", ")));
+        format!("Run {run} is {:.0}% done: {phase}.{}", 100.0 * progress, committee.unwrap_or_default())
     }];
     lines.extend((*segments_redone > 0).then(|| format!("  Segments done again: {segments_redone}.")));
     lines.extend(view.strikes.iter().map(|strike| format!("  {strike}")));

@@ -102,6 +102,9 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
         Stage::RollCall(call) if call.ready.len() < MEMBERS => {
             format!("waiting: it takes five servers, and those ready are {}", call.present())
         }
+        Stage::RollCall(call) if !active.has_untried_among(call.present()) => {
+            format!("waiting for more servers: every committee among {} has failed", call.present())
+        }
         Stage::RollCall(_) => "choosing a committee".into(),
         Stage::Computing(attempt) => {
             status.committee = attempt.members().into();

@@ -1,0 +1,105 @@
+# Bugs found by liars
+
+The server and the runner were read by someone who wrote neither, with one question: what can two servers and their
+firms do? Each suspicion then became a named lie in a real process ([lying servers](../docs/lying-servers.md)).
+
+No attack made a wrong result, a fork or a leak. Everything that arrives is checked against a hash, a commitment or a
+signature, and that held. What broke was around the checks: when files are erased, who gets a turn, and whose word
+an operator sees. All times below are from a machine with ten times more work than cores, so they compare nothing.
+
+## 1. A late vote could fix a result that honest servers had erased
+
+**The worst one: the run, and every run after it, was stuck for good.** Found by reading.
+
+A member pinned a checkpoint's files while it waited for the other four votes. The pin went when it gave up after
+30 s, or restarted. The keeper then erased the files, since the log did not name them. But its *vote* stayed in the
+log. Two liars hold back their votes, wait for the erasure, and vote ahead of the complaint. The checkpoint now
+counts, the one before is erased everywhere, and a seed whose holders were the two liars and that member is gone.
+
+Two tests in `crates/runner/tests/runs/liars.rs` play this, one for each way to lose the pin. Both hung, with an empty
+`keys` folder on the honest member. The `sandbagger` tries it on real processes, where it has to win a race.
+
+| Fix | |
+|---|---|
+| Hold the pin until the log has ended the attempt | Does nothing for a restart. |
+| Void a server's votes when it is readmitted | Does nothing for giving up, and ties the run's rules to the log's. |
+| Keep the checkpoint before as a fall-back | Needs a vote on going back, and a result has nothing before it. |
+| **Keep whatever the log shows that we vouched for** | Chosen. It follows from the log alone. |
+
+That fix was not whole. A host may still commit a vote that was in flight at a restart, and e9b9f2f closes that too.
+
+## 2. False certificates stopped the log
+
+Suspected on reading that nobody is ever shut out, and confirmed by the `flooder`: with two of them, the log of seven
+running servers was still at height 1 after 75 s. A minute later one honest server had written 318,000 lines of
+warnings. The library reads certificates before votes, and spends a full verification on each. It
+expects a sender to be disconnected after the first false one, and we only logged its name.
+
+The first fix ignored such a server altogether for 5 s. The same test stalled again, at height 10, when one honest server
+slept: four voters were left. The promises allow that, with three servers faulty, but a server with bad memory should
+not lose its good votes. Now only its certificates and backfill are ignored, and each peer has its own share of the
+queues, so that a flood of votes crowds out nobody. The unchanged test then passed in 23 s.
+
+## 3. A stand-by could strike the honest committee
+
+The bound of 20 strikes rests on the honest committee never failing. But the run port hung up on its oldest unfinished
+handshake whenever there were over 256, and one failed call strikes a committee. A firewall does not help against
+a server that it must admit. Found by reading.
+
+The first fix displaced calls from the busiest address only. The `jammer` still won: the honest five were struck for
+`could not be reached`, and the run took 35 strikes. The machine had counted 140,000 overflows of a listener's
+backlog. Starting a thread for each call was slower than calling, so the kernel dropped honest calls before we saw them.
+Now an address has 256 places, and further calls are closed at once, without a thread, unless one of its own has had a
+second. The test then passed with 10 strikes. A flood that outruns `accept` itself is for the firewall.
+
+## 4. A liar chose what `gridlock status` showed
+
+It showed the status of the middle server, sorted by progress. When all are level, that is server 4. The `framer` at
+server 4 made it print `server 2 was caught lying, and must be switched off` in place of the strikes. Nothing in the
+protocol is harmed by that, but an operator who obeys removes a third server. Now strikes and committees are shown only
+as three servers report them alike.
+
+Trying the operators' pages against real liars also showed `choosing a committee` while the run was in truth waiting
+for servers, every committee on hand having failed. It now says so.
+
+## 5. Slow sources kept being asked first
+
+Found by reading, and not measured at a size where it matters. Blocks, books and files were fetched from the peers in
+rotation, with a grudge against those who failed or took over a quarter of the limit. A liar who stays just inside keeps
+its turn, and may take 75 s for a 300 MB part of a checkpoint. For files it was worse: an honest peer that merely lacked
+one earned the grudge, which moved the liars forward. A stand-by that lags cannot be seated.
+
+Any threshold has a just-inside, so there is none now. The peer that has cost the least time so far is asked first.
+At whatever pace a liar answers, it costs as much as one honest peer does, plus one answer.
+
+## Mistakes in the tests
+
+- The first `two-faced` liar lied only as the king of a layer of gates. A small run has no such kings, so it never lied,
+  and the test failed for want of a strike. It now lies in any king's answer. The test is unchanged.
+- The port's own test waited for the flood's *first* call to be hung up on, which only the first fix does. It now waits
+  for any of them, and asserts the same.
+
+## Attacks that failed
+
+| Attack | Why |
+|---|---|
+| Admit a book that too few hold, or two under one number | Five must name the same book in the log, and an honest word is withdrawn before its book is erased. |
+| Stop a run with nonsense in a book | The circuit gives it capacity 0, that night and as a standing book the next. |
+| Get the 21st seed by "repair" | A peer leaves out every pair that the asker is in. The snoops got the other 20. |
+| Lead a returning server to a false snapshot | It takes three peers to list one. |
+| Replay an attempt to a rolled-back server | Its nonce was never on the disk. |
+| Prune the log under a returning server with junk | It caught up in 30 s at most. Not tried with a full-size ledger. |
+
+## Not fixed
+
+- **Slow toward one member.** A swap takes three votes. A liar who delays only what it sends to one honest member gets
+  one vote against it, and can hold the committee just above the floor of 4 MB/s or 20 messages a second. The run
+  finishes, but at full scale in hours. This is on paper only. Letting one member's word end a committee at a checkpoint,
+  and count it as tried, would give liars nothing that a false complaint does not. It would also let noise cost the honest
+  committee its place, and that needs measuring on real links first.
+- **Timeouts outlast their cause.** With a liar among only five servers, every refill doubles them, up to 640 s, for the
+  rest of that run. Drippers could then hold each committee for six of those.
+- **Three faults can strand a run.** Until the stand-bys have copied a checkpoint, a seed may have one honest holder. If its
+  disk is lost then, while two lie, nothing falls back to the run's input.
+- **Twenty strikes are not free.** Each costs a set-up, and up to a segment and 30 s. The 40 minutes are not promised
+  against two liars who take all of that.
