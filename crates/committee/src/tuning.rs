@@ -1,5 +1,8 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
+/// The most connections that a worker has to one peer.
+const STRIPES: usize = 3;
+
 /// How a committee divides its work. All five members must use the same, or set-up fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
@@ -25,6 +28,12 @@ impl Tuning {
     /// each lane's and its checker's, then each worker's.
     pub fn channels(&self) -> usize {
         1 + 2 * self.lanes + self.workers
+    }
+
+    /// For each channel, how many connections should share its messages. A worker sends megabytes
+    /// to one peer at a time, and one TCP stream seldom fills a link.
+    pub fn connections(&self) -> Vec<usize> {
+        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.workers]].concat()
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {

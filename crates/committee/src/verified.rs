@@ -1,5 +1,8 @@
 //! The only way from shares of a secret to public bits.
 
+use std::panic::resume_unwind;
+use std::thread;
+
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::dot;
 use gridlock_sharing::Prg;
@@ -15,6 +18,7 @@ use crate::{Fault, PLANES, Step, Tuning};
 /// It keeps the lanes and the exchanges borrowed, so nothing more can be computed while it lives.
 pub(crate) struct Verified<'a> {
     party: &'a mut Party,
+    lanes: &'a mut [Lane],
     tuning: Tuning,
     _gates: gates::Proved,
 }
@@ -33,7 +37,7 @@ impl<'a> Verified<'a> {
         let unproved = gates::settle(lanes)?;
         exchanges.verify(party)?;
         let gates = unproved.prove(party)?;
-        Ok(Self { party, tuning, _gates: gates })
+        Ok(Self { party, lanes, tuning, _gates: gates })
     }
 
     /// Makes a column public. The result is right, or this fails.
@@ -41,28 +45,45 @@ impl<'a> Verified<'a> {
         if column.plane_words() <= self.tuning.direct_words {
             return self.party.open_checked(Step::OpenShares, column);
         }
-        // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
-        // kings costs 1.6, and one short opening then checks the whole announcement.
         let mut bits = vec![0; column.plane_words()];
-        self.party.seating().add_xor_share(&mut bits, planes(column));
-        self.party.announce(Step::OpenWide, &mut bits)?;
-        self.party.compare_transcripts(Step::OpenTranscript)?;
-        let error = weighted_error(Prg::new(&self.party.coin(Step::OpenWeights)?), column, &bits);
-        if self.party.open_checked(Step::OpenError, &error)? != [0] {
-            return Err(self.party.wire.fail(Fault::WrongOpening));
+        if bits.len() <= self.tuning.batch_words {
+            return open_through_kings(self.party, planes(column), &mut bits).map(|()| bits);
         }
+        // One thread cannot fill the links, and the lanes are idle. Each opens a piece on its own.
+        let piece_words = bits.len().div_ceil(self.lanes.len());
+        thread::scope(|scope| {
+            let pieces = self.lanes.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
+            let threads = Vec::from_iter(pieces.map(|(piece, (lane, bits))| {
+                let shares = planes(column).map(|plane| &plane[piece * piece_words..][..bits.len()]);
+                scope.spawn(move || open_through_kings(lane.party(), shares, bits))
+            }));
+            threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
+        })?;
         Ok(bits)
     }
 }
 
-/// A share of `Σ weight[w] · (column[w] + bits[w])` in GF(2⁶⁴).
-fn weighted_error(mut weights: Prg, column: &Column, bits: &[u64]) -> Column {
+/// Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through kings
+/// costs 1.6, and one short opening then checks the whole announcement. `bits` must be zero.
+fn open_through_kings(party: &mut Party, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
+    party.seating().add_xor_share(bits, shares);
+    party.announce(Step::OpenWide, bits)?;
+    party.compare_transcripts(Step::OpenTranscript)?;
+    let error = weighted_error(Prg::new(&party.coin(Step::OpenWeights)?), shares, bits);
+    if party.open_checked(Step::OpenError, &error)? != [0] {
+        return Err(party.wire.fail(Fault::WrongOpening));
+    }
+    Ok(())
+}
+
+/// A share of `Σ weight[w] · (shares[w] + bits[w])` in GF(2⁶⁴).
+fn weighted_error(mut weights: Prg, shares: [&[u64]; PLANES], bits: &[u64]) -> Column {
     const STRIDE_WORDS: usize = 1024;
     let (mut error, mut stride) = (vec![0; PLANES], [0; STRIDE_WORDS]);
     for start in (0..bits.len()).step_by(STRIDE_WORDS) {
         weights.fill(&mut stride);
         error[0] ^= dot(&stride, &bits[start..]);
-        for (error, plane) in error.iter_mut().zip(planes(column)) {
+        for (error, plane) in error.iter_mut().zip(shares) {
             *error ^= dot(&stride, &plane[start..]);
         }
     }

@@ -48,7 +48,7 @@ pub(crate) fn serve(
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
-        channels: segments::tuning(&books.roster.job).channels(),
+        channels: segments::tuning(&books.roster.job).connections(),
         deadline: Instant::now() + active.timeout(),
         is_wanted: &|| computing(cx, active).is_some(),
     };

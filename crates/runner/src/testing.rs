@@ -123,7 +123,7 @@ pub fn with_member<T>(
     work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
 ) -> io::Result<T> {
     let (port, meter) = (Port::new(charter, &key(me), listener)?, Arc::new(Meter::default()));
-    let links = connect(&port, members, tuning.channels(), &meter)?;
+    let links = connect(&port, members, tuning.connections(), &meter)?;
     let member = Member::new(me, seating(members), &[0; 32], tuning, Arc::new(links.lanes));
     Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
 }
@@ -131,7 +131,7 @@ pub fn with_member<T>(
 pub(crate) fn connect(
     port: &Port,
     members: Servers,
-    channels: usize,
+    channels: Vec<usize>,
     meter: &Arc<Meter>,
 ) -> io::Result<Links> {
     let deadline = Instant::now() + Duration::from_secs(120);

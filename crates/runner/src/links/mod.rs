@@ -1,6 +1,6 @@
 //! The connections among a committee: mutual TLS, one connection for each member and thread.
 //!
-//! With 20 lanes that is some 200 connections a server. In return no lock, queue or thread is shared
+//! With 20 lanes that is some 250 connections a server. In return no lock, queue or thread is shared
 //! between lanes, encryption spreads over the cores by itself, and so does the kernel's work.
 
 mod channel;
@@ -63,8 +63,8 @@ pub(crate) struct Links {
 pub(crate) struct Plan<'a> {
     pub attempt: Digest,
     pub members: Servers,
-    /// How many channels the circuit needs.
-    pub channels: usize,
+    /// For each of the circuit's channels, how many connections it has to each member.
+    pub channels: Vec<usize>,
     pub deadline: Instant,
     /// Whether the attempt still stands.
     pub is_wanted: &'a (dyn Fn() -> bool + Sync),
@@ -73,7 +73,9 @@ pub(crate) struct Plan<'a> {
 impl Links {
     /// Of two members, the one with the lower number dials.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
-        let count = 2 + plan.channels;
+        let widths = [&[1, 1], &plan.channels[..]].concat();
+        let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
+        let count = bundle_of.len();
         let link = |peer: ServerId, index| {
             let wire =
                 if port.me < peer { dial(port, plan, peer, index) } else { claim(port, plan, peer, index) };
@@ -93,10 +95,12 @@ impl Links {
             joined.collect::<Result<Vec<Vec<_>>, _>>()
         })?;
 
-        let sockets = wires.iter().flatten().map(|(.., wire)| wire.socket().clone()).collect();
-        let mut bundles: Vec<Vec<(ServerId, Wire)>> = (0..count).map(|_| Vec::new()).collect();
-        for (index, peer, wire) in wires.into_iter().flatten() {
-            bundles[index].push((peer, wire));
+        let mut wires = Vec::from_iter(wires.into_iter().flatten());
+        wires.sort_by_key(|&(index, ..)| index);
+        let sockets = wires.iter().map(|(.., wire)| wire.socket().clone()).collect();
+        let mut bundles: Vec<Vec<(ServerId, Wire)>> = widths.iter().map(|_| Vec::new()).collect();
+        for (index, peer, wire) in wires {
+            bundles[bundle_of[index]].push((peer, wire));
         }
         let pulse = Pulse::new(bundles.remove(0));
         let mut channels: Vec<_> =

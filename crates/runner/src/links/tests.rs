@@ -32,7 +32,7 @@ fn committee<T: Send>(act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Syn
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = testing::connect(port, members, 0, &meter).unwrap();
+        let mut links = testing::connect(port, members, Vec::new(), &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
