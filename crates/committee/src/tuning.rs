@@ -1,7 +1,7 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
 /// The most connections that a worker has to one peer.
-const STRIPES: usize = 3;
+const STRIPES: usize = 2;
 
 /// How a committee divides its work. All five members must use the same, or set-up fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,6 +22,9 @@ use crate::{
 
 /// Once five are ready, the others get this part of a timeout to make a better committee.
 const GRACE: f64 = 0.2;
+/// After a swap they get more. A stand-by must first fetch the checkpoint that has only just been
+/// written, and without it the straggler would be seated again.
+const GRACE_AFTER_A_SWAP: f64 = 2.0;
 /// How long to wait for files or books that are still being repaired, or as long as looking took.
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -135,6 +138,7 @@ fn answer_roll_call(
     let [mut ready, mut proceed, mut refill] =
         [Vote::Ready { nonce }, Vote::Proceed, Vote::Refill].map(|vote| cx.ballot(active.entry(vote)));
     let mut five_ready_at = None;
+    let grace = if active.follows_a_swap() { GRACE_AFTER_A_SWAP } else { GRACE };
     loop {
         let now = cx.same_round(active)?;
         let call = match &now.stage {
@@ -148,7 +152,7 @@ fn answer_roll_call(
         if call.ready.len() >= MEMBERS {
             let waited =
                 five_ready_at.get_or_insert_with(Instant::now).elapsed().saturating_sub(our_delay / 2);
-            if waited > now.timeout().mul_f64(GRACE) && !call.proceed.contains(cx.me) {
+            if waited > now.timeout().mul_f64(grace) && !call.proceed.contains(cx.me) {
                 proceed.cast();
             }
             if waited > now.timeout()

@@ -14,6 +14,9 @@ use super::hops::Hops;
 use super::pass::{PASS_COLUMNS, Pass};
 use crate::Fault;
 
+/// From this length on, a pass takes longer to send than to cross the network.
+const LONG_ROWS: usize = 1 << 20;
+
 /// A table to be moved, and which of the ledgers is to record it.
 pub struct Load<'a> {
     pub hops: &'a Hops,
@@ -89,14 +92,16 @@ pub fn carry(
     })
 }
 
-/// Cuts a table into as few passes as will hold it, of about equal width.
+/// Cuts a table into passes of about equal width. Few passes take the least CPU. But a long table
+/// spends its time on the links, and it takes four passes to keep them all busy.
 fn split(load: Load) -> impl Iterator<Item = Pass> {
     let Load { hops, table, with_offsets, .. } = load;
     assert!(
         table.iter().all(|column| column.len() == hops.rows),
         "a column's length differs from its route's"
     );
-    let (passes, mut columns) = (table.len().div_ceil(PASS_COLUMNS), table.into_iter());
+    let to_fill_links = if hops.rows < LONG_ROWS { 0 } else { (table.len() / 3).min(4) };
+    let (passes, mut columns) = (table.len().div_ceil(PASS_COLUMNS).max(to_fill_links), table.into_iter());
     (0..passes).map(move |pass| {
         let width = columns.len().div_ceil(passes - pass);
         Pass {

@@ -55,7 +55,14 @@ impl Channel {
     pub(super) fn new(wires: Vec<(ServerId, Wire)>, meter: Arc<Meter>) -> Self {
         let ends = wires.into_iter().map(|(peer, wire)| End { peer, wire, broken: false }).collect();
         let (sent, received) = Default::default();
-        Self { ends, sent, received, messages_sent: meter.message_counter(), meter, scratch: vec![0; READ_BYTES] }
+        Self {
+            ends,
+            sent,
+            received,
+            messages_sent: meter.message_counter(),
+            meter,
+            scratch: vec![0; READ_BYTES],
+        }
     }
 
     pub fn peers(&self) -> Vec<ServerId> {
@@ -92,7 +99,8 @@ impl Channel {
 
     /// Sends the same message to all four, and returns theirs.
     pub fn swap(&mut self, step: u32, message: &[u8]) -> Result<Vec<(ServerId, Vec<u8>)>, Complaint> {
-        let mut answers: Vec<_> = self.peers().into_iter().map(|peer| (peer, vec![0; message.len()])).collect();
+        let mut answers: Vec<_> =
+            self.peers().into_iter().map(|peer| (peer, vec![0; message.len()])).collect();
         answers.iter().try_for_each(|(peer, _)| self.send(*peer, step, message))?;
         answers.iter_mut().try_for_each(|(peer, answer)| self.recv(*peer, step, answer))?;
         Ok(answers)

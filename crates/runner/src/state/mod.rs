@@ -296,6 +296,11 @@ impl ActiveRun {
         self.next_round();
     }
 
+    /// Whether the round before this one ended without a strike.
+    pub(crate) fn follows_a_swap(&self) -> bool {
+        self.round > self.setbacks.strikes.last().map_or(0, |strike| strike.round + 1)
+    }
+
     fn next_round(&mut self) {
         self.round += 1;
         self.stage = Stage::RollCall(RollCall::default());
