@@ -52,3 +52,8 @@ which would hide it.
 4. **The log stopped for good** (seed 957 at 7505d97). A recovering server announced itself whole a moment before its disk said
    that it may vote, a gap that the last fix had widened. It crashed in that gap, two others then lost their disks, as they
    were entitled to, and three servers waited to be readmitted by four. A server now serves only once it may vote.
+
+At 8d6f797, 1,999 of seeds 0 to 1999 passed. Seed 1707 was a fault in the test. A server may stop only because its disk is full,
+and the test asked whether it *is* full when the server stops. The storm's last fault filled a disk, the server rightly stopped, and
+the end of the storm had emptied the disk in between. The test now asks whether the disk really refused a write in that life, and
+whether that is the reason given.

@@ -235,6 +235,9 @@ pub enum Refusal {
     /// The server is catching up, or cannot use its disk.
     #[error("the server is unavailable: {0}")]
     Unavailable(String),
+    /// The open run has no room for a book of this size.
+    #[error("the run is full: send a smaller book, account for the latest run, or tell the operators")]
+    RunFull,
 }
 
 impl Refusal {

@@ -73,6 +73,9 @@ pub struct Limits {
     pub statement_retention_runs: u32,
     /// The most slots in any book. A firm's enrolment may allow it fewer.
     pub max_book_slots: u32,
+    /// How full a run may be, in slots, before it refuses books that are larger than an equal share of this.
+    /// Smaller ones are taken up to twice as many, which is what the servers must have memory for.
+    pub max_run_slots: u32,
     /// How many books one firm may save between two cutoffs.
     pub max_books_a_run: u32,
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
@@ -86,6 +89,7 @@ impl Default for Limits {
             book_expiry_runs: 30,
             statement_retention_runs: 35,
             max_book_slots: 1 << 23,
+            max_run_slots: 1 << 27,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
         }
@@ -129,6 +133,7 @@ impl Terms {
             limits.book_expiry_runs,
             limits.statement_retention_runs,
             limits.max_book_slots,
+            limits.max_run_slots,
             limits.max_books_a_run,
         ];
         require(!counts.contains(&0), CharterError::ZeroLimit)

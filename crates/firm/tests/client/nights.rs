@@ -10,6 +10,7 @@ const SHORT_MEMORY: Limits = Limits {
     book_expiry_runs: 4,
     statement_retention_runs: 2,
     max_book_slots: 1 << 20,
+    max_run_slots: 1 << 27,
     max_books_a_run: 100,
     enrolment_signatures: 3,
 };

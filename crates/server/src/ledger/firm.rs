@@ -106,6 +106,21 @@ impl Firm {
         earlier.filter(move |(run, _)| runs.contains(run)).map(|(run, old)| (RunId(run), old))
     }
 
+    /// The slots that `book` would bring into the `open` run if it were admitted now.
+    pub(super) fn slots_of_new(&self, summary: Summary, open: RunId) -> u64 {
+        let book = Admitted { summary, first_run: open, last_run: open };
+        let missed = self.missed_by(&book).map(|(_, old)| old.summary.shape.slots());
+        (summary.shape.slots() + missed.sum::<usize>()) as u64
+    }
+
+    /// The slots that it brings into the `open` run, those of missed runs included.
+    pub(super) fn slots_in(&self, open: RunId) -> u64 {
+        self.book_in(open).map_or(0, |book| match book.first_run == open {
+            true => self.slots_of_new(book.summary, open),
+            false => book.summary.shape.slots() as u64,
+        })
+    }
+
     /// The last run before `run` in which it had a book.
     pub(super) fn last_run_before(&self, run: RunId) -> Option<RunId> {
         let kept = self.books.iter().rev().find(|book| book.first_run < run);

@@ -58,6 +58,8 @@ pub struct Ledger {
     open: RunId,
     /// How many firms have a book for it.
     books_in_open: u64,
+    /// How many slots they bring.
+    slots_in_open: u64,
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, ScheduleMode>,
     runs: RunState,
@@ -66,7 +68,7 @@ pub struct Ledger {
 impl Default for Ledger {
     fn default() -> Self {
         let (firms, calendar, closed, runs) = Default::default();
-        Self { firms, calendar, open: RunId::FIRST, books_in_open: 0, closed, runs }
+        Self { firms, calendar, open: RunId::FIRST, books_in_open: 0, slots_in_open: 0, closed, runs }
     }
 }
 
@@ -137,6 +139,8 @@ impl Ledger {
             firm.last_run_before(first_bridged).filter(|&run| book.accounts_for < Some(run))
         {
             Err(Refusal::TooFarBehind { run })
+        } else if !self.has_room(limits.max_run_slots.into(), firm, *book) {
+            Err(Refusal::RunFull)
         } else {
             Ok(None)
         }
@@ -182,6 +186,15 @@ impl Ledger {
         &self.calendar
     }
 
+    /// A run that is too large could never be published, and would hold up all later ones. Large books
+    /// fill it up to `max_slots`, first come, first served. As much again is kept for books within an
+    /// equal share, so that a greedy few cannot shut out the rest.
+    fn has_room(&self, max_slots: u64, firm: &Firm, book: Summary) -> bool {
+        let (old, new) = (firm.slots_in(self.open), firm.slots_of_new(book, self.open));
+        let is_modest = new <= old.max(max_slots / self.firms.len() as u64);
+        self.slots_in_open - old + new <= if is_modest { 2 * max_slots } else { max_slots }
+    }
+
     /// Five servers' word on one book is its availability certificate, and admits it.
     fn count_stored(&mut self, charter: &Charter, author: ServerId, book: Summary) -> Option<FirmTag> {
         if self.verdict(charter, &book) != Ok(None) {
@@ -192,7 +205,9 @@ impl Ledger {
             return None;
         }
         self.books_in_open += u64::from(firm.book_in(self.open).is_none());
+        self.slots_in_open -= firm.slots_in(self.open);
         firm.admit(book, self.open, charter.limits().book_expiry_runs);
+        self.slots_in_open += firm.slots_in(self.open);
         Some(book.firm)
     }
 
@@ -215,6 +230,7 @@ impl Ledger {
         self.open = self.open.next();
         self.books_in_open =
             self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
+        self.slots_in_open = self.firms.values().map(|firm| firm.slots_in(self.open)).sum();
         self.begin_next_run();
     }
 

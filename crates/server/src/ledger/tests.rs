@@ -214,3 +214,25 @@ fn two_false_clocks_neither_close_a_run_nor_move_a_cutoff() {
     desk.tell_time(&ALL[4..5], "2027-03-02T00:00:01Z");
     assert_eq!(next(&desk), (2, "2027-03-03T00:00:00Z".into()));
 }
+
+#[test]
+fn large_books_cannot_overfill_a_run_or_shut_out_small_ones() {
+    let mut desk = Desk::new();
+    desk.charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_run_slots: 64, ..Limits::default() });
+    desk.enrol(2, 0);
+    let save = |desk: &mut Desk, firm, sequence, accounts_for, slots_a_side| {
+        let book =
+            fixtures::book(&desk.charter, &fixtures::firm(firm, 0).1, sequence, accounts_for, slots_a_side);
+        desk.store(&ALL, Summary::of(book.header(), 0))
+    };
+    assert_eq!(save(&mut desk, 0, 1, None, 32), Ok(Some(1)));
+    assert_eq!(save(&mut desk, 1, 1, None, 16), Err(Refusal::RunFull));
+    assert_eq!(save(&mut desk, 1, 1, None, 8), Ok(Some(1)));
+    desk.night();
+    // Standing books keep their room, and a missed statement takes room too.
+    assert_eq!(save(&mut desk, 2, 1, None, 16), Err(Refusal::RunFull));
+    assert_eq!(save(&mut desk, 0, 2, None, 32), Err(Refusal::RunFull));
+    assert_eq!(save(&mut desk, 0, 2, Some(RunId(1)), 32), Ok(Some(2)));
+    assert_eq!(desk.ledger.slots_in_open, 80);
+}

@@ -18,6 +18,8 @@ use crate::store::{Batch, Failure, Store, StoreError};
 pub struct Platter {
     pub records: BTreeMap<Vec<u8>, Bytes>,
     pub is_full: bool,
+    /// Whether it has refused a write since its server last started.
+    pub has_refused: bool,
     /// Added to every sync.
     pub delay_ms: u64,
 }
@@ -55,6 +57,7 @@ impl Mounted {
                 let mut replies = Vec::new();
                 for (batch, done) in group.drain(..) {
                     let mut platter = disk.lock();
+                    platter.has_refused |= platter.is_full;
                     let no_space = || Err(StoreError::Failed("no space left".into()));
                     let outcome = failure.guard(|| if platter.is_full { no_space() } else { Ok(()) });
                     for (key, value) in batch.0.into_iter().filter(|_| outcome.is_ok()) {

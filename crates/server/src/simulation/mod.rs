@@ -38,6 +38,7 @@ const LIMITS: Limits = Limits {
     book_expiry_runs: 3,
     statement_retention_runs: 2,
     max_book_slots: 64,
+    max_run_slots: 1 << 27,
     max_books_a_run: 100,
     enrolment_signatures: 3,
 };

@@ -17,6 +17,7 @@ use super::disk::{Disk, Mounted, Platter};
 use super::{Dice, liar, model};
 use crate::api::Api;
 use crate::fixtures::operator_key;
+use crate::halt::Halted;
 use crate::log::{self, Gossip};
 use crate::node::{Node, OpenError, Parts};
 use crate::peers::Transport;
@@ -108,7 +109,9 @@ impl World {
         machine.lives += 1;
         let (world, me, disks, skew_s) =
             (self.clone(), machine.server, machine.disks.clone(), machine.skew_s);
-        disks.iter().for_each(|disk| disk.lock().is_full = false);
+        for mut platter in disks.iter().map(|disk| disk.lock()) {
+            (platter.is_full, platter.has_refused) = (false, false);
+        }
         let context =
             self.context.child("server").with_attribute("life", format!("{place}_{}", machine.lives));
         machine.process = Some(context.spawn(move |context| async move {
@@ -141,7 +144,8 @@ impl World {
                 return std::future::pending().await;
             }
             let reason = node.run(context.child("log")).await;
-            assert!(disks.iter().any(|disk| disk.lock().is_full), "server {me} stopped: {reason}");
+            let was_refused = disks.iter().any(|disk| disk.lock().has_refused);
+            assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");
             let mut machine = world.machines[place].lock();
             (machine.process, machine.api) = (None, None);
         }));
