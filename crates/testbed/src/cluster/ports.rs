@@ -9,16 +9,24 @@ use std::ops::Range;
 const PORTS: Range<u16> = 10_000..32_000;
 
 /// The first of `count` ports in a row that are free on loopback.
+///
+/// The port after them is held until this process ends. That keeps another cooperative from being given
+/// the same block before the servers have started, or while all seven are down.
 pub(super) fn free_block(count: u16) -> io::Result<u16> {
+    let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
     let mut failure = io::ErrorKind::AddrInUse.into();
     for _ in 0..100 {
-        let blocks = (PORTS.end - PORTS.start) / count;
-        let first =
-            PORTS.start + count * (getrandom::u32().map_err(io::Error::other)? % u32::from(blocks)) as u16;
-        match (first..first + count)
-            .try_for_each(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(drop))
-        {
-            Ok(()) => return Ok(first),
+        let blocks = (PORTS.end - PORTS.start) / (count + 1);
+        let block = getrandom::u32().map_err(io::Error::other)? % u32::from(blocks);
+        let first = PORTS.start + (count + 1) * block as u16;
+        let claim = bind(first + count).and_then(|claim| {
+            (first..first + count).try_for_each(|port| bind(port).map(drop)).map(|()| claim)
+        });
+        match claim {
+            Ok(claim) => {
+                std::mem::forget(claim);
+                return Ok(first);
+            }
             Err(error) => failure = error,
         }
     }

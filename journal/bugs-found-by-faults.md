@@ -1,0 +1,58 @@
+# Bugs found by the fault schedules
+
+What [the promise checker](../docs/promises.md) found, in order. None lost a book or gave an invalid setoff.
+
+## 1. A server with a missing file stopped, where it should have rebuilt its store
+
+**Found** by seed 4, whose second night deleted `log/keyspaces/0/current`. The server exited with "the disk failed: File
+exists", and would have on every restart. The schedule passed all the same, because the driver then played the operator
+and ran `server recover`. It was noticed in the history, against the page that says "just start the server".
+
+**Cause.** The store tells damage, which leads to a rebuild, from a failing disk, which must not, by a list of error kinds.
+Without that file fjall takes the keyspace for new, and fails with `AlreadyExists`, which was not on the list.
+
+**Fix** (6c52d8d). It is now. The driver no longer helps: a server that exits fails the schedule. And `Damage` strikes eight
+times a night instead of once, since a restart is far cheaper than a run.
+
+## 2. So did a server with a file cut short
+
+**Found** by following up the first: 264 single injuries, spread evenly over the kinds of file, to a cooperative that
+`promises record` kept busy. Two servers exited. Both had a keyspace's `v2` file cut to under 24 bytes, where fjall seeks
+before the start and gets `InvalidInput`. The history itself kept every promise.
+
+**Fix** (1f2b898). That counts as damage too, and a unit test deletes and cuts every file of a store. We did not turn the list
+around so that any unknown error is damage: running out of descriptors would then make a server set aside a good store.
+
+## 3. The fixed schedule cleared as little as 96.7% for a dozen firms
+
+**Found** by seeds 31, 53 and 58, as `Largest`: 99.982%, 99.85% and 96.7% of the optimum. The faults had no part in it, for
+the results equalled their rehearsals. The solver had just been replaced; the one before it was exact on all three.
+
+**Cause.** Cooperatives of up to 16 firms got ten passes an epoch, which had been tested on 30 invoices a firm. These nights
+have five or six, with amounts over five orders of magnitude, and at times only a twentieth of the debt lies on circles.
+
+| On 120 random such economies of 12 firms | Under 99.99% | Worst |
+|---|---|---|
+| 10 passes | 2 | 99.81% |
+| 10 passes, and twice the final settlement | 2 | 99.81% |
+| 10 passes, and twice the weighted settlement | 2 | 99.81% |
+| 16 passes | 0 | 99.9994% |
+
+So the first guess, that the settlement was too short, was wrong: it balances what the descent hands it, and does not make
+up for prices that have not converged.
+
+**Fix** (1669434). Sixteen passes, which takes a tiny run from 15,000 layers to 20,000. On 300 economies each of 8, 12 and 16
+firms none was then under 99.99%, but 7% were short of exact, and the worst was 99.991%. The fixed schedule remains a
+heuristic, and a long enough campaign will find another. The three nights are in `crates/clearing/tests/economies`.
+
+## Faults of the test itself
+
+- **Seed 49 ran out of file descriptors** in the driver. During a cut, servers dial a silent peer several times a second,
+  and the relays kept each abandoned connection to complete it later, which no network does. They now forget it (1669434).
+  The seed, its faults and its limits are unchanged.
+- **Seed 12 never started, and seed 2 met its server 7** at its own address, in one campaign. Two cooperatives founded in the same second had probed the same ports as
+  free. Each founder now holds a port of its block until it exits. Any test on real processes could have met this.
+- **The limit on waiting was replaced** (f06f678), before any schedule had failed on it. It was 300 s for each wait, and a
+  healthy run took nearly that on a busy machine. It is now 120 s in which no run gets further than it has ever been. That
+  is stricter on a hang or a livelock, and says nothing of speed. The same commit cut the firms from 20 to 12, which halves
+  a run's round trips. Seeds 1 to 7 had begun under the old limit and load, and passed under them.
