@@ -57,3 +57,4 @@ At 8d6f797, 1,999 of seeds 0 to 1999 passed. Seed 1707 was a fault in the test. 
 and the test asked whether it *is* full when the server stops. The storm's last fault filled a disk, the server rightly stopped, and
 the end of the storm had emptied the disk in between. The test now asks whether the disk really refused a write in that life, and
 whether that is the reason given.
+With that check, and the cap on a run's slots added, seeds 1400 to 1999 were run again, and all passed.
