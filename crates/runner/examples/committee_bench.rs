@@ -51,6 +51,9 @@ struct Args {
     /// Firms in a run. 20,000 for each lane make its layers as wide as those of a full night.
     #[arg(long, default_value_t = 20_000)]
     firms: u64,
+    /// Threads for each member's parallel loops. By default a third of the cores, as in the demo.
+    #[arg(long)]
+    threads: Option<usize>,
     /// Measure one thing.
     #[arg(long)]
     only: Option<Part>,
@@ -68,6 +71,7 @@ enum Part {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
+    gridlock_kernels::memory::keep_freed_pages();
     let args = Args::parse();
     match args.member {
         Some(number) => be_member(ServerId::new(number)?, &args),
@@ -100,6 +104,8 @@ fn start_members() -> Result<(), Box<dyn Error>> {
 }
 
 fn be_member(me: ServerId, args: &Args) -> Result<(), Box<dyn Error>> {
+    let threads = args.threads.unwrap_or(thread::available_parallelism()?.get().div_ceil(3));
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     let listener = TcpListener::bind("127.0.0.1:0")?;
     println!("{}", listener.local_addr()?);
     let addresses = std::io::stdin().lines().take(MEMBERS).collect::<Result<Vec<_>, _>>()?;
