@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 
 /// Below the ports that systems lend to outgoing connections. Port 0 would give one of those, and
-/// any client could then take it while its server is down for a restart.
-const PORTS: Range<u16> = 10_000..32_000;
+/// any client could then take it while its server is down for a restart. Some hosts lend from 16,384 up.
+const PORTS: Range<u16> = 10_000..16_384;
 
 /// The first of `count` ports in a row that are free on loopback.
 ///
