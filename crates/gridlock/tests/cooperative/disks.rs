@@ -18,7 +18,7 @@ fn triangle() -> Economy {
 }
 
 impl Cooperative {
-    fn server_dir(&self, server: ServerId) -> ServerDir {
+    pub fn server_dir(&self, server: ServerId) -> ServerDir {
         ServerDir::new(self.cluster.server_dir(server))
     }
 
@@ -27,7 +27,7 @@ impl Cooperative {
         self.until_all_seven_serve().await;
     }
 
-    async fn until_all_seven_serve(&self) {
+    pub async fn until_all_seven_serve(&self) {
         assert!(Watch::start(&self.client).until(SERVERS, |it| it.health == Health::Serving, PATIENCE).await);
     }
 
@@ -43,7 +43,7 @@ impl Cooperative {
     }
 }
 
-fn files_under(dir: &Path) -> Vec<PathBuf> {
+pub fn files_under(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }

@@ -7,6 +7,7 @@ mod disks;
 mod founding;
 mod hostile_requests;
 mod nights;
+mod secrets;
 
 use std::path::Path;
 use std::process::{Command, Output};
