@@ -206,8 +206,15 @@ impl Step<'_, '_> {
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let descent = Descent::load(self.machine, self.vault, graph);
         let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        Settlement::start(self.machine, self.vault, graph, &mainland, &descent)?
-            .store(self.machine, self.vault)?;
+        Settlement::start(
+            self.machine,
+            self.vault,
+            graph,
+            &mainland,
+            &descent,
+            self.schedule.settlement_bits,
+        )?
+        .store(self.machine, self.vault)?;
         Descent::retire(self.vault);
         Ok(Stage::Settle { phase: 0 })
     }

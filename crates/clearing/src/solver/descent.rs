@@ -34,7 +34,8 @@ const CEILING_FALL: i128 = 3;
 pub struct Descent {
     pub capacity: Int,
     pub flow: Int,
-    pub surplus: Int,
+    /// What each firm's receivables carry beyond its payables.
+    pub inflow: Int,
     pub price: Int,
     velocity: Int,
     /// A slow average of the price. Late epochs lean towards it, which stills oscillations.
@@ -64,7 +65,7 @@ impl Descent {
         Ok(Self {
             flow: Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end()),
             capacity,
-            surplus: zero.clone(),
+            inflow: zero.clone(),
             price: zero.clone(),
             velocity: zero.clone(),
             anchor: zero.clone(),
@@ -97,9 +98,9 @@ impl Descent {
         let shift = &Int::reading(&classes[Payable]) << 1;
         let steps = Sides::from_fn(|side| power_of_four(&classes[side]));
 
-        let first_sum = graph.imbalance(&positions);
+        let first_sum = net_inflow(graph, &positions);
         let firm_unit = unit.fill(&graph.firms);
-        let base = self.surplus.shifted_right(&firm_unit, width_of(&first_sum.range())) - &first_sum;
+        let base = self.inflow.shifted_right(&firm_unit, width_of(&first_sum.range())) - &first_sum;
         let mut last_sum = first_sum.clone();
         for pass in 0..epoch.passes {
             let gain = gain(machine, graph, &self.price)?;
@@ -112,7 +113,7 @@ impl Descent {
             let coasting = self.coast(epoch);
             machine.hurry(coasting.bits());
             let (positions, is_free) = graph.share_with(machine, &window.position, &[is_free])?;
-            let sum = graph.imbalance(&positions);
+            let sum = net_inflow(graph, &positions);
             let free_steps = |side| graph.accounts(side).sum(&steps[side].when(&is_free[side][0]));
             // Looking half a pass ahead is what damps the method.
             let error = &base + &sum + &(&(&sum - &last_sum) >> 1);
@@ -122,8 +123,7 @@ impl Descent {
 
         self.flow = window.apply(&opened_at, &self.flow, &unit);
         let bound = self.flow.range().end() * graph.most_accounts() as i128;
-        self.surplus =
-            (&self.surplus + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
+        self.inflow = (&self.inflow + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
         Ok(())
     }
 
@@ -131,7 +131,7 @@ impl Descent {
     fn coast(&mut self, epoch: &Epoch) -> Int {
         let away = &self.price - &self.anchor;
         self.anchor = (&self.anchor + (&away.plus(8) >> 4)).within(-1 << 15..=(1 << 15) - 1);
-        let mut price = &self.price + (&self.velocity >> 2);
+        let mut price = &self.price - (&self.velocity >> 2);
         if let Some(lean) = epoch.lean {
             price = price - (&(&self.price - &self.anchor).plus(1 << (lean - 1)) >> lean);
         }
@@ -154,22 +154,22 @@ impl Descent {
         let error = Int::choose(&second_bit, &(&error - (&error >> 2)), &error);
         let newton =
             (&error << (PRICE_FRACTION - 3)).shifted_right(&Int::reading(magnitude.bits()), NEWTON_BITS);
-        self.price = coasting.shallow_add(&newton);
+        self.price = complement(&complement(coasting).shallow_add(&newton));
         self.velocity = ((&self.velocity >> 2) + newton).within(-1 << NEWTON_BITS..=(1 << NEWTON_BITS) - 1);
         self.memory = (&self.memory + (&(&stiffness - &self.memory) >> 3)).within(divisor.range());
     }
 
     pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
         let [capacity, flow] = [CAPACITY, FLOW].map(|name| vault.get(name, graph.accounts(Payable).inner()));
-        let [surplus, price, velocity, anchor, memory] = FIRMS.map(|name| vault.get(name, &graph.firms));
+        let [inflow, price, velocity, anchor, memory] = FIRMS.map(|name| vault.get(name, &graph.firms));
         let [typical, ceiling] = SCALES.map(|name| vault.get_scalar(name, machine.lanes()));
-        Self { capacity, flow, surplus, price, velocity, anchor, memory, typical, ceiling }
+        Self { capacity, flow, inflow, price, velocity, anchor, memory, typical, ceiling }
     }
 
     pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
         let mut parts = vec![(FLOW, &self.flow)];
         parts.extend(FIRMS.into_iter().zip([
-            &self.surplus,
+            &self.inflow,
             &self.price,
             &self.velocity,
             &self.anchor,
@@ -195,7 +195,7 @@ const CAPACITY: &str = "descent: capacities";
 const FLOW: &str = "descent: flows";
 pub const PRICE: &str = "descent: prices";
 const FIRMS: [&str; 5] =
-    ["descent: surpluses", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
+    ["descent: inflows", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
 const SCALES: [&str; 2] = ["descent: typical size", "descent: ceiling"];
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
@@ -203,6 +203,17 @@ pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Ab
     let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
     let creditors = graph.of_creditors(machine, &price)?;
     Ok(creditors - graph.accounts(Payable).spread(&price.plus(-1 << GAIN_FRACTION)))
+}
+
+/// The sign matters: it decides which way the price step rounds, and on the one real economy that we
+/// have, the other way loses several times as much (`journal/solver-search.md`).
+fn net_inflow(graph: &Graph, flow: &Sides<Int>) -> Int {
+    graph.accounts(Receivable).sum(&flow[Receivable]) - graph.accounts(Payable).sum(&flow[Payable])
+}
+
+/// Minus one, less a signed value. This is free, so it turns an adder into a subtractor.
+fn complement(value: &Int) -> Int {
+    Int::from_fn(!*value.range().end()..=!*value.range().start(), |i| !value.bit(i))
 }
 
 /// An account cannot carry more than its debtor can receive or its creditor can pay.

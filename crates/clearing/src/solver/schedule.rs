@@ -22,14 +22,14 @@ pub struct Phase {
     pub weight: usize,
     pub first_labels: usize,
     pub rounds: usize,
-    /// Label passes in each round. The first two carry its push.
-    pub labels: usize,
 }
 
 pub struct Schedule {
     pub longest_chain: usize,
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
+    /// The width of the settlement's window.
+    pub settlement_bits: usize,
     pub phases: Vec<Phase>,
     pub flood_passes: usize,
     pub certificate_passes: usize,
@@ -46,16 +46,16 @@ type Phases = &'static [[usize; 4]];
 const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
 const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [2, 0, 24, 12]];
 const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [4, 0, 32, 14]];
-const FULL: Phases =
-    &[[6, 8, 12, 2], [6, 4, 20, 2], [6, 2, 20, 3], [2, 2, 32, 12], [2, 2, 64, 24], [8, 0, 64, 22]];
+/// Ordinary economies balance within 70 rounds. The rest is for long, thin ones, like a ring of towns.
+const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
 
 impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
-        let (passes, first_to_lean, labels, phases) = match firms {
-            0..=16 => (16, 6, 2, TINY),
-            17..=512 => (16, 6, 2, SMALL),
-            513..=8192 => (22, 6, 2, MEDIUM),
-            _ => (26, 8, 3, FULL),
+        let (passes, first_to_lean, settlement_bits, phases) = match firms {
+            0..=16 => (16, 6, 20, TINY),
+            17..=512 => (16, 6, 20, SMALL),
+            513..=8192 => (22, 6, 20, MEDIUM),
+            _ => (26, 8, 19, FULL),
         };
         let epoch = |(j, step_bits): (usize, usize)| Epoch {
             height: 6 - 2 * j as i128,
@@ -65,12 +65,13 @@ impl Schedule {
             lean: j.checked_sub(first_to_lean).map(|later| if later == 0 { 4 } else { 3 }),
         };
         let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
-            vec![Phase { weight, first_labels, rounds, labels }; count]
+            vec![Phase { weight, first_labels, rounds }; count]
         };
         Self {
             longest_chain: firms.min(32),
             tightenings: 4,
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
+            settlement_bits,
             phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),

@@ -5,7 +5,7 @@
 //! along short paths to firms with the other. Later phases ignore the losses, to finish sooner.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_circuit::{Abort, Bits, Int, Machine, width_of};
 
 use super::descent::{Descent, FLOW_FRACTION, GAIN_FRACTION, gain};
 use super::schedule::{MAX_WEIGHT, Phase};
@@ -15,7 +15,6 @@ use crate::layout::{Sides, opposite};
 use crate::slopes::{Direction, Slopes};
 use crate::vault::Vault;
 
-const WINDOW_BITS: usize = 20;
 /// The largest imbalance is at least this many bits shorter than the window.
 const HEADROOM_BITS: i128 = 4;
 const LOSS_BITS: usize = 4;
@@ -41,9 +40,10 @@ impl Settlement {
         graph: &Graph,
         mainland: &Bits,
         descent: &Descent,
+        width: usize,
     ) -> Result<Self, Abort> {
-        let largest = machine.union(&(&descent.surplus >> FLOW_FRACTION).abs().when(mainland))?.bit_length();
-        let grain = largest.plus(HEADROOM_BITS - WINDOW_BITS as i128).positive_part();
+        let largest = machine.union(&(&descent.inflow >> FLOW_FRACTION).abs().when(mainland))?.bit_length();
+        let grain = largest.plus(HEADROOM_BITS - width as i128).positive_part();
         let one = Int::constant(grain.span(), 1).shifted_left(&grain);
         let (span, fraction) = (descent.flow.span(), one.plus(-1));
         let round_down = |value: &Int| {
@@ -52,12 +52,11 @@ impl Settlement {
         };
         let capacity = round_down(&descent.capacity);
         let flow = round_down(&(&descent.flow + (&one << (FLOW_FRACTION - 1)).fill(span))).min(&capacity);
-        let window = Window::open(&capacity, &flow, &grain, WINDOW_BITS);
+        let window = Window::open(&capacity, &flow, &grain, width);
         machine.hurry(window.top.bits());
 
         let flows = graph.share(machine, &flow)?;
-        let excess =
-            graph.imbalance(&flows).shifted_right(&grain.fill(&graph.firms), graph.sum_bits(WINDOW_BITS));
+        let excess = graph.imbalance(&flows).shifted_right(&grain.fill(&graph.firms), graph.sum_bits(width));
         let base = &excess - graph.imbalance(&graph.share(machine, &window.position)?);
         let gain = gain(machine, graph, &descent.price)?;
         let size = (&gain.abs() >> (GAIN_FRACTION - MAX_WEIGHT.ilog2() as usize)).saturate(LOSS_BITS + 2);
@@ -84,7 +83,7 @@ impl Settlement {
         direction: Direction,
     ) -> Result<(), Abort> {
         let (lowering, raising) = (direction.lowering_side(), opposite(direction.lowering_side()));
-        let mut excess = self.excess.clone();
+        let (mut excess, width) = (self.excess.clone(), self.window.width());
         let (has_room, lengths) = self.arcs(machine, graph, phase, direction, &excess.when(mainland))?;
         let shed = |positions: &Sides<Int>| {
             graph.accounts(lowering).sum(&positions[lowering])
@@ -97,14 +96,14 @@ impl Settlement {
         let slack = Sides::from_fn(|side| {
             &lengths[side] + label.with_bits(&neighbours[side]) - graph.accounts(side).spread(&label)
         });
-        let mut slopes = Slopes::new(graph, has_room, slack, phase.labels * phase.rounds);
+        let mut slopes = Slopes::new(graph, has_room, slack, 2 * phase.rounds);
 
         for _ in 0..phase.rounds {
             // Each firm offers all its excess to its first downhill arc. To lower a flow by `a` is
             // to add the complement of `a` and carry one.
             let (chosen, can_drain) = graph.first(|side| slopes.downhill(side));
-            let amount = excess.positive_part().saturate(WINDOW_BITS - 1);
-            let complement = Int::from_fn(-1 << (WINDOW_BITS - 1)..=0, |i| !amount.bit(i));
+            let amount = excess.positive_part().saturate(width - 1);
+            let complement = Int::from_fn(-1 << (width - 1)..=0, |i| !amount.bit(i));
             let request = Sides::from_fn(|side| {
                 graph
                     .accounts(side)
@@ -127,11 +126,7 @@ impl Settlement {
             let at_top = Sides([at_top, arrived[Receivable].remove(self.window.position.bits().len())]);
             let positions =
                 Sides([self.window.position.clone(), self.window.position.with_bits(&arrived[Receivable])]);
-            let next_excess = (&self.base + shed(&positions)).within(excess.range());
-            for _ in 2..phase.labels {
-                slopes.lift(machine, &stuck(slopes.can_drain()))?;
-            }
-            excess = next_excess;
+            excess = (&self.base + shed(&positions)).within(excess.range());
             (slopes.has_room[lowering], slopes.has_room[raising]) =
                 (!positions[lowering].is_negative(), !&at_top[raising]);
         }
@@ -150,13 +145,13 @@ impl Settlement {
         excess: &Int,
     ) -> Result<(Sides<Bits>, Sides<Int>), Abort> {
         let Window { position, top } = &self.window;
-        let span = position.span();
+        let (span, width) = (position.span(), self.window.width());
         // An arc is thin if its room is no longer, in bits, than the mean excess.
         let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
         let enough = (sums[0].bit_length() - sums[1].bit_length())
             .plus(1)
             .positive_part()
-            .min(&Int::constant(sums[0].span(), WINDOW_BITS as i128 - 2));
+            .min(&Int::constant(sums[0].span(), width as i128 - 2));
         let wide_bits = -&Int::constant(enough.span(), 1).shifted_left(&enough);
 
         let (size, is_loss) = self.gain.bits().split_at(self.gain.bits().len() - 1);
@@ -164,13 +159,13 @@ impl Settlement {
             0 => Int::constant(span, 0),
             weight => (&Int::unsigned(size) >> (MAX_WEIGHT / weight).ilog2() as usize).saturate(LOSS_BITS),
         };
-        let rooms = [position.plus(1), top - position].map(|room| room.within(0..=(1 << WINDOW_BITS) - 1));
+        let rooms = [position.plus(1), top - position].map(|room| room.within(0..=(1 << width) - 1));
         let has_room = [!position.is_negative(), rooms[1].is_nonzero()];
         // No arc with room may have a negative length, so a gain that could still be had is ignored.
         let size = size.when(&!is_loss[0].choose(&has_room[0], &has_room[1]));
         let [lowering, raising] = [0, 1].map(|way| {
             let wide: Vec<Bits> =
-                (0..WINDOW_BITS).map(|i| rooms[way].bit(i) & wide_bits.bit(i).fill(span)).collect();
+                (0..width).map(|i| rooms[way].bit(i) & wide_bits.bit(i).fill(span)).collect();
             let penalty = Int::constant(span, THIN_PENALTY).when(&!Bits::any(span, &wide));
             let is_negative = if way == 0 { is_loss[0].clone() } else { !&is_loss[0] };
             (
@@ -232,17 +227,21 @@ fn distances(
     lengths: &Sides<Int>,
     passes: usize,
 ) -> Result<Int, Abort> {
-    let mut wait = Sides::from_fn(|side| lengths[side].within(0..=*lengths[side].range().end()));
+    let mut wait = Sides::from_fn(|side| {
+        let limit = 1 << width_of(&(0..=*lengths[side].range().end()));
+        lengths[side].plus(-1).within(-limit..=limit - 1).when(&has_room[side])
+    });
     let (mut reached, mut unreached) = (targets.clone(), Vec::new());
     for _ in 0..passes {
+        // The counters run one pass ahead, so that their borrows hold up nothing.
+        machine.hurry(&Side::BOTH.map(|side| wait[side].bits()).concat());
         unreached.push(!&reached);
         let neighbours = graph.neighbours(machine, std::slice::from_ref(&reached))?;
-        let arrives = |side: Side| {
-            let left = &wait[side] - Int::from(&(&neighbours[side][0] & &has_room[side]));
-            wait[side] = left.within(wait[side].range());
-            left.is_negative()
-        };
-        reached = graph.likely_any(&reached, arrives);
+        reached = graph.likely_any(&reached, |side| &neighbours[side][0] & wait[side].is_negative());
+        for side in Side::BOTH {
+            let tick = Int::from(&(&neighbours[side][0] & &has_room[side]));
+            wait[side] = (&wait[side] - tick).within(wait[side].range());
+        }
     }
     Ok(Int::reading(&unreached))
 }
