@@ -56,7 +56,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    gridlock_kernels::memory::keep_freed_pages();
     ignore_a_closed_stdout();
     let Cli { json, command } = Cli::parse();
     let outcome = match command {

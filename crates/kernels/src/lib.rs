@@ -6,7 +6,6 @@
 pub mod gather;
 pub mod gf64;
 pub mod gram;
-pub mod memory;
 pub mod planes;
 pub mod select;
 pub mod simd;

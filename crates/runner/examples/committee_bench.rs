@@ -71,7 +71,6 @@ enum Part {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    gridlock_kernels::memory::keep_freed_pages();
     let args = Args::parse();
     match args.member {
         Some(number) => be_member(ServerId::new(number)?, &args),
