@@ -110,3 +110,10 @@ The list was reordered. That failure had also made a first round of sabotage loo
   in every one of 200 attempts a night would succeed once in about 10¹¹ years.
 - The order of comparisons and verdicts across lanes and exchanges is the subtlest part, and is argued, not proved.
 - A test without keys cannot tell a sound mask from one that two members could remove together. That needs the distinguisher.
+
+## A speed-up that three tampering tests refused
+
+To fill the links, acda734 opened a long column in pieces, each on a lane's own channel and with a verdict of its own. Three tests in `lying_about_gates.rs`
+failed. One piece could open its verdict while a two-faced king was being caught on another; the first fault reported was a closed link rather than the lie; and a message
+repeated on a lane surfaced only after an earlier opening. We saw no way to a leak in any of them, but they are the orderings that the argument rests on, so the
+tests stayed as they were. The pieces now travel on channels of their own, all transcripts are compared first, and one coin and one verdict cover the whole column.

@@ -21,6 +21,7 @@ use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
 /// and when it is dropped.
 pub struct Member {
     party: Party,
+    heralds: Vec<Party>,
     lanes: Vec<Lane>,
     exchanges: Exchanges,
     tuning: Tuning,
@@ -55,9 +56,10 @@ impl Member {
         let lanes = (0..tuning.lanes)
             .map(|lane| Lane::new(party(1 + 2 * lane), party(2 + 2 * lane), tuning))
             .collect();
-        let workers = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let mut workers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let heralds = workers.split_off(tuning.workers);
         let party = Party::new(0, own_wire, &keys, tuning);
-        Ok(Self { party, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
+        Ok(Self { party, heralds, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
     }
 
     /// Verifies everything computed so far, and only then makes `secret ⊕ mask` public, as
@@ -84,7 +86,13 @@ impl Member {
 
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
     pub(crate) fn verify(&mut self) -> Result<Verified<'_>, Fault> {
-        Verified::establish(&mut self.party, &mut self.lanes, &mut self.exchanges, self.tuning)
+        Verified::establish(
+            &mut self.party,
+            &mut self.heralds,
+            &mut self.lanes,
+            &mut self.exchanges,
+            self.tuning,
+        )
     }
 }
 

@@ -25,15 +25,21 @@ impl Tuning {
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
-    /// each lane's and its checker's, then each worker's.
+    /// each lane's and its checker's, then each worker's, then each herald's.
     pub fn channels(&self) -> usize {
-        1 + 2 * self.lanes + self.workers
+        1 + 2 * self.lanes + self.workers + self.heralds()
+    }
+
+    /// The number of threads that announce the pieces of a long opening.
+    pub(crate) fn heralds(&self) -> usize {
+        self.lanes.min(8)
     }
 
     /// For each channel, how many connections should share its messages. A worker sends megabytes
     /// to one peer at a time, and one TCP stream seldom fills a link.
     pub fn connections(&self) -> Vec<usize> {
-        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.workers]].concat()
+        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.workers], vec![1; self.heralds()]]
+            .concat()
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {

@@ -6,6 +6,7 @@ use std::thread;
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::dot;
 use gridlock_sharing::Prg;
+use rayon::prelude::*;
 
 use crate::exchange::Exchanges;
 use crate::gates::{self, Lane};
@@ -18,7 +19,7 @@ use crate::{Fault, PLANES, Step, Tuning};
 /// It keeps the lanes and the exchanges borrowed, so nothing more can be computed while it lives.
 pub(crate) struct Verified<'a> {
     party: &'a mut Party,
-    lanes: &'a mut [Lane],
+    heralds: &'a mut [Party],
     tuning: Tuning,
     _gates: gates::Proved,
 }
@@ -29,6 +30,7 @@ impl<'a> Verified<'a> {
     /// compare all their transcripts before either opens its verdict.
     pub fn establish(
         party: &'a mut Party,
+        heralds: &'a mut [Party],
         lanes: &'a mut [Lane],
         exchanges: &'a mut Exchanges,
         tuning: Tuning,
@@ -37,7 +39,7 @@ impl<'a> Verified<'a> {
         let unproved = gates::settle(lanes)?;
         exchanges.verify(party)?;
         let gates = unproved.prove(party)?;
-        Ok(Self { party, lanes, tuning, _gates: gates })
+        Ok(Self { party, heralds, tuning, _gates: gates })
     }
 
     /// Makes a column public. The result is right, or this fails.
@@ -45,47 +47,59 @@ impl<'a> Verified<'a> {
         if column.plane_words() <= self.tuning.direct_words {
             return self.party.open_checked(Step::OpenShares, column);
         }
+        // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
+        // kings costs 1.6, and one short opening then checks the whole announcement.
         let mut bits = vec![0; column.plane_words()];
         if bits.len() <= self.tuning.batch_words {
-            return open_through_kings(self.party, planes(column), &mut bits).map(|()| bits);
+            announce(self.party, planes(column), &mut bits)?;
+        } else {
+            announce_in_pieces(self.heralds, planes(column), &mut bits)?;
         }
-        // One thread cannot fill the links, and the lanes are idle. Each opens a piece on its own.
-        let piece_words = bits.len().div_ceil(self.lanes.len());
-        thread::scope(|scope| {
-            let pieces = self.lanes.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
-            let threads = Vec::from_iter(pieces.map(|(piece, (lane, bits))| {
-                let shares = planes(column).map(|plane| &plane[piece * piece_words..][..bits.len()]);
-                scope.spawn(move || open_through_kings(lane.party(), shares, bits))
-            }));
-            threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
-        })?;
+        let error = weighted_error(&self.party.coin(Step::OpenWeights)?, planes(column), &bits);
+        if self.party.open_checked(Step::OpenError, &error)? != [0] {
+            return Err(self.party.wire.fail(Fault::WrongOpening));
+        }
         Ok(bits)
     }
 }
 
-/// Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through kings
-/// costs 1.6, and one short opening then checks the whole announcement. `bits` must be zero.
-fn open_through_kings(party: &mut Party, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
+/// Afterwards all honest members have heard the same `bits`, which must be zero before.
+fn announce(party: &mut Party, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
     party.seating().add_xor_share(bits, shares);
     party.announce(Step::OpenWide, bits)?;
-    party.compare_transcripts(Step::OpenTranscript)?;
-    let error = weighted_error(Prg::new(&party.coin(Step::OpenWeights)?), shares, bits);
-    if party.open_checked(Step::OpenError, &error)? != [0] {
-        return Err(party.wire.fail(Fault::WrongOpening));
-    }
-    Ok(())
+    party.compare_transcripts(Step::OpenTranscript)
 }
 
-/// A share of `Σ weight[w] · (shares[w] + bits[w])` in GF(2⁶⁴).
-fn weighted_error(mut weights: Prg, shares: [&[u64]; PLANES], bits: &[u64]) -> Column {
+/// One thread cannot fill the links, so each herald announces a piece.
+fn announce_in_pieces(
+    heralds: &mut [Party],
+    shares: [&[u64]; PLANES],
+    bits: &mut [u64],
+) -> Result<(), Fault> {
+    let piece_words = bits.len().div_ceil(heralds.len());
+    thread::scope(|scope| {
+        let pieces = heralds.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
+        let threads = Vec::from_iter(pieces.map(|(piece, (herald, bits))| {
+            let shares = shares.map(|plane| &plane[piece * piece_words..][..bits.len()]);
+            scope.spawn(move || announce(herald, shares, bits))
+        }));
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
+    })
+}
+
+/// A share of `Σ weight[w] · (shares[w] + bits[w])` in GF(2⁶⁴), with weights drawn from `coin`.
+fn weighted_error(coin: &[u8; 32], shares: [&[u64]; PLANES], bits: &[u64]) -> Column {
     const STRIDE_WORDS: usize = 1024;
-    let (mut error, mut stride) = (vec![0; PLANES], [0; STRIDE_WORDS]);
-    for start in (0..bits.len()).step_by(STRIDE_WORDS) {
-        weights.fill(&mut stride);
-        error[0] ^= dot(&stride, &bits[start..]);
-        for (error, plane) in error.iter_mut().zip(shares) {
-            *error ^= dot(&stride, &plane[start..]);
-        }
-    }
-    Column::from_words(PLANES, 64, error)
+    let stride = |index: usize| {
+        let (start, mut prg, mut weights) = (index * STRIDE_WORDS, Prg::new(coin), [0; STRIDE_WORDS]);
+        prg.skip_blocks((start / 2) as u64);
+        prg.fill(&mut weights);
+        let mut error = shares.map(|plane| dot(&weights, &plane[start..]));
+        error[0] ^= dot(&weights, &bits[start..]);
+        error
+    };
+    let strides = (0..bits.len().div_ceil(STRIDE_WORDS)).into_par_iter().with_min_len(256).map(stride);
+    let error =
+        strides.reduce(|| [0; PLANES], |sum, term| std::array::from_fn(|plane| sum[plane] ^ term[plane]));
+    Column::from_words(PLANES, 64, error.to_vec())
 }

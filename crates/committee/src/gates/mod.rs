@@ -82,11 +82,6 @@ impl Lane {
         }
     }
 
-    /// For other work, while the lane is idle.
-    pub fn party(&mut self) -> &mut Party {
-        &mut self.party
-    }
-
     fn multiply(
         &mut self,
         pairs: &[(&Column, &Column)],
