@@ -4,6 +4,9 @@ Every figure here comes from an **integer-exact plaintext simulation**, scored a
 **estimates** from a cost model, not counts from a circuit, and leave out the join and the final check. "Loss" is the share of the optimum not
 cleared. Most comparisons are one run a cell on three to thirteen economies, where a factor of two or three in loss is noise.
 
+The search had two parts. The first ended with a short schedule for large cooperatives and a long one for middling ones. We rejected that, and
+[the second part](#one-schedule-for-all-large-cooperatives) describes the schedule that the circuit now has, with counts from the circuit.
+
 ## The problem
 
 Two oblivious solvers were known. Alternating relaxation is exact if left to run, but its fixed schedule costs 151,000 ANDs an invoice and over
@@ -129,3 +132,78 @@ bit an epoch in place of a full shifter (about 2,000 ANDs less, for a second mec
 - A triangle near 10^12 cents can swing for too long. At 4,000 firms 2 of 15 lost 7e-4 and about 1e-5 of the total (the others far less), all balanced. Halving the steps
   of the first two epochs cured those, but took `regions` at 400,000 from 4e-6 to 8e-6, so we kept the larger steps.
 - There is no certificate, and amounts of a few cents lose about 1e-3 to rounding. Of 600 random graphs of under 40 firms all balanced, 550 were exact, and the worst lost 9e-3.
+
+## One schedule for all large cooperatives
+
+**Why not two.** The short schedule passed at 400,000 firms only because we had no `circle` and no sarafu of that size. A cooperative does not get
+easier by growing, so a schedule that shrinks as it grows is fitted to our test cases, and a large ring of towns would have cleared nothing. Everything above
+8,192 firms now has one schedule. We minimised ANDs an invoice plus 1.3 times layers, with the circuit's real costs in the model, and with each firm's
+slots in random order, as in the circuit.
+
+**The result.** The descent is the long schedule's: ten epochs of 26 passes. The settlement has 230 rounds in 24 phases (290 in 30 before), two label
+passes a round (three), and a window of 19 bits (20). These are counted by `gridlock rehearse`, for the whole run:
+
+| Economy | Loss | ANDs an invoice | Layers |
+|---|---|---|---|
+| sarafu, on the long schedule | 1.6e-5 | 460,745 | 79,298 |
+| sarafu (mostly padding) | 8.5e-7 | 430,690 | 61,361 |
+| circle, 40,000 firms, seeds 1 and 2 | 8.3e-4, 3.7e-4 | 78,615, 77,203 | 62,524, 61,976 |
+| deep, 40,000 | 1.5e-4 | 81,893 | 63,466 |
+| wild, 40,000 | 0 | 89,039 | 64,888 |
+| market, 400,000 | 2.6e-08 | 91,135 | 67,143 |
+
+So **we miss the target of 60,000 layers**. Every shorter descent that we tried lost too much on `circle` or `deep`, and value comes first. In the simulator:
+
+| Economy | Instances | Worst loss | Latest balance (of 230; a quarter to spare is 172) |
+|---|---|---|---|
+| market, tiers, regions, nightly at 400,000 | 6 | 6e-7 | 77 |
+| sarafu | 3 slot orders | 1e-6 | 73 |
+| circle | 28, of which 8 fresh | 8.1e-4 | 160 |
+| deep | 26, of which 8 fresh | **1.1e-3** (a fresh one; the next is 4.5e-4) | 119 |
+| wild, giants, x300, /300 | 14 | 5e-6 | 35 |
+| market with a triangle near 10^9 or 10^12 | 6 | 1e-7 | 43 |
+| market with a ring of 8 to 50 invoices, up to 10^12 | 5 | 2.5e-3 | 203 |
+
+We picked the best of some thirty settlements on the first 20 `circle`s, and its neighbours have worst cases of 170 to 210 rounds. Expect
+an occasional `circle` with less than a quarter to spare. The simulator's towns are 80; a much longer ring will not balance.
+
+The three smaller schedules did not change. Of 65 random graphs of up to 16 firms the circuit solved all exactly, and of 54 with 17 to 60 firms, 52 (worst 8e-6).
+
+### What worked
+
+**Fewer early phases, with longer floods.** On `circle` the first 36 rounds moved a third of the imbalance, because a flood of 12 or 20 passes reached only
+the nearest firms. Going from 16 such phases to 10, with floods of 32, took the median from 172 rounds to 137 (at 18 bits). A flood pass costs about a tenth of a round.
+
+**Counters that run a pass ahead.** A flood's arcs count down their lengths. Testing the sign that the previous pass left takes the borrows off the critical
+path, for one more AND a slot: by our count, 7 or 9 layers a pass in place of 9 or 12.
+
+**Finding out why the circuit lost twenty times what the simulator did on sarafu.** The circuit kept outflow less inflow, and the simulator the opposite,
+so their shifts rounded opposite ways. Reversing every debt in the simulator reproduced it: 5e-6 to 1e-5 against 4e-7 to 2e-6, over six dithers. Rounding the Newton step, the
+momentum or the opening imbalance to nearest did not remove the asymmetry, and we did not find its source. The circuit now rounds as the simulator does.
+That is the direction which suits the one real economy we have; **its mirror image would lose about 1e-5**.
+
+### Why `circle` is slow
+
+A price wave crosses a town in several passes, since only an eighth of the trade leaves it. So the longest waves never die. While the steps
+fall by four an epoch, the imbalance falls by only two, as an undamped oscillator's would. The 1 to 4 million cents that remain must be pushed up to
+40 towns, one a round, in lumps as wide as the arcs, and the nearest match first leaves the furthest for last.
+
+### Tried, and no better
+
+| Idea | Outcome |
+|---|---|
+| Weight 0 from round 37 | 147 rounds on average, but 3 of 12 `circle`s lose over 1e-3. From round 1: 137 rounds, and 6 of 12. So we built no secret switch. |
+| One, three or four label passes a round | 155 rounds with one, 147 with two, 141 with four. Three: 162 against 169, for 7,000 more layers. |
+| Flooding only from large sinks, so that dust attracts nothing | 159 to 179 rounds against 163, over eight variants |
+| Other penalties or limits for thin arcs | No penalty: 201 rounds against 147. Others within noise. |
+| Windows of 14, 16, 18 bits in place of 20 | 179, 156 to 170 rounds against 147; 18 bits cost about ten rounds |
+| Clamping losses at 7 and 3 for weights 4 and 2, for shorter counters | `deep` lost up to 30 times more. An arc that loses 20 a cent looks like a short cut. |
+| Clamping at 31 or 63 | `deep` a little better, but not its worst case |
+| Holding the step above the mean imbalance, secretly | A loose hold changes little. A tight one: `deep` loses 1e-2 and does not balance. |
+| A slower anchor (1/32, 1/64) or a stronger pull | Worse everywhere; `deep` up to 1e-2 |
+| Heights, passes and pulls for each epoch, by an evolution strategy (400 candidates) | 24 passes with a weak early pull suit `deep`, but 1 or 2 `circle`s in 20 lose over 1e-3, and they need 20 more rounds |
+| Heights that linger in the middle, or short last epochs | `circle` as good at 24 passes, but 2 to 4 or more `deep`s in 18 lose over 1e-3 |
+| 24 or 20 passes an epoch | 24: one `circle` and one `deep` over 1e-3. 20: sarafu 3e-5. |
+
+Not tried: spraying an excess over all downhill arcs (sarafu balances by round 73 without it), a narrower window for the tail (`circle`'s lumps fill the
+wide one), and moving surpluses and shortfalls in the same round.
