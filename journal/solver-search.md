@@ -152,7 +152,7 @@ passes a round (three), and a window of 19 bits (20). These are counted by `grid
 | wild, 40,000 | 0 | 89,039 | 64,888 |
 | market, 400,000 | 2.6e-08 | 91,135 | 67,143 |
 
-So **we miss the target of 60,000 layers**. Every shorter descent that we tried lost too much on `circle` or `deep`, and value comes first. In the simulator:
+So **we miss the target of 60,000 layers, and at full size narrowly that of 90,000 ANDs**. Every shorter descent that we tried lost too much on `circle` or `deep`, and value comes first. In the simulator:
 
 | Economy | Instances | Worst loss | Latest balance (of 230; a quarter to spare is 172) |
 |---|---|---|---|
