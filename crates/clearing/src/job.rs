@@ -99,7 +99,8 @@ pub struct Audit {
     pub total_cents: u128,
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
-    /// Whether the solver gave something up: it ran out of rounds, or cut a long chain loose.
+    /// Whether the solver gave something up: it ran out of rounds, cut a long chain loose, or saw only
+    /// part of a huge account.
     pub fell_back: bool,
 }
 

@@ -187,10 +187,11 @@ impl Step<'_, '_> {
 
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let (capacity, has_cut) = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
+        let gave_up = has_cut | descent::exceeds_limit(self.machine, &capacity[Payable])?;
         let mainland =
             islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
         self.vault
-            .put(self.machine, &[(MAINLAND, &Int::from(&mainland)), (FELL_BACK, &Int::from(&has_cut))])?;
+            .put(self.machine, &[(MAINLAND, &Int::from(&mainland)), (FELL_BACK, &Int::from(&gave_up))])?;
         Descent::start(self.machine, graph, &capacity[Payable], &mainland, self.schedule.tightenings)?
             .store(self.machine, self.vault)?;
         Ok(Stage::Descend { epoch: 0 })

@@ -156,3 +156,30 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
     }
     assert_eq!(run.finish().statements.to_bytes(), rehearse(&job, &input, |_| {}).unwrap().statements);
 }
+
+/// Counted work can differ between two runs of one job in two ways only.
+#[test]
+fn only_the_sort_and_setting_up_the_graph_again_change_the_cost() {
+    let (job, input) = economies().remove(3);
+    let steps = |seed, is_taken_over: bool| {
+        let (mut run, mut clear) =
+            (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::with_seed(1, seed));
+        let mut steps = Vec::new();
+        while !run.is_done() {
+            if is_taken_over {
+                let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
+                run = Run::resume(&job, &run.cursor(), parts).unwrap();
+            }
+            let (phase, before) = (run.phase(), run.cost().and_gates());
+            run.step(&mut clear).unwrap();
+            steps.extend((phase != "join").then(|| run.cost().and_gates() - before));
+        }
+        steps
+    };
+    let usual = steps(1, false);
+    assert_eq!(usual, steps(2, false));
+
+    // The first step has no graph, and the one after the join builds it in any case.
+    let extra: Vec<u64> = steps(3, true).iter().zip(usual).map(|(cost, usual)| cost - usual).collect();
+    assert!(extra[..2] == [0, 0] && extra[2..].iter().all(|&cost| cost == extra[2]), "{extra:?}");
+}

@@ -58,6 +58,7 @@ proptest! {
         swaps in vec((0..5usize, any::<prop::sample::Index>(), any::<prop::sample::Index>()), 0..3),
         repeats in vec((0..5usize, any::<prop::sample::Index>()), 0..2),
         all_ones in 0..10usize,
+        more_damage in vec((0..5usize, any::<prop::sample::Index>(), any::<u8>()), 0..30),
     ) {
         let mut books = lay_out(&agreed(5, &invoices));
         for (firm, at, byte) in damage {
@@ -73,6 +74,11 @@ proptest! {
             slots[at + 1] = slots[at];
         }
         books.get_mut(all_ones).into_iter().for_each(|book| book.bytes.fill(0xFF));
+        clear_books(&books, Mode::Fixed);
+        // Light damage leaves some sides well-formed, and this leaves few.
+        for (firm, at, byte) in more_damage {
+            *at.get_mut(&mut books[firm].bytes) = byte;
+        }
         clear_books(&books, Mode::Fixed);
     }
 
@@ -134,4 +140,18 @@ fn sums_of_the_largest_amounts_do_not_overflow() {
     let books = lay_out(&agreed(2, &invoices));
     assert_eq!(clear_books(&books, Mode::UNTIL_OPTIMAL), (all, all));
     assert_eq!(clear_books(&books, Mode::Fixed), (2 * ((1 << 44) - 1), all), "the limit on one account");
+
+    // The same invoices and the same sums at firm 0, in accounts that are within that limit.
+    let spread = |i: u64| if i.is_multiple_of(2) { (0, 1 + i / 32) } else { (1 + i / 32, 0) };
+    let invoices: Vec<_> = (0..6000).map(spread).map(|(from, to)| (from, to, MAX_AMOUNT_CENTS)).collect();
+    assert_eq!(clear_books(&lay_out(&agreed(189, &invoices)), Mode::Fixed), (all, all));
+}
+
+#[test]
+fn the_auditor_is_told_when_an_account_is_over_the_limit() {
+    for (each_way, is_over) in [(16, false), (17, true)] {
+        let rows = (0..2 * each_way).map(|i| Row::new(i % 2, 1 - i % 2, MAX_AMOUNT_CENTS));
+        let audit = clear(&Economy::numbered(rows.collect()), Mode::Fixed).audit;
+        assert_eq!((audit.total_cents < audit.upper_bound_cents, audit.fell_back), (is_over, is_over));
+    }
 }

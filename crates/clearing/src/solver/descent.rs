@@ -16,7 +16,8 @@ use crate::graph::Graph;
 use crate::layout::Sides;
 use crate::vault::Vault;
 
-/// The solver sees at most this many bits of an account's capacity: 17 of the largest invoices.
+/// The solver sees at most this many bits of an account's capacity: 16 of the largest invoices.
+/// The largest account sets the scale, so without a limit two firms could make it too coarse for all.
 const CAPACITY_BITS: usize = 44;
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;
@@ -197,6 +198,11 @@ pub const PRICE: &str = "descent: prices";
 const FIRMS: [&str; 5] =
     ["descent: inflows", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
 const SCALES: [&str; 2] = ["descent: typical size", "descent: ceiling"];
+
+/// Whether any account is larger than the solver sees.
+pub fn exceeds_limit(machine: &mut Machine, capacity: &Int) -> Result<Bits, Abort> {
+    machine.any(&(capacity >> CAPACITY_BITS).is_nonzero())
+}
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
 pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridlock_charter::SecretKey;
-use gridlock_committee::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES};
+use gridlock_committee::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
 use gridlock_net::tls;
 
 use super::*;
@@ -29,10 +29,18 @@ fn ports() -> (Arc<gridlock_charter::Charter>, Vec<Port>) {
 
 /// Runs `act` on servers 1 to 5, and keeps all links open until all have returned.
 fn committee<T: Send>(act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync) -> Vec<T> {
+    committee_with(&[], act)
+}
+
+/// The same, with channels for the circuit that have so many connections each.
+fn committee_with<T: Send>(
+    channels: &[usize],
+    act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync,
+) -> Vec<T> {
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = testing::connect(port, members, Vec::new(), &meter).unwrap();
+        let mut links = testing::connect(port, members, channels.to_vec(), &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
@@ -57,6 +65,23 @@ fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pau
         for (i, peer) in pairs() {
             control.recv(peers[peer], 7, &mut received).unwrap();
             assert!(received == message(peers[peer], me, i));
+        }
+    });
+}
+
+/// Long and short messages alternate, so one connection runs far ahead of the others.
+#[test]
+fn messages_that_take_several_connections_arrive_in_order() {
+    let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Step::ExchangeHop.into());
+    let message = |i: usize| vec![i as u8; if i.is_multiple_of(3) { MAX_MESSAGE_BYTES } else { 1 }];
+    committee_with(&[1, 3], |me, links, _| {
+        let (peers, mut channel) = (links.control.peers(), links.lanes.channel(1));
+        let pairs = || (0..count).flat_map(|i| peers.iter().map(move |&peer| (i, peer)));
+        pairs().for_each(|(i, peer)| channel.send(peer, tag, &message(i)).unwrap());
+        for (i, peer) in pairs() {
+            let mut received = message(i + 3);
+            channel.recv(peer, tag, &mut received).unwrap();
+            assert!(received == message(i), "message {i} from {peer} to {me}");
         }
     });
 }

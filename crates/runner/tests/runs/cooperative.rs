@@ -176,6 +176,7 @@ impl Cooperative {
     /// that the circuit gives in the clear.
     pub fn check(&self, night: &Night, servers: Servers) -> Published {
         let published = self.until(|| self.state().published().get(&night.run).cloned());
+        night.check_cost(&published);
         for server in servers.iter() {
             night.check(&self.charter, |firm| {
                 self.until(|| self.runner(server).statement(night.run, firm).ok())

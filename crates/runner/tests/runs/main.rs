@@ -26,7 +26,7 @@ fn only(server: ServerId) -> Servers {
 #[test]
 fn each_of_the_21_committees_gives_the_clear_result() {
     let night = Night::first(FIRMS, Mode::Fixed);
-    assert!(night.expected.audit.total_cents > 0);
+    assert!(night.expected.audit.total_cents > 0 && night.has_a_fixed_cost());
     let committees: Vec<_> = Servers::committees().collect();
     std::thread::scope(|scope| {
         for some in committees.chunks(7) {

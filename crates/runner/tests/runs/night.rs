@@ -2,9 +2,13 @@
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
 use gridlock_charter::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
-use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, rehearse};
-use gridlock_runner::{Roster, Sources};
+use gridlock_circuit::{Clear, Column};
+use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, Run, rehearse};
+use gridlock_runner::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
+
+/// A table up to this long is sorted by comparing all pairs. The cost of a longer one depends on its shuffle.
+const ONE_LEVEL_ROWS: usize = 128;
 
 #[derive(Clone)]
 pub struct Shelved {
@@ -21,6 +25,7 @@ pub struct Night {
     pub roster: Roster,
     pub expected: Rehearsal,
     books: Vec<Shelved>,
+    input: Vec<u8>,
 }
 
 /// `firms` firms with about four invoices each, which form many circles.
@@ -81,7 +86,7 @@ impl Night {
             input.extend(book.plain.iter().chain(&past));
             books.push(book);
         }
-        Self { run, expected: rehearse(&roster.job, &input, |_| {}).unwrap(), roster, books }
+        Self { run, expected: rehearse(&roster.job, &input, |_| {}).unwrap(), roster, books, input }
     }
 
     pub fn books(&self) -> impl Iterator<Item = (BookId, Shelved)> {
@@ -91,6 +96,41 @@ impl Night {
     fn statements(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = self.expected.statements.as_slice();
         self.books.iter().map(move |book| rest.split_off(..book.shape.statement_bytes()).unwrap())
+    }
+
+    pub fn has_a_fixed_cost(&self) -> bool {
+        self.run == RunId::FIRST && self.roster.job.slots() <= ONE_LEVEL_ROWS
+    }
+
+    /// The committees did the rehearsal's work to the gate, except that some had to set up the graph again.
+    pub fn check_cost(&self, Published { outcome, setbacks, .. }: &Published) {
+        if !self.has_a_fixed_cost() {
+            return;
+        }
+        let (once, set_up) = (&self.expected.cost, self.cost_of_a_set_up());
+        let with = |repeats| (once.and_gates() + repeats * set_up.0, once.layers() + repeats * set_up.1);
+        let (counted, changes) =
+            ((outcome.and_gates, outcome.layers), setbacks.segments_redone + setbacks.swaps);
+        assert!(
+            (0..=changes.into()).any(|repeats| with(repeats) == counted),
+            "{counted:?} for {:?}",
+            with(0)
+        );
+    }
+
+    /// The gates and layers that it adds to take a run over just before its last step.
+    fn cost_of_a_set_up(&self) -> (u64, u64) {
+        let (job, mut clear) = (&self.roster.job, Clear::new(1));
+        let mut run = Run::start(job, Column::from_bytes(&self.input)).unwrap();
+        while !run.is_done() {
+            if run.phase() == "final check" {
+                let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
+                run = Run::resume(job, &run.cursor(), parts).unwrap();
+            }
+            run.step(&mut clear).unwrap();
+        }
+        let (twice, once) = (run.cost(), &self.expected.cost);
+        (twice.and_gates() - once.and_gates(), twice.layers() - once.layers())
     }
 
     /// Reads each firm's statement as its client would.

@@ -109,8 +109,10 @@ impl Firm {
     /// The slots that `book` would bring into the `open` run if it were admitted now.
     pub(super) fn slots_of_new(&self, summary: Summary, open: RunId) -> u64 {
         let book = Admitted { summary, first_run: open, last_run: open };
-        let missed = self.missed_by(&book).map(|(_, old)| old.summary.shape.slots());
-        (summary.shape.slots() + missed.sum::<usize>()) as u64
+        // To catch up, the circuit lays the whole book beside each of the old ones.
+        let slots = summary.shape.slots();
+        let catch_up = self.missed_by(&book).map(|(_, old)| slots + old.summary.shape.slots());
+        slots.max(catch_up.sum()) as u64
     }
 
     /// The slots that it brings into the `open` run, those of missed runs included.

@@ -236,3 +236,20 @@ fn large_books_cannot_overfill_a_run_or_shut_out_small_ones() {
     assert_eq!(save(&mut desk, 0, 2, Some(RunId(1)), 32), Ok(Some(2)));
     assert_eq!(desk.ledger.slots_in_open, 80);
 }
+
+/// The circuit lays the whole new book beside each old one, so small old books must not make it look cheap.
+#[test]
+fn a_book_takes_room_once_for_each_run_that_it_missed() {
+    let mut desk = Desk::new();
+    desk.charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_run_slots: 100, ..Limits::default() });
+    desk.save(0, 1, 0).unwrap();
+    (0..3).for_each(|_| _ = desk.night());
+    let save = |desk: &mut Desk, accounts_for| {
+        let book = fixtures::book(&desk.charter, &fixtures::firm(0, 0).1, 2, accounts_for, 32);
+        desk.store(&ALL, Summary::of(book.header(), 0))
+    };
+    assert_eq!(save(&mut desk, None), Err(Refusal::RunFull));
+    assert_eq!(save(&mut desk, Some(RunId(2))), Ok(Some(4)));
+    assert_eq!(desk.ledger.slots_in_open, 64 + 8);
+}
