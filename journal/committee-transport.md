@@ -53,4 +53,4 @@ At `9ce9fc9`, on the same crowded machine (load 90 to 380), over all five server
 | CPU to set up that route, for each slot | | 840 to 1,050 ns |
 
 The exchange spends its time moving memory (gathers, transposes, zeroing), which suffers most from neighbours. It has not
-been measured on a quiet machine.
+been measured on a quiet machine. [Later figures](engine-speed.md) are lower.

@@ -45,4 +45,4 @@ uniform and parallel: 11 ns a row, and 7 more to make the plan.
 | `13000000 200 0 0` (one shuffle) | 1,360 ns | 853 bits | 3.0 GB |
 
 The target for the first line is 80 ns, and under that load it is missed. About a fifth goes to the gathers, a
-quarter to copying and zeroing memory, a seventh to transposes and a tenth to AES.
+quarter to copying and zeroing memory, a seventh to transposes and a tenth to AES. [Later work](engine-speed.md) cut these.

@@ -52,6 +52,8 @@ By arithmetic it limits a lane to about 200 million gates a second at 20 ms, and
 
 ## What it costs
 
+These figures are from before [the passes over memory were cut](engine-speed.md), which took off a fifth of the time and of the memory.
+
 For each server, with all five in one process, so **without TLS or sockets**. The machine (a 2.3 GHz Xeon) was running three
 to five times as many threads as it has cores, which inflates CPU times and makes rates meaningless.
 
