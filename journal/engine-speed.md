@@ -32,7 +32,7 @@ By count, checking 64 gates moved 75 words to or from memory. A lane's batches f
 | Log gates with streaming stores. Blend a batch in place, and take the merge's inner products in the same pass. 54 words, and a fifth less memory for a lane | `6b34584` | 2.01 ns an AND | 1.45 to 1.53 |
 | Linear gates: three planes in one `pext` loop, no zeroed outputs, XOR in one pass with run-time dispatch | `6b34584` | not timed alone | |
 | Wide rows are transposed in one pass and not eight; gathers fill memory that was not zeroed; vectorised counters | `9dd7b2b` | 76 ns a slot (32 bits, 2 million slots) | 66 |
-| **The three together, on a whole run** | | RUNBEFORE | RUNAFTER |
+| **The three together, on a whole run** | | 135 to 137 s a server, 2.08 ns a gate | 106 to 108 s, 1.64 ns |
 | mimalloc keeps freed pages for 30 s and not 1 s | `dbf2faa` | 94 to 108 ns a slot (24 million) | 87 to 97 |
 | Servers that share a machine get a third of its cores each for parallel loops | `19060d4` | see below | |
 
@@ -51,12 +51,13 @@ No message and no bit of any result changed, so the arguments in `docs/protocol.
 | A verified AND | 2.5 ns | 1.60 to 1.63 | 1.32 to 1.35 |
 | The same with `GRIDLOCK_SIMD=avx2` | 4 ns | 2.16 to 2.21 | 1.83 to 1.86 |
 | Bits sent for it | 1.7 | 1.23 | 1.23 |
-| A verified 32-bit exchange of one slot in 24 million | 80 ns | 105 to 139 (not a pair; 32 threads) | XNOW |
+| A verified 32-bit exchange of one slot in 24 million | 80 ns | 105 to 139 (not a pair; 32 threads) | **75 to 85** |
 | The same with `--threads 32` | | | 87 to 97 |
-| The same with AVX2 | | | XAVX |
-| Setting up that route | | 840 to 1,050 (not a pair) | XROUTE |
+| The same with AVX2 | | | 97 to 106 |
+| Setting up that route | | 840 to 1,050 (not a pair) | 595 to 677 |
 
-XVERDICT
+The exchange is on the line: three servers met the target and two missed it, at a load of about 170. With AVX2 alone it is missed. It has not
+been measured on a quiet machine.
 
 ## What failed, or was counted and not built
 
@@ -71,6 +72,15 @@ XVERDICT
 | Record and compile the graph on another thread | About 1% of a lane's work at full width |
 | Leave finished firms out of the upper levels of sum trees | At most a quarter of the 5% spent in `pext` and `pdep`, by arithmetic |
 | Put off a merge until the next batch is blended | Saves 6 of the 54 words, for 12 MB more a lane. Not tried |
+
+## A speed-up that the liars' tests rejected
+
+`acda734` opened a long column in pieces, each on a lane's channel and with a check of its own. Three tests in `lying_about_gates` then failed,
+and passed on its parent. No honest member was given a wrong value, but one piece's verdict could be opened while another's king was two-faced, a
+wrong piece hung up on the others before they had judged theirs, and a repeated AND message was noticed only after an opening.
+
+The tests were left alone. Since `df91830` pieces are announced on channels of their own, all are compared, and only then does one coin check the
+whole column. Borrowing the exchange workers' channels also passed, but those may hold unread reports of progress, so it was dropped.
 
 ## Wrong guesses
 
