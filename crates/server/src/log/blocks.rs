@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ const MAX_ENTRIES: usize = 256;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
 const FETCH_LIMIT: Duration = Duration::from_secs(5);
+/// How long one peer has to itself before the next is asked too. A member that learns of its seat a
+/// timeout late fails its committee, so liars must not be able to sit on a block that long.
+const HEDGE: Duration = Duration::from_millis(400);
 /// How long a leader with nothing to say waits before it proposes an empty block.
 const IDLE_PACE: Duration = Duration::from_millis(400);
 /// How long a block that is being voted on may trail the vote before we go and ask for it.
@@ -187,22 +191,27 @@ impl Log {
     }
 
     async fn fetch(&self, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
-        let query = peers::Query::Log(Query::Blocks { newest, above_view });
-        for peer in self.peers.in_turn() {
-            let answer: Vec<Bytes> = self.peers.fetch(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
-            let mut wanted = newest;
-            let linked = answer.into_iter().map_while(|bytes| {
-                let block =
-                    Block::read(bytes).filter(|block| block.id == wanted && wanted.view > above_view)?;
-                wanted = block.parent;
-                Some(Arc::new(block))
-            });
-            let blocks: Vec<_> = linked.collect();
-            if !blocks.is_empty() {
-                return blocks;
+        let (mut unasked, mut asked) = (self.peers.in_turn().into_iter(), FuturesUnordered::new());
+        loop {
+            asked.extend(unasked.next().map(|peer| self.fetch_from(peer, newest, above_view)));
+            match self.platform.within(HEDGE, asked.next()).await {
+                Some(Some(blocks)) if !blocks.is_empty() => return blocks,
+                Some(None) => return Vec::new(),
+                _ => {}
             }
         }
-        Vec::new()
+    }
+
+    async fn fetch_from(&self, peer: ServerId, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
+        let query = peers::Query::Log(Query::Blocks { newest, above_view });
+        let answer: Vec<Bytes> = self.peers.fetch(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
+        let mut wanted = newest;
+        let linked = answer.into_iter().map_while(|bytes| {
+            let block = Block::read(bytes).filter(|block| block.id == wanted && wanted.view > above_view)?;
+            wanted = block.parent;
+            Some(Arc::new(block))
+        });
+        linked.collect()
     }
 
     /// Answers [`Query::Blocks`].
