@@ -49,8 +49,10 @@ a server that it must admit. Found by reading.
 The first fix displaced calls from the busiest address only. The `jammer` still won: the honest five were struck for
 `could not be reached`, and the run took 35 strikes. The machine had counted 140,000 overflows of a listener's
 backlog. Starting a thread for each call was slower than calling, so the kernel dropped honest calls before we saw them.
-Now an address has 256 places, and further calls are closed at once, without a thread, unless one of its own has had a
-second. The test then passed with 10 strikes. A flood that outruns `accept` itself is for the firewall.
+So an address got 256 places, and further calls were closed at once, without a thread. The test passed once, and in the
+next campaign failed again with 32 strikes: one thread took calls against two that made them, and the kernel repeats a
+dropped call only twice in a timeout. Now four threads take calls, and a caller tries afresh after 150 ms, growing by
+a quarter. It has since passed twice out of two, which is thin. A flood that outruns `accept` is for the firewall.
 
 ## 4. A liar chose what `gridlock status` showed
 
@@ -71,6 +73,10 @@ one earned the grudge, which moved the liars forward. A stand-by that lags canno
 
 Any threshold has a just-inside, so there is none now. The peer that has cost the least time so far is asked first.
 At whatever pace a liar answers, it costs as much as one honest peer does, plus one answer.
+
+One answer is too much for a block. With every lie at once, the honest committee was struck because the censors' victim did
+not call in time, and the night took 27 strikes. The jammers may have done that, but so can a dripper who sits on a withheld
+block for 4.7 s of the 5 s. A second peer is now asked after 400 ms. With both fixes the test took 15 strikes.
 
 ## Mistakes in the tests
 

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
-    net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -29,9 +29,13 @@ const MAX_STRANGERS: usize = 1024;
 const STRANGERS_AN_ADDRESS: usize = 256;
 /// A call is not displaced by another from the same address before it has had this long. Turning the
 /// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
-const HEAD_START: Duration = Duration::from_secs(1);
+const HEAD_START: Duration = Duration::from_secs(5);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
+/// Threads that take calls. Two liars with a thread each must not outrun them.
+const DOORMEN: usize = 4;
+/// How long the first try to connect gets. Each further one gets a quarter more.
+const FIRST_TRY: Duration = Duration::from_millis(150);
 const POLL: Duration = Duration::from_millis(50);
 
 /// The first thing that a caller says.
@@ -87,13 +91,9 @@ impl Port {
 
     /// Connects to a peer, which has proved who it is when this returns.
     pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Wire> {
-        let connect = |address| {
-            let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-            TcpStream::connect_timeout(&address, left)
-        };
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
         for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
-            socket = socket.or_else(|_: io::Error| connect(address));
+            socket = socket.or_else(|_: io::Error| connect(address, deadline));
         }
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
         Wire::establish(Arc::new(socket?), tls.map_err(io::Error::other)?.into(), deadline)
@@ -101,6 +101,16 @@ impl Port {
 
     /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
     pub fn listen(
+        &self,
+        is_open: impl Fn() -> bool + Sync,
+        serve: impl Fn(ServerId, Wanted, Wire) -> io::Result<()> + Sync,
+    ) {
+        thread::scope(|scope| {
+            (0..DOORMEN).for_each(|_| _ = scope.spawn(|| self.take_calls(&is_open, &serve)))
+        });
+    }
+
+    fn take_calls(
         &self,
         is_open: impl Fn() -> bool,
         serve: impl Fn(ServerId, Wanted, Wire) -> io::Result<()> + Sync,
@@ -191,6 +201,18 @@ impl Port {
             links.pop_front();
         }
         self.arrival.notify_all();
+    }
+}
+
+/// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
+fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
+    let mut patience = FIRST_TRY;
+    loop {
+        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+        match TcpStream::connect_timeout(&address, left.min(patience)) {
+            Err(error) if error.kind() == ErrorKind::TimedOut => patience += patience / 4,
+            outcome => return outcome,
+        }
     }
 }
 
