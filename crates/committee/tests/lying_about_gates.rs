@@ -344,6 +344,26 @@ fn two_liars_cannot_steer_an_opening() {
     }
 }
 
+/// The weights are drawn in strides, and the pieces announced apart. None may repeat another's.
+#[test]
+fn two_errors_in_a_long_opening_do_not_cancel() {
+    const WORDS: usize = 1 << 14;
+    // The liar is king of neither piece, so all five hear the same wrong bits.
+    let (liar, zeros) = (members()[2], Secret::new(64 * WORDS, &[0; WORDS]));
+    let within_a_piece = [1, 512, 1024, 2048, 4096].map(|gap| vec![0, gap]);
+    for words in within_a_piece.into_iter().chain([vec![0]]) {
+        let mut harness = Harness::new(2).tap(move |message| {
+            if message.from == liar && message.tag.step == Step::OpenWide {
+                words.iter().for_each(|word| message.payload[8 * word] ^= 1);
+            }
+            Fate::Deliver
+        });
+        harness.tuning.batch_words = 512;
+        let outcomes = harness.run(|me, member| member.open(&zeros.share(me)));
+        assert!(outcomes.contains(&Err(Fault::WrongOpening)) && outcomes.iter().all(Result::is_err));
+    }
+}
+
 #[test]
 fn a_member_that_has_failed_stays_failed() {
     let harness = Harness::new(2)

@@ -69,15 +69,17 @@ pub(crate) fn compute(
     let segment = cx.segment.unwrap_or_else(|| segment_for(job));
     let mut began = Instant::now();
     while !run.is_done() {
-        if computer.agree_on_segment_end(began.elapsed() >= segment && computer.is_log_up_to_date())? {
+        // The step comes first, so that every checkpoint is further on than the one before.
+        computer.step(&mut run)?;
+        cx.report.set_step(active.round, &run);
+        let wish = began.elapsed() >= segment && computer.is_log_up_to_date();
+        if !run.is_done() && computer.agree_on_segment_end(wish)? {
             let checkpoint = computer.seal_checkpoint(&run, &keys)?;
             scribe
                 .send(Work::Checkpoint(checkpoint, keys.clone().into()))
                 .map_err(|_| office.local_fault())?;
             began = Instant::now();
         }
-        computer.step(&mut run)?;
-        cx.report.set_step(active.round, &run);
     }
     scribe.send(Work::Result(computer.seal_result(run)?.into())).map_err(|_| office.local_fault())
 }

@@ -34,15 +34,16 @@ impl Clue {
 
 /// The best clue in the blobs, which every server stores.
 pub fn in_blobs(worlds: [&World; 3]) -> Clue {
-    let score = |i: usize| best_score(worlds.map(|world| vec![words(&world.blobs[i])]), 1);
+    let score = |i: usize| best_score(worlds.map(|world| vec![words(&world.blobs[i])]), 1)[0];
     (0..worlds[0].blobs.len())
         .map(|i| Clue { score: score(i), step: None })
         .fold(Clue::default(), Clue::stronger)
 }
 
-/// The best clue in the messages. `sorted_rows` is the length of the table that is sorted, if any.
-pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usize) -> Clue {
-    let mut best = Clue::default();
+/// The best clue in the messages, and the best in those that the coalition itself sent.
+/// `sorted_rows` is the length of the table that is sorted, if any.
+pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usize) -> [Clue; 2] {
+    let mut best = [Clue::default(); 2];
     for place in worlds[0].moves.keys().filter(|(member, ..)| coalition.contains(member)) {
         let logs = worlds.map(|world| &world.moves[place]);
         for moves in (0..logs[0].len()).map(|i| logs.map(|log| &log[i])) {
@@ -55,7 +56,9 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
             let comparisons = sorted_rows * sorted_rows.saturating_sub(1) / 2;
             let is_sort = step == Step::OpenShares && planes[0][0].len() == comparisons.div_ceil(64);
             let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
-            best = best.stronger(Clue { score: best_score(planes, foreign) / spread, step: Some(step) });
+            for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
+                *best = best.stronger(Clue { score: score / spread, step: Some(step) });
+            }
         }
     }
     best
@@ -78,10 +81,11 @@ fn words(bytes: &[u8]) -> Vec<u64> {
 
 /// Goes through all XORs of the planes, in the order of a Gray code.
 ///
-/// Only those count that include one of the `foreign` planes. What the coalition itself sent follows
-/// from what it had seen before, and one coin toss in it may be copied to thousands of positions.
-fn best_score([first, second, third]: [Vec<Vec<u64>>; 3], foreign: u32) -> f64 {
-    let (mut sums, mut best) = (vec![(0, 0); first[0].len()], 0_f64);
+/// The first score is of those that include one of the `foreign` planes, and the second of the others.
+/// In what the coalition itself sent, one coin toss may be copied to thousands of positions. So the size
+/// of the second proves nothing, but its sign must still be a matter of chance.
+fn best_score([first, second, third]: [Vec<Vec<u64>>; 3], foreign: u32) -> [f64; 2] {
+    let (mut sums, mut best) = (vec![(0, 0); first[0].len()], [0_f64; 2]);
     for count in 1_u32..1 << first.len() {
         let (plane, chosen) = (count.trailing_zeros() as usize, count ^ count >> 1);
         let (mut differing, mut like_first) = (0, 0);
@@ -93,7 +97,8 @@ fn best_score([first, second, third]: [Vec<Vec<u64>>; 3], foreign: u32) -> f64 {
             like_first += (sum.0 & sum.1).count_ones();
         }
         let score = (2.0 * f64::from(like_first) - f64::from(differing)) / f64::from(differing.max(1)).sqrt();
-        best = if chosen & foreign != 0 && score.abs() > best.abs() { score } else { best };
+        let best = &mut best[usize::from(chosen & foreign == 0)];
+        *best = if score.abs() > best.abs() { score } else { *best };
     }
     best
 }

@@ -30,6 +30,7 @@ struct Game {
 #[derive(Debug)]
 struct Findings {
     messages: Clue,
+    own_messages: Clue,
     blobs: Clue,
 }
 
@@ -51,18 +52,25 @@ impl Game {
         let world = (self.script)(truth, Keyring { coalition: coalition.to_vec(), leak, draw });
         assert!(outline(&world) == outline(&self.references[0]), "steps or lengths depend on the keys");
         let worlds = [&self.references[usize::from(!truth)], &self.references[usize::from(truth)], &world];
-        Findings { messages: in_messages(coalition, worlds, SLOTS), blobs: in_blobs(worlds) }
+        let [messages, own_messages] = in_messages(coalition, worlds, SLOTS);
+        Findings { messages, own_messages, blobs: in_blobs(worlds) }
     }
 
     /// Lets each of the 21 pairs guess once, and returns how many were right.
     fn every_pair_guesses(&self, round: u64) -> usize {
-        let guess = |(draw, pair): (u64, Pair)| (pair, self.play(&pair.members(), None, draw).best());
+        let guess = |(draw, pair): (u64, Pair)| (pair, self.play(&pair.members(), None, draw));
         let games: Vec<_> = (1 + 21 * round..).zip(Pair::all()).collect();
-        let clues: Vec<_> = thread::scope(|scope| {
+        let findings: Vec<_> = thread::scope(|scope| {
             let play = |games: &[_]| games.iter().copied().map(guess).collect::<Vec<_>>();
             let players: Vec<_> = games.chunks(6).map(|games| scope.spawn(move || play(games))).collect();
             players.into_iter().flat_map(|player| player.join().unwrap()).collect()
         });
+        let own = findings.iter().map(|(_, found)| found.own_messages.score).filter(|&score| score != 0.0);
+        let (right, guesses) = (own.clone().filter(|&score| score > 0.0).count(), own.count());
+        println!("from their own messages, {right} of {guesses} guesses were right");
+        assert_is_chance(right, guesses);
+
+        let clues: Vec<_> = findings.iter().map(|(pair, found)| (pair, found.best())).collect();
         let proofs: Vec<_> = clues.iter().filter(|(_, clue)| clue.is_proof()).collect();
         assert!(proofs.is_empty(), "these pairs can tell: {proofs:?}");
         let right = clues.iter().filter(|(_, clue)| clue.score > 0.0).count();
