@@ -32,13 +32,11 @@ By count, checking 64 gates moved 75 words to or from memory. A lane's batches f
 | Log gates with streaming stores. Blend a batch in place, and take the merge's inner products in the same pass. 54 words, and a fifth less memory for a lane | `6b34584` | 2.01 ns an AND | 1.45 to 1.53 |
 | Linear gates: three planes in one `pext` loop, no zeroed outputs, XOR in one pass with run-time dispatch | `6b34584` | not timed alone | |
 | Wide rows are transposed in one pass and not eight; gathers fill memory that was not zeroed; vectorised counters | `9dd7b2b` | 76 ns a slot (32 bits, 2 million slots) | 66 |
-| **The three together, on a whole run** | | 135 to 137 s a server, 2.08 ns a gate | 106 to 108 s, 1.64 ns |
-| mimalloc keeps freed pages for 30 s and not 1 s | `dbf2faa` | 94 to 108 ns a slot (24 million) | 87 to 97 |
+| **The three together, on a whole run** (purging off in both) | | 135 to 137 s a server, 2.08 ns a gate | 106 to 108 s, 1.64 ns |
 | Servers that share a machine get a third of its cores each for parallel loops | `19060d4` | see below | |
 
 No message and no bit of any result changed, so the arguments in `docs/protocol.md` and `docs/exchange.md` stand as they were.
 
-- **Keeping pages costs memory**: the peak in that benchmark rose from 4.5 to 5.5 GB a server. `MIMALLOC_PURGE_DELAY=1001` undoes it.
 - **Idle threads are not free.** With 32 threads in each of five processes, 19% of the samples of a run were in task switches, from
   workers that woke, found nothing and yielded. With 2 threads it was 4%. This matters only where servers share cores.
 
@@ -51,18 +49,18 @@ No message and no bit of any result changed, so the arguments in `docs/protocol.
 | A verified AND | 2.5 ns | 1.60 to 1.63 | 1.32 to 1.35 |
 | The same with `GRIDLOCK_SIMD=avx2` | 4 ns | 2.16 to 2.21 | 1.83 to 1.86 |
 | Bits sent for it | 1.7 | 1.23 | 1.23 |
-| A verified 32-bit exchange of one slot in 24 million | 80 ns | 105 to 139 (not a pair; 32 threads) | **75 to 85** |
-| The same with `--threads 32` | | | 87 to 97 |
-| The same with AVX2 | | | 97 to 106 |
-| Setting up that route | | 840 to 1,050 (not a pair) | 595 to 677 |
+| A verified 32-bit exchange of one slot in 24 million | 80 ns | 105 to 139 (not a pair) | **96 to 160: missed** |
+| Setting up that route | | 840 to 1,050 (not a pair) | 800 to 1,220 |
 
-The exchange is on the line: three servers met the target and two missed it, at a load of about 170. With AVX2 alone it is missed. It has not
-been measured on a quiet machine.
+The last two rows span several runs, and the worst was the last. With `MIMALLOC_PURGE_DELAY=30000`, or the same setting built in, one run
+gave 75 to 85 ns (97 to 106 with AVX2) and a later one 112 to 130. We did not find out whether the machine or later commits made that
+difference. The exchange has never been measured on a quiet machine.
 
 ## What failed, or was counted and not built
 
 | Idea | Finding |
 |---|---|
+| Have mimalloc keep freed pages for 30 s and not 1 s (`dbf2faa`, reverted in `6d03032`) | An exchange fell from 94-108 to 87-97 ns, but its peak memory rose from 4.5 to 5.5 GB, and a full-size server went past 12 GiB |
 | Mix the six keystreams of a random sharing in one aligned pass (`ced80c9`, reverted) | 1.113 against 1.115 ns an AND. The passes that it saved were in the L1 cache |
 | Write the counters four at a time, by hand | Slower: 4.5% of an exchange's samples, against 0.9% for the plain loop |
 | Stop the compiler from turning whole-tile copies into `memmove` (`2379b4f`, kept) | The 6% in `memmove` moved to the loads. It was cache misses all along |
