@@ -45,6 +45,18 @@ up for prices that have not converged.
 firms none was then under 99.99%, but 7% were short of exact, and the worst was 99.991%. The fixed schedule remains a
 heuristic, and a long enough campaign will find another. The three nights are in `crates/clearing/tests/economies`.
 
+## 4. A server of a local cooperative could not have its port back
+
+**Found** by the first campaign on other machines (8cd1dc8), where seeds 24, 28, 30, 41, 72, 92 and 105 failed. In each a
+server had exited with "Address already in use". Seed 72 looked like a stalled log: two servers were wiped while a third had
+never started, and waited, as documented, for five others.
+
+**Cause.** `demo`, `local` and the tests took ports from 10,000 to 32,000, because Linux lends those from 32,768 up to
+outgoing connections. These machines lend from 16,384, so a client could be given a server's port while it was down.
+An operator's default ports were never in that range.
+
+**Fix** (bfad77b). Ports now end at 16,383. No schedule, seed or limit changed, and the whole campaign was run again.
+
 ## Faults of the test itself
 
 - **Seed 49 ran out of file descriptors** in the driver. During a cut, servers dial a silent peer several times a second,
@@ -56,3 +68,6 @@ heuristic, and a long enough campaign will find another. The three nights are in
   healthy run took nearly that on a busy machine. It is now 120 s in which no run gets further than it has ever been. That
   is stricter on a hang or a livelock, and says nothing of speed. The same commit cut the firms from 20 to 12, which halves
   a run's round trips. Seeds 1 to 7 had begun under the old limit and load, and passed under them.
+
+A second checker, who wrote none of these three changes, read them. The new limit on waiting is stricter on a hang. Going from 20
+firms to 12 did lighten the load, so the check on separate machines uses 100.
