@@ -93,16 +93,38 @@ fn with_three_down_it_pauses_and_resumes_by_itself() {
     cooperative.check(&night, cooperative.up());
 }
 
-#[test]
-fn an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go() {
-    let (mut cooperative, night) = begun();
+/// Two members come back from a checkpoint with ruined disks. Returns the committee, those two first.
+fn ruin_two_disks(cooperative: &mut Cooperative) -> Vec<ServerId> {
     let members: Vec<_> = cooperative.next_checkpoint().1.into();
     cooperative.crash(members[..2].to_vec().into());
     fs::remove_dir_all(cooperative.dir(members[0])).unwrap();
-    damage(&cooperative, members[1]);
+    damage(cooperative, members[1]);
     members[..2].iter().for_each(|&server| cooperative.start(server));
+    members
+}
+
+#[test]
+fn an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go() {
+    let (mut cooperative, night) = begun();
+    // However long the rebuild takes, the run must not end before the others go.
+    cooperative.log.lock().meddler = Some(Box::new(|_, _, _, entry| !matches!(entry.vote, Vote::Finish(_))));
+    let members = ruin_two_disks(&mut cooperative);
+    cooperative
+        .until(|| members[..2].iter().all(|&server| cooperative.runner(server).holds_all()).then_some(()));
     cooperative.crash(members[2..4].to_vec().into());
+    cooperative.log.lock().meddler = None;
     cooperative.check(&night, cooperative.up());
+}
+
+/// That is four faults at once, and a seed may then be on none but the two that are down.
+#[test]
+fn two_others_going_before_the_rebuild_costs_only_the_wait_for_them() {
+    let (mut cooperative, night) = begun();
+    let members = ruin_two_disks(&mut cooperative);
+    cooperative.crash(members[2..4].to_vec().into());
+    thread::sleep(Duration::from_secs(2));
+    members[2..4].iter().for_each(|&server| cooperative.start(server));
+    cooperative.check(&night, Servers::ALL);
 }
 
 #[test]
