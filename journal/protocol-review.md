@@ -129,7 +129,7 @@ Unless a test is named, these were tried on paper against the code.
 
 Nothing limits the *sum* of all books. With the default quota of 2²⁰ slots, 1,366 firms make an input that `Job::is_valid` refuses,
 and far fewer make one that does not fit in memory. A run cannot be abandoned, so that would stop all later runs too. This is from reading,
-not from a test. It is in [the threat model](../docs/threat-model.md).
+not from a test. The charter's `max_run_slots` has since closed it, as far as [the threat model](../docs/threat-model.md) says.
 
 ## Three corrected tests, checked
 
@@ -142,3 +142,69 @@ Three tests of `aa0bb06` were corrected by their author before they landed. We r
 | `a_two_faced_king_is_caught_before_any_verdict` | 5 of 5: the batch's comparison left out, or ignored; the last one left out; the wide opening's ignored; a lane's transcripts not adopted |
 
 They are as strict as they claim. One caveat: the first shows that no wrong value is *returned*. The damaged shares are sent all the same.
+
+# The second review
+
+Somebody else again, who also wrote none of it, read what the first review had not seen: every speed-up since `b6419b9`, all of
+`clearing`, and the runner's, the server's and the network's handling of strangers and secrets. The last commit read was `d2490c5`.
+Left unread were the consensus library and our glue to it, and the firm's page and importers.
+
+It found no way to a wrong result or to a secret. It found these, each first shown by a failing test:
+
+| Finding | Shown by | Fix |
+|---|---|---|
+| **A liar could exhaust an honest server's memory.** A peer's answer may have 512 MB, and a list was decoded before its length was looked at. | A 1 MB answer to a repair took 294 MB to hold. | A list longer than was asked for is not read, nor a long report. |
+| A lying server could do the same to a firm, with 24 bytes for each one sent. | A status with four million empty strings was accepted. | Only a book or a statement may be longer than 2 MB. |
+| **The cap on a run could be passed tenfold**, and a run that does not fit stops all later ones. Catching up lays the whole new book beside each old one, but it was counted once. So: stand a tiny book for ten nights, then send a huge one that accounts for none. | 216 records were admitted under a cap of 100. | A book counts once for each run that it missed. |
+| A committee could seal a checkpoint before its first step. With segments of length zero, a change at every checkpoint then never ended. | The ignored test of exactly that. It had been thought to time out under load, but it had logged 2,526 checkpoints at 0%. | The step comes first. The test is unchanged, and passes in 114 s. |
+| An account above the fixed schedule's limit lost the rest without a word to the auditor. | 17 of the largest invoices each way. | The audit's flag is set. |
+
+The threat model also claimed too much for erasure, and left out what a stranger can ask.
+
+## Left open: two firms can spoil everybody's night
+
+The largest account sets the descent's first scale, which falls by 3 bits an epoch. Two firms that confirm 2⁴⁴ cents each way keep
+it too coarse to the end. This is the share of their own optimum that the *other* firms then clear, with seed 1 and 30 invoices a firm:
+
+| Economy | As it is | Falling 4 bits an epoch |
+|---|---|---|
+| Market, 9,000 firms, and such a pair | 99.55% | 99.998% |
+| Nightly, 9,000, and such a pair | 99.34% | 99.997% |
+| Tiers, 1,000, and such a pair | **0%** | 99.999% |
+| Nightly, 1,000, with 30 honest giants and no pair | 99.9996% | **0%** |
+| Tiers, 1,000, with 300 honest giants and no pair | 99.9998% | **1.8%** |
+
+We first tried the faster fall on the market alone, and nearly adopted it. It trades an attack for a failure on honest data. Taking the
+scale from the mainland would not help, since one invoice ties the pair in. What would is a limit on amounts in the charter, or more epochs.
+
+## Attacks that failed
+
+| Attack | Why it fails |
+|---|---|
+| Learn a long opening's weights while one herald still waits | The coin follows the comparison on every piece, and each is a barrier. |
+| Errors that cancel across strides or pieces | Each stride seeks to its own weights. No test covered that, and one does now; it fails if the seek is dropped. |
+| Stale gates in a batch that was blended in place | Every word is overwritten, or padded with zeros, before it is read. The streaming stores are fenced. |
+| Old memory on the wire, from buffers that are no longer zeroed | Each kernel writes all that it claims. Transposes still zero the tail, and columns clear theirs. |
+| A keystream repeated by the vectorised counter, or by more passes | Same counters at every level; each pass draws its own seeds. Tags still go as eight passes of one byte. |
+| Reordering or a deadlock across a channel's connections | Both ends count turns. No test had more than one connection, and one does now. |
+| A book that overflows an account number or a running sum | Only a malformed side can, and it matches nothing, so its capacities and links are zero. |
+| Ties in the catch-up's sort | The turn and the side are in the key, and a malformed old book has serial numbers too. |
+| Overflowing a `within` in the solver | It can cost value. Flows are clamped to their windows, and bounds and balance are checked again at full width. |
+| A false certificate | The verdict is worked out afresh from the true capacities, and saturation keeps every sign. The flow that it judges is balanced by exact floods. |
+| A bound below the optimum | Any levels give a true bound, and tightening removes no valid flow. |
+| A shape that panics the circuit, which would stop all runs | `tests/shapes.rs`: unrounded counts, odd histories, more lanes than firms. 200 cases passed. The widest numbers stay under 2¹¹⁰ on paper. |
+| Secrets in logs, status or errors | Every logging call in the server and the runner was read. Seeds cannot be printed, and columns print their length. |
+
+## Changed tests, checked
+
+| Change | Verdict |
+|---|---|
+| Gate counts were no longer compared with the rehearsal's | **Weaker; restored.** Step by step, two runs differ only in the sort and by one set-up of the graph for each takeover (`oblivious.rs`). Every run on shares with a one-level sort must again match in gates and layers, plus a whole number of set-ups. |
+| `any_bits_in_a_book` damaged up to 7 bytes, not 29 | **Weaker; restored.** It now checks after both. |
+| `sums_of_the_largest_amounts_do_not_overflow` expects the limit of 2⁴⁴ | **Weaker, and the old assertion cannot hold.** Lifting the limit passes it for 0.6% more gates, but lets its two firms cost all others 4.4%, not 0.4%. The fixed schedule must now clear the same invoices exactly when they are spread over accounts within the limit. |
+| The distinguisher ignores XORs of the coalition's own messages | Right, since their scores are not binomial, but it dropped a check that is sound: their *sign* must be chance. **Restored**: 9 of 21. |
+| Five steps in the exchange check, not four | Stricter: every lie is told in the new step too. |
+| Both liars sit in the first committee | Stricter. Before, they might never have sat. |
+| The nonce test | Stricter. Before, the roll call overwrote the nonce under test. |
+| The throughput floor's test | The same rates and verdicts on a harder schedule. It now also shows that channels side by side do not add up. |
+| All other edits of fault tests in the history | No limit, timing, workload or seed was relaxed, except the two in [the faults' journal](bugs-found-by-faults.md). |

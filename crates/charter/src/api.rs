@@ -69,6 +69,17 @@ pub enum Response {
     Audit(Box<AuditShare>),
 }
 
+impl Response {
+    /// Reads the bytes of a server that may lie. As with requests, only a book or a statement may be long.
+    pub fn from_wire(bytes: &[u8]) -> Result<Self, DecodeError> {
+        const BULKY: [[u8; 2]; 2] = [[VERSION, 6], [VERSION, 7]];
+        if bytes.len() > Request::MAX_PLAIN_BYTES && !BULKY.iter().any(|start| bytes.starts_with(start)) {
+            return Err(DecodeError::Malformed);
+        }
+        decode(bytes)
+    }
+}
+
 /// An operator's wish that a run close now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EarlyClose {

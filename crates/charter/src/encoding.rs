@@ -22,6 +22,12 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// How many items an encoded list says that it has. An item can take far more memory than wire, so
+/// ask this before you [`decode`] a list from somebody who may lie.
+pub fn list_len(bytes: &[u8]) -> Option<usize> {
+    postcard::take_from_bytes(bytes.get(1..)?).ok().map(|(len, _)| len)
+}
+
 /// Why bytes are not a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

@@ -24,7 +24,7 @@ pub use self::{
     api::{Account, EarlyClose, Question, Refusal, Request, Response, Session, SignedQuestion},
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
-    encoding::{DecodeError, Digest, NotHex, VERSION, decode, encode},
+    encoding::{DecodeError, Digest, NotHex, VERSION, decode, encode, list_len},
     enrolment::{Enrolment, FirmId, Member},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},

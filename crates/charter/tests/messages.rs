@@ -241,6 +241,16 @@ fn an_audit_takes_three_servers() {
     assert_eq!([0, 1].map(|i| shares[i].verify(&charter())), [Err(Invalid::Contents), Err(Invalid::Seed)]);
 }
 
+#[test]
+fn only_a_book_or_a_statement_may_be_a_long_answer() {
+    let (mut book, mut bundle) = (deposit(ServerId::ALL[0]), result().0);
+    Arc::make_mut(&mut book.body).annex = vec![0; Request::MAX_PLAIN_BYTES];
+    bundle.slice.sealed = vec![0; Request::MAX_PLAIN_BYTES];
+    let list = Response::Enrolled { rejected: vec![0; Request::MAX_PLAIN_BYTES] };
+    let answers = [Response::Book(book.into()), Response::Statement(bundle.into()), list];
+    assert_eq!(answers.map(|answer| Response::from_wire(&encode(&answer)).is_ok()), [true, true, false]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 

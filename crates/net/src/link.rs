@@ -11,7 +11,7 @@ use std::{
 };
 
 use gridlock_charter::{
-    Charter, DecodeError, Refusal, Request, Response, SecretKey, ServerId, Session, decode, encode,
+    Charter, DecodeError, Refusal, Request, Response, SecretKey, ServerId, Session, encode,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
@@ -101,7 +101,7 @@ impl Link {
         request: impl FnOnce(Session) -> Request,
     ) -> Result<Response, NetError> {
         match self.call_with(patience, |session| encode(&request(session))).await {
-            Ok(answer) => Ok(decode(&answer)?),
+            Ok(answer) => Ok(Response::from_wire(&answer)?),
             Err(NetError::Busy) => Ok(Refusal::Busy.into()),
             Err(NetError::TooLarge { max_bytes }) => {
                 Ok(Refusal::TooLarge { max_bytes: max_bytes.into() }.into())

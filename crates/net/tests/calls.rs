@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use gridlock_charter::{
-    Charter, Operator, Refusal, Request, Response, SecretKey, ServerId, Terms, VERSION, decode, encode,
+    Charter, Operator, Refusal, Request, Response, RunId, RunStatus, SecretKey, ServerId, Status, Terms,
+    VERSION, decode, encode,
 };
 use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
 use tokio::{
@@ -217,4 +218,15 @@ async fn a_link_outlives_its_server() {
     );
     start();
     call_until_answered(&link).await;
+}
+
+/// An empty string takes one byte to send, and 24 to hold.
+#[tokio::test]
+async fn a_lying_server_cannot_fill_a_firms_memory_with_a_list() {
+    let answer = async |_, _| {
+        let run = RunStatus { strikes: vec![String::new(); 4 << 20], ..RunStatus::new(RunId::FIRST) };
+        encode(&Response::Status(Box::new(Status { run: Some(run), ..Status::default() })))
+    };
+    let link = Link::to_api(&start(Audience::Public, Default::default(), answer).await, FIRST);
+    assert!(matches!(link.request(PATIENCE, |_| Request::Status).await, Err(NetError::Unreadable(_))));
 }

@@ -220,5 +220,10 @@ mod tests {
         };
         assert_eq!(messages_a_second(5), Err(Fault::Crawling.by_someone()));
         assert_eq!(messages_a_second(25), Ok(vec![]));
+
+        // Channels that drip side by side earn no more than one.
+        let side_by_side =
+            |meter: &Meter, _| (0..8).for_each(|_| meter.message_counter().store(1, Ordering::Relaxed));
+        assert_eq!(watch(1000, |_, _| false, side_by_side), Err(Fault::Crawling.by_someone()));
     }
 }

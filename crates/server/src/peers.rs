@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridlock_charter::{SERVERS, ServerId, decode, encode};
+use gridlock_charter::{SERVERS, ServerId, decode, encode, list_len};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use crate::platform::Platform;
 
 /// A peer that has been silent for this long counts as unreachable. That only orders whom we ask first.
 const SILENCE: Duration = Duration::from_secs(4);
+/// The longest report or piece of a snapshot, with room to spare.
+const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
 
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
 pub trait Transport: Send + Sync {
@@ -38,6 +40,18 @@ pub enum Query {
         /// Whether to send the contents, or only the seeds that both servers may hold.
         contents: bool,
     },
+}
+
+impl Query {
+    /// Refuses unread what no honest peer would send, since decoding it could take all our memory.
+    fn read_answer<T: DeserializeOwned>(&self, answer: &[u8]) -> Option<T> {
+        let is_in_proportion = match self {
+            Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
+            Self::Log(log::Query::Blocks { .. }) => list_len(answer)? <= log::BLOCKS_AN_ANSWER,
+            Self::Log(_) => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
+        };
+        is_in_proportion.then(|| decode(answer).ok())?
+    }
 }
 
 /// A [`Transport`] that speaks our messages and remembers who answers.
@@ -107,7 +121,7 @@ impl Peers {
     ) -> Option<T> {
         let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
         self.answered_at.lock()[peer.index()] = Some(self.platform.now());
-        decode(&answer).ok()
+        query.read_answer(&answer)
     }
 }
 
@@ -123,5 +137,26 @@ impl Drop for Wait<'_> {
     fn drop(&mut self) {
         let unused = self.limit.saturating_sub(self.peers.platform.since(self.began));
         self.peers.waited.lock()[self.peer.index()] -= unused;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::FirmTag;
+    use gridlock_charter::BookId;
+
+    use super::*;
+    use crate::books::repair::Copy;
+
+    /// "I lack that book" takes one byte to say, and hundreds to hold.
+    #[test]
+    fn a_list_of_more_copies_than_were_asked_for_is_not_read() {
+        let query = Query::Books { keys: vec![(FirmTag(0), BookId([0; 32])); 2], contents: true };
+        let bytes_held = |count| {
+            let copies: Vec<Option<Copy>> = query.read_answer(&encode(&vec![None::<()>; count]))?;
+            Some(size_of_val(&copies[..]))
+        };
+        assert!(bytes_held(2).is_some());
+        assert_eq!(bytes_held(1 << 20), None);
     }
 }

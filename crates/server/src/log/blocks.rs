@@ -22,6 +22,8 @@ const MAX_BLOCK_BYTES: usize = 2 << 20;
 const MAX_ENTRIES: usize = 256;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
+/// Or here.
+pub const BLOCKS_AN_ANSWER: usize = 4096;
 const FETCH_LIMIT: Duration = Duration::from_secs(5);
 /// How long one peer has to itself before the next is asked too. A member that learns of its seat a
 /// timeout late fails its committee, so liars must not be able to sit on a block that long.
@@ -217,10 +219,10 @@ impl Log {
     /// Answers [`Query::Blocks`].
     pub(super) fn serve_blocks(&self, mut id: BlockId, above_view: u64) -> Vec<Bytes> {
         let (mut answer, mut bytes) = (Vec::new(), 0);
-        while id.view > above_view && bytes < ANSWER_BYTES {
+        while id.view > above_view && bytes < ANSWER_BYTES && answer.len() < BLOCKS_AN_ANSWER {
             let recent = self.recent.read().get(id);
             let Some(block) = recent.or_else(|| self.stored_block(id)) else { break };
-            bytes += block.bytes.len() + 1024;
+            bytes += block.bytes.len();
             answer.push(block.bytes.clone());
             id = block.parent;
         }

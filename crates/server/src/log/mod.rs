@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::amnesia::found;
+pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::BlockId;
 pub use self::entry::MAX_PAYLOAD_BYTES;
 use self::entry::{Cursors, Entry};
