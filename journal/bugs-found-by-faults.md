@@ -71,3 +71,9 @@ An operator's default ports were never in that range.
 
 A second checker, who wrote none of these three changes, read them. The new limit on waiting is stricter on a hang. Going from 20
 firms to 12 did lighten the load, so the check on separate machines uses 100.
+
+**A test of the runner hung once under load**: `an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go`. It crashed
+the two others *without* waiting for the rebuild. That is four faults at once, and it passed only if the stand-bys had copied the
+checkpoint in that instant. We forced the other order, with the stand-bys kept away: the run waited with "the last checkpoint is
+still being fetched", and finished rightly once the two crashed servers came back. The test now waits for the rebuild, as its name and
+[the guide](../docs/replace-a-dead-disk.md) say, and keeps the stand-bys away, so that they cannot cover for a rebuild that failed.

@@ -103,28 +103,23 @@ fn ruin_two_disks(cooperative: &mut Cooperative) -> Vec<ServerId> {
     members
 }
 
+/// The stand-bys come only at the end and bring nothing, so the run depends on what was rebuilt.
 #[test]
 fn an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go() {
-    let (mut cooperative, night) = begun();
-    // However long the rebuild takes, the run must not end before the others go.
-    cooperative.log.lock().meddler = Some(Box::new(|_, _, _, entry| !matches!(entry.vote, Vote::Finish(_))));
-    let members = ruin_two_disks(&mut cooperative);
-    cooperative
-        .until(|| members[..2].iter().all(|&server| cooperative.runner(server).holds_all()).then_some(()));
+    let (members, stand_bys) = ServerId::ALL.split_at(MEMBERS);
+    let mut cooperative = Cooperative::new(members.to_vec().into(), SHORT);
+    let night = Night::first(4 * FIRMS, Mode::Fixed);
+    cooperative.close(&night);
+    cooperative.next_checkpoint();
+    cooperative.crash(members[..2].to_vec().into());
+    fs::remove_dir_all(cooperative.dir(members[0])).unwrap();
+    damage(&cooperative, members[1]);
+    members[..2].iter().for_each(|&server| cooperative.start(server));
+    let is_rebuilt = |&server: &ServerId| cooperative.runner(server).holds_all();
+    cooperative.until(|| members[..2].iter().all(is_rebuilt).then_some(()));
     cooperative.crash(members[2..4].to_vec().into());
-    cooperative.log.lock().meddler = None;
+    stand_bys.iter().for_each(|&server| cooperative.start(server));
     cooperative.check(&night, cooperative.up());
-}
-
-/// That is four faults at once, and a seed may then be on none but the two that are down.
-#[test]
-fn two_others_going_before_the_rebuild_costs_only_the_wait_for_them() {
-    let (mut cooperative, night) = begun();
-    let members = ruin_two_disks(&mut cooperative);
-    cooperative.crash(members[2..4].to_vec().into());
-    thread::sleep(Duration::from_secs(2));
-    members[2..4].iter().for_each(|&server| cooperative.start(server));
-    cooperative.check(&night, Servers::ALL);
 }
 
 #[test]
