@@ -55,6 +55,8 @@ Ordering every round made the king's round a bottleneck of its own. Three or eig
 within 3% of four. Turning the path took two one-column parcels from 180 ms to 142 ms (`1000000 1 2 40 20 100`).
 Those two comparisons used an earlier link model, in which a sender waited for the receiver's link too.
 
+On separate machines, long tables did better in narrower passes: see [full scale](full-scale.md).
+
 ## Flow control
 
 A channel refuses a peer that is 16 MiB ahead, and a sheet can be larger than that. Narrowing the passes
