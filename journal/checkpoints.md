@@ -51,9 +51,3 @@ server erases nothing until it has seen the end of any attempt that it sat in be
 
 A new committee derives its routes afresh, even if the same five sat before: after a failed check their keys must go
 anyway, and after a swap the five differ.
-
-## A test that asked for too much
-
-`an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go` hung once under load. It crashed the two others for good without waiting for the rebuild, which is four
-faults at once: a seed can then be on no running server. The disks that it left fitted that cause, but we did not reproduce it. The test now waits for the rebuild, and holds back the
-result meanwhile so that the others still go during the run. The old order is kept as a second test, in which the two come back and the run must finish.

@@ -93,14 +93,19 @@ fn with_three_down_it_pauses_and_resumes_by_itself() {
     cooperative.check(&night, cooperative.up());
 }
 
-/// Two members come back from a checkpoint with ruined disks. Returns the committee, those two first.
-fn ruin_two_disks(cooperative: &mut Cooperative) -> Vec<ServerId> {
+/// That is four faults at once, and a seed may then be on none but the two that are down.
+#[test]
+fn two_others_going_before_a_rebuild_costs_only_the_wait_for_them() {
+    let (mut cooperative, night) = begun();
     let members: Vec<_> = cooperative.next_checkpoint().1.into();
     cooperative.crash(members[..2].to_vec().into());
     fs::remove_dir_all(cooperative.dir(members[0])).unwrap();
-    damage(cooperative, members[1]);
+    damage(&cooperative, members[1]);
     members[..2].iter().for_each(|&server| cooperative.start(server));
-    members
+    cooperative.crash(members[2..4].to_vec().into());
+    thread::sleep(Duration::from_secs(2));
+    members[2..4].iter().for_each(|&server| cooperative.start(server));
+    cooperative.check(&night, Servers::ALL);
 }
 
 /// The stand-bys come only at the end and bring nothing, so the run depends on what was rebuilt.
