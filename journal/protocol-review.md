@@ -202,9 +202,17 @@ scale from the mainland would not help, since one invoice ties the pair in. What
 | Gate counts were no longer compared with the rehearsal's | **Weaker; restored.** Step by step, two runs differ only in the sort and by one set-up of the graph for each takeover (`oblivious.rs`). Every run on shares with a one-level sort must again match in gates and layers, plus a whole number of set-ups. |
 | `any_bits_in_a_book` damaged up to 7 bytes, not 29 | **Weaker; restored.** It now checks after both. |
 | `sums_of_the_largest_amounts_do_not_overflow` expects the limit of 2⁴⁴ | **Weaker, and the old assertion cannot hold.** Lifting the limit passes it for 0.6% more gates, but lets its two firms cost all others 4.4%, not 0.4%. The fixed schedule must now clear the same invoices exactly when they are spread over accounts within the limit. |
-| The distinguisher ignores XORs of the coalition's own messages | Right, since their scores are not binomial, but it dropped a check that is sound: their *sign* must be chance. **Restored**: 9 of 21. |
+| The distinguisher ignores XORs of the coalition's own messages | Right, since their scores are not binomial, but it dropped a check that is sound: their *sign* must be chance. **Restored**: 9 of 21, and 222 of 441 in the long version. |
+| The rebuild test waits for the rebuild | As strict within the promise: the two rebuilt servers must now sit in the last committee. The old order, which is four faults, is kept as a test of its own. |
 | Five steps in the exchange check, not four | Stricter: every lie is told in the new step too. |
 | Both liars sit in the first committee | Stricter. Before, they might never have sat. |
 | The nonce test | Stricter. Before, the roll call overwrote the nonce under test. |
 | The throughput floor's test | The same rates and verdicts on a harder schedule. It now also shows that channels side by side do not add up. |
 | All other edits of fault tests in the history | No limit, timing, workload or seed was relaxed, except the two in [the faults' journal](bugs-found-by-faults.md). |
+
+## A tampering test that failed once
+
+`every_lie_in_the_check_is_caught` failed during this review with "the abort depends on the secrets". Two liars each pass off the last
+word that somebody else sent, and now and then each takes the other's. That swaps two terms of a sum, and so changes nothing. We played the
+case 6,000 times: 277 were swaps and none of those aborted, and all 5,723 others did. So the test was wrong, and the protocol right. The second
+liar now never copies the first, here and in the gates' test. Every other copy can still happen, and the cases and assertions are the same.

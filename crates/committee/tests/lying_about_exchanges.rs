@@ -207,9 +207,7 @@ fn attack(script: Script, targets: &[&Message], lie: Lie, openings: usize) {
     let what = format!("{lie:?} at {}, {addresses:?}", targets[0].tag);
     let outcomes = opposites(ROWS).map(|secrets| {
         let addresses = addresses.clone();
-        run(script, &secrets, &liars, move |message, earlier| {
-            if addresses.contains(&address(message)) { lie.tell(message, earlier) } else { Fate::Deliver }
-        })
+        run(script, &secrets, &liars, move |message, earlier| lie.tell_in(&addresses, message, earlier))
     });
     assert_eq!(outcomes[0].aborted(), outcomes[1].aborted(), "the abort depends on the secrets: {what}");
     // A repeated message spoils only the next one, if there is one.

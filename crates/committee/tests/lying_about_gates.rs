@@ -109,9 +109,7 @@ fn attack(targets: &[&Message], lie: Lie) {
     let what = format!("{lie:?} at {}, {addresses:?}", targets[0].tag);
     let outcomes = [0, u64::MAX].map(|word| {
         let addresses = addresses.clone();
-        run(word, &liars, move |message, earlier| {
-            if addresses.contains(&address(message)) { lie.tell(message, earlier) } else { Fate::Deliver }
-        })
+        run(word, &liars, move |message, earlier| lie.tell_in(&addresses, message, earlier))
     });
     assert_eq!(outcomes[0].aborted(), outcomes[1].aborted(), "the abort depends on the secrets: {what}");
 

@@ -47,7 +47,23 @@ impl Lie {
         ]
     };
 
-    pub fn tell(self, message: &mut Message, earlier: &[Message]) -> Fate {
+    /// Tells this lie in each of `targets`. The second liar never copies the first: if each copied the
+    /// other, they would have swapped two terms of a sum, which is no lie.
+    pub fn tell_in(self, targets: &[Address], message: &mut Message, earlier: &[Message]) -> Fate {
+        match targets.iter().position(|&target| target == address(message)) {
+            None => Fate::Deliver,
+            Some(1..) if self == Self::Copycat => {
+                let (_, first_liar, ..) = targets[0];
+                self.tell(
+                    message,
+                    &Vec::from_iter(earlier.iter().filter(|old| old.from != first_liar).cloned()),
+                )
+            }
+            Some(_) => self.tell(message, earlier),
+        }
+    }
+
+    fn tell(self, message: &mut Message, earlier: &[Message]) -> Fate {
         let (from, payload) = (message.from, &mut message.payload);
         match self {
             Self::FlipFirstBit => payload[0] ^= 1,
