@@ -147,7 +147,7 @@ They are as strict as they claim. One caveat: the first shows that no wrong valu
 
 Somebody else again, who also wrote none of it, read what the first review had not seen: every speed-up since `b6419b9`, all of
 `clearing`, and the runner's, the server's and the network's handling of strangers and secrets. The last commit read was `d2490c5`.
-Left unread were the consensus library and our glue to it, and the firm's page and importers.
+Left unread were the consensus library, and the firm's page and importers.
 
 It found no way to a wrong result or to a secret. It found these, each first shown by a failing test:
 
@@ -203,7 +203,7 @@ scale from the mainland would not help, since one invoice ties the pair in. What
 | `any_bits_in_a_book` damaged up to 7 bytes, not 29 | **Weaker; restored.** It now checks after both. |
 | `sums_of_the_largest_amounts_do_not_overflow` expects the limit of 2⁴⁴ | **Weaker, and the old assertion cannot hold.** Lifting the limit passes it for 0.6% more gates, but lets its two firms cost all others 4.4%, not 0.4%. The fixed schedule must now clear the same invoices exactly when they are spread over accounts within the limit. |
 | The distinguisher ignores XORs of the coalition's own messages | Right, since their scores are not binomial, but it dropped a check that is sound: their *sign* must be chance. **Restored**: 9 of 21, and 222 of 441 in the long version. |
-| The rebuild test waits for the rebuild | As strict within the promise: the two rebuilt servers must now sit in the last committee. The old order, which is four faults, is kept as a test of its own. |
+| The rebuild test waits for the rebuild | Stricter within the promise: no stand-by can cover for the two rebuilt servers. The old order, which is four faults, is kept as a test of its own. |
 | Five steps in the exchange check, not four | Stricter: every lie is told in the new step too. |
 | Both liars sit in the first committee | Stricter. Before, they might never have sat. |
 | The nonce test | Stricter. Before, the roll call overwrote the nonce under test. |
