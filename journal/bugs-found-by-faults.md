@@ -57,6 +57,22 @@ An operator's default ports were never in that range.
 
 **Fix** (bfad77b). Ports now end at 16,383. No schedule, seed or limit changed, and the whole campaign was run again.
 
+## 5. Sixteen passes were still too few, now and then
+
+**Found** by seed 129 (5575258), as `Largest`: 98.6% of the optimum, on 12 firms and 61 invoices. The rehearsal gives the
+same cents, so the faults had no part in it. A longer settlement gains 70 cents of the missing 132,610.
+
+| Passes an epoch | That night | Under 99.99%, of 2,309 random such economies | Their worst loss | Layers |
+|---|---|---|---|---|
+| 16 | 98.6% | 1 | 0.22% | 20,262 |
+| 22 | 99.4% | not run | | 25,343 |
+| **26** | exact | 0 | 0.0013% | 28,728 |
+| 32 | exact | 0 | 0.0006% | 33,800 |
+
+**Fix.** Up to 16 firms now get 26 passes, as the largest cooperatives do, and the night is in `crates/clearing/tests/economies`.
+That makes such a miss rarer, and cannot rule it out. Cooperatives of 17 to 512 firms still get 16, and sparse ones of that size
+were not swept. Only `until-optimal` proves the optimum.
+
 ## Faults of the test itself
 
 - **Seed 49 ran out of file descriptors** in the driver. During a cut, servers dial a silent peer several times a second,

@@ -38,7 +38,7 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
 /// ten passes an epoch cleared 99.98%, 99.85% and 96.7% of their optima.
 #[test]
 fn so_it_does_for_a_dozen_firms_with_few_circles() {
-    for seed in [31, 53, 58] {
+    for seed in [31, 53, 58, 129] {
         let file = format!("tests/economies/sparse-{seed}.csv");
         let economy = Economy::read(file.as_ref()).unwrap();
         let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));

@@ -52,7 +52,7 @@ const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 1
 impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
         let (passes, first_to_lean, settlement_bits, phases) = match firms {
-            0..=16 => (16, 6, 20, TINY),
+            0..=16 => (26, 6, 20, TINY),
             17..=512 => (16, 6, 20, SMALL),
             513..=8192 => (22, 6, 20, MEDIUM),
             _ => (26, 8, 19, FULL),
