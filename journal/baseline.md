@@ -1,0 +1,63 @@
+# The baseline, and what was gained on it
+
+## What the baseline is
+
+The tag `baseline` (d092e5a) is the first commit at which the whole job ran: seven server processes, firms that really send
+and fetch, the join, alternating ε-relaxation on single invoices, and publication, with gates and exchanges checked.
+
+**It is for timing only.** It has both breaks of [the protocol review](protocol-review.md): two liars can pass the
+exchange check, and a member and a stand-by can read sealed values. Never run it on real books.
+
+## How we measured
+
+On an otherwise idle 32-core machine (virtual, AMD EPYC, 126 GiB, Rust 1.95.0), in a checkout of each commit:
+
+    cargo build --release -p gridlock
+    tools/bench FIRMS
+
+That is the `market` economy with seed 1 and 30 invoices a firm. The two commits took turns, the baseline first, three
+times each and with no warm-up. Every run is below, in order. None failed, and none redid a segment.
+
+`run_seconds` goes from the request to close until publication ([whose clock](demo.md)). Bytes sent are those of the busiest
+server, and memory is the highest peak of any server. A GB is 10^9 bytes.
+
+## 10,000 firms, 300,000 invoices: merging by partner
+
+9b0cdbe runs the same solver on [accounts rather than invoices](join.md). It still has both breaks.
+
+| Commit | Run | `run_seconds` | ANDs an invoice | Layers | GB sent | Peak GB | Cleared cents |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1 | 164.7 | 235,367 | 163,471 | 12.52 | 2.32 | 6,947,799,699 |
+| 9b0cdbe | 1 | 119.0 | 130,863 | 176,833 | 8.94 | 1.45 | 6,947,799,699 |
+| `baseline` | 2 | 163.8 | 235,369 | 163,471 | 12.54 | 2.31 | 6,947,799,699 |
+| 9b0cdbe | 2 | 114.5 | 130,852 | 176,833 | 8.94 | 1.46 | 6,947,799,699 |
+| `baseline` | 3 | 157.6 | 235,385 | 163,471 | 12.56 | 2.35 | 6,947,799,699 |
+| 9b0cdbe | 3 | 115.3 | 130,852 | 176,833 | 8.95 | 1.45 | 6,947,799,699 |
+
+**Medians: 163.8 s and 115.3 s, 1.42 times as fast, for the same value to the cent.** Gates fell by 44% and time by only 30%:
+bytes fell by 29%, and layers rose by 8%.
+
+## 40,000 firms, 1,200,000 invoices: all changes up to dbf2faa
+
+dbf2faa adds [the new solver](solver.md), [the work on CPU](engine-speed.md) and the fixes for both breaks.
+
+| Commit | Run | `run_seconds` | ANDs an invoice | Layers | GB sent | Peak GB | Cleared cents |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1 | 445.0 | 236,352 | 170,496 | 51.88 | 3.90 | 27,596,283,776 |
+| dbf2faa | 1 | 180.7 | 101,854 | 81,807 | 28.30 | 3.94 | 27,596,283,767 |
+| `baseline` | 2 | 428.5 | 236,356 | 170,496 | 51.81 | 3.97 | 27,596,283,776 |
+| dbf2faa | 2 | 180.8 | 101,850 | 81,807 | 28.30 | 3.93 | 27,596,283,767 |
+| `baseline` | 3 | 421.7 | 236,353 | 170,496 | 51.82 | 3.92 | 27,596,283,776 |
+| dbf2faa | 3 | 178.9 | 101,846 | 81,807 | 28.25 | 3.91 | 27,596,283,767 |
+
+**Medians: 428.5 s and 180.7 s, 2.37 times as fast. The new solver clears 9 cents less**, of 276 million whole units: a loss
+of 3e-10 against the baseline. Memory is no better. The CPU time of the whole command fell from 11,241 s to 4,438 s (medians).
+
+## What these figures do not show
+
+- **The newest code.** No commit after dbf2faa was timed in this way. Since then the schedule was shortened (ebc10f3), which changes
+  both time and value; long openings were redone because they failed three tests with liars (df91830); and freed pages are no longer kept (6d03032).
+- **Separate machines.** Here seven servers share 32 cores and talk over loopback. [At full scale](full-scale.md) the links set the pace.
+  Some of the second gain may belong to the shared machine alone: since 19060d4 the demo gives each server a third of the cores for its parallel loops.
+- **The optimum.** We compared the commits with each other, on one economy. Harder ones lose more: see [the search](solver-search.md).
+- **Layers like for like.** `baseline` and 9b0cdbe count 6 layers for an exchange and dbf2faa counts 3, so a small part of that fall is bookkeeping.
