@@ -146,7 +146,7 @@ They are as strict as they claim. One caveat: the first shows that no wrong valu
 # The second review
 
 Somebody else again, who also wrote none of it, read what the first review had not seen: every speed-up since `b6419b9`, all of
-`clearing`, and the runner's, the server's and the network's handling of strangers and secrets. The last commit read was `d2490c5`.
+`clearing`, and the runner's, the server's and the network's handling of strangers and secrets. The last commit read was `7cb373a`.
 Left unread were the consensus library, and the firm's page and importers.
 
 It found no way to a wrong result or to a secret. It found these, each first shown by a failing test:
