@@ -38,6 +38,8 @@ tests of lying members failed on it, since a liar's stale message on a lane now 
 16 s each. A swap happens as a checkpoint commits, when the stand-bys cannot have it yet, and the roll call waited only a
 second for them. With small checkpoints that had been enough. After a swap it now waits two timeouts.
 It was worth mending. When that run's fourth swap did replace its far machine, an epoch of the descent fell from 54 s to 41 s.
+It is not fully mended: the join's large checkpoint can take longer still to fetch, and twice the same five sat again after it. A swap
+also comes to nothing when the stand-bys were swapped out before. The last run had five swaps, each with 5 to 15 s of set-up.
 
 **Exchanges left most links idle.** A pass uses three of the twenty links at a time, with one stream on each. A table of 13
 columns made only two passes. A long table is now cut into four if it has twelve columns, and a worker has two
@@ -78,4 +80,7 @@ Not built: five rotated copies of each route, which would use all twenty links. 
 4. **The join's last step** takes as long as the whole sort: 29 billion gates to merge accounts, and five routes.
 5. **Steps are too long.** A segment should take 20 s, but a checkpoint can only fall between steps, and an epoch, a late
    phase or the join's last step takes one to two minutes. That is what a failure throws away. A liar who is caught only at the
-   checkpoint cost 87 s.
+   checkpoint cost 87 s, and ours spoilt seven committees. Five of those came after a crash, when the one honest committee of six was
+   tried last: its members had been swapped out as slow (8 points of suspicion) or had sat with the crashed server (4), and
+   a failed check adds only 4. That run took 44 minutes, **past our limit, and we have not mended it.** A failure that a server's absence
+   explains should count against nobody else, and a failed check should outweigh slowness.
