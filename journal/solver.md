@@ -20,12 +20,12 @@ All on market at 4,000 firms and 120,000 invoices, by `gridlock rehearse`. All r
 |---|---|---|---|
 | A on invoices | `baseline` | 234,254 | 159,873 |
 | A on accounts | 9b0cdbe | 127,468 | 171,610 |
-| Descent and settlement on accounts | 876673a | about 61,500 | about 44,000 |
+| Descent and settlement on accounts | 92117cf | 62,252 | 43,647 |
 
 The first two count 6 layers for an exchange and the last 3, which is what the committee turned out to need. At 3, the first would be about 150,000.
 
 A cost half as much again as its estimate of 151,000. Amounts have 40 bits rather than 31, padding adds a tenth, and we kept a label counter on both sides of each invoice.
-It also cleared nothing on `deep` at 4,000 firms, where it did not balance in time, and lost 8e-4 on `wild`. The new solver is exact on both.
+It also cleared nothing on `deep` at 4,000 firms, where it did not balance in time, and lost 8e-4 on `wild`. The new solver loses 2.5e-4 and 2e-9 there.
 A's noisy warm start was removed after 9b0cdbe. Its phases live on in `exact/`, because they lead to a certificate and B does not: `until-optimal` starts them
 from B's flow and prices.
 
@@ -52,3 +52,4 @@ Together: 85,842 to 71,643 layers on `circle` at 40,000 firms, on the same sched
   A test caught it. See [the next entry](when-the-schedule-is-too-short.md).
 - The search proposed a lean schedule for 400,000 firms and a long one for 40,000, which would have met every stated target at about 55,000 ANDs. We refused it. A cooperative
   should not get a weaker solver by growing, and the lean one clears nothing on `circle`.
+  That choice has a price in minutes. Time on separate machines follows the gates, so we estimate 17 minutes for the lean schedule against the 26 measured.
