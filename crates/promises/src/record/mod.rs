@@ -57,12 +57,22 @@ pub struct Load {
     /// Whatever is awaited for so long, while no run gets any further, counts as stuck.
     #[arg(long, default_value_t = Self::SMALL.patience_s)]
     pub patience_s: u64,
+    /// Whatever has not happened after so long counts as stuck, even if a run is getting further.
+    #[arg(long, default_value_t = Self::SMALL.limit_s)]
+    pub limit_s: u64,
 }
 
 impl Load {
-    /// About ten books and a hundred questions a second. More firms would double a run's round trips.
-    pub const SMALL: Self =
-        Self { seed: 1, firms: 12, invoices_a_firm: 6, nights: 3, pause_ms: 800, patience_s: 120 };
+    /// About twenty books and a hundred questions a second.
+    pub const SMALL: Self = Self {
+        seed: 1,
+        firms: 20,
+        invoices_a_firm: 4,
+        nights: 3,
+        pause_ms: 800,
+        patience_s: 120,
+        limit_s: 300,
+    };
 }
 
 /// Firms at work. They stop when it is dropped.
@@ -261,6 +271,10 @@ impl<'a> Recording<'a> {
         let from_ms = self.recorder().now_ms();
         tokio::select! {
             outcome = work => Ok(outcome),
+            () = sleep(Duration::from_secs(self.clients.load.limit_s)) => {
+                self.recorder().note_since(from_ms, What::Stuck(what.into()));
+                bail!("{what} took more than {} s", self.clients.load.limit_s)
+            }
             () = self.standstill() => {
                 self.recorder().note_since(from_ms, What::Stuck(what.into()));
                 bail!("{what} got no further for {} s", self.clients.load.patience_s)
