@@ -6,13 +6,12 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
-use serde::{Deserialize, Serialize};
 
 use crate::graph::Graph;
 use crate::layout::Sides;
 
 /// Which kind of imbalance goes looking for the other kind.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
     /// Firms that set off more payables than receivables.
     Surplus,

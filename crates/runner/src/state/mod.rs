@@ -186,11 +186,6 @@ impl ActiveRun {
         self.checkpoint.map_or(0, |last| last.number).saturating_add(1)
     }
 
-    /// How many committees have not failed since the list was last filled.
-    pub fn untried_committees(&self) -> usize {
-        self.committees.untried()
-    }
-
     /// Whether some five of these servers are still untried.
     pub fn has_untried_among(&self, servers: Servers) -> bool {
         self.committees.best_among(servers).is_some()
