@@ -87,6 +87,8 @@ were not swept. Only `until-optimal` proves the optimum.
 
 A second checker, who wrote none of these three changes, read them. The new limit on waiting is stricter on a hang. Going from 20
 firms to 12 did lighten the load, so the check on separate machines uses 100.
+A lighter load was the wrong answer to a busy machine, so the 20 firms and the limit of 300 s are back, beside the limit on standing still. Seeds 1 to 32
+then passed. The campaigns between f06f678 and 7d77538, the 160 schedules of the last round included, ran with 12 firms.
 
 **A test of the runner hung once under load**: `an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go`. It crashed
 the two others *without* waiting for the rebuild. That is four faults at once, and it passed only if the stand-bys had copied the
