@@ -13,6 +13,7 @@ mod job;
 mod join;
 mod layout;
 mod meeting;
+mod mock_up;
 mod result;
 mod run;
 mod slopes;
@@ -23,5 +24,6 @@ mod vault;
 
 pub use cost::Cost;
 pub use job::{Audit, History, Job, Mode, Participant};
+pub use mock_up::{Landmark, mock_up};
 pub use run::{Error, Output, Rehearsal, Run, lanes_for, rehearse};
 pub use vault::PartId;

@@ -16,7 +16,7 @@ pub struct Run {
     job: Job,
     schedule: Schedule,
     /// `None` once a step has failed.
-    stage: Option<Stage>,
+    pub(crate) stage: Option<Stage>,
     vault: Vault,
     cost: Cost,
     /// What is derived from the above for one backend.
@@ -87,7 +87,7 @@ impl Run {
         Ok(Self::at(job, cursor.stage, Vault::import(cursor.step, cursor.catalogue, parts)?, cursor.cost))
     }
 
-    fn at(job: &Job, stage: Option<Stage>, vault: Vault, cost: Cost) -> Self {
+    pub(crate) fn at(job: &Job, stage: Option<Stage>, vault: Vault, cost: Cost) -> Self {
         let schedule = Schedule::for_firms(job.firms.len());
         Self { job: job.clone(), schedule, stage, vault, cost, layout: None, graph: None }
     }
@@ -102,8 +102,9 @@ impl Run {
         self.vault.step += 1;
         let mut step =
             Step { machine, job: &self.job, schedule: &self.schedule, layout, vault: &mut self.vault };
-        self.stage = Some(step.run(stage, &mut self.graph)?);
+        let next = step.run(stage, &mut self.graph);
         self.cost.add(phase, machine.tally());
+        self.stage = Some(next?);
         Ok(())
     }
 

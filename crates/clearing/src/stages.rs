@@ -25,8 +25,8 @@ pub const AUDIT: &str = "audit";
 const OPEN: &str = "open amounts";
 const CONFIRMED: &str = "confirmed";
 const ENDS_ACCOUNT: &str = "ends of accounts";
-const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
-const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
+pub const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
+pub const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
 const MAINLAND: &str = "mainland";
 /// The best balanced flow so far.
 const BEST: &str = "best flows";

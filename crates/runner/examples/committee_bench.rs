@@ -6,27 +6,17 @@
 //!
 //! `--only run` measures the clearing circuit instead, phase by phase.
 
-use std::{
-    collections::BTreeMap,
-    error::Error,
-    io::{BufRead, BufReader, Write},
-    net::TcpListener,
-    process::{Command, Stdio},
-    thread,
-    time::Instant,
-};
+mod common;
+
+use std::{collections::BTreeMap, error::Error, thread, time::Instant};
 
 use clap::{Parser, ValueEnum};
-use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_circuit::{Abort, Backend, Column, Parcel};
-use gridlock_clearing::{History, Job, Mode, Participant, Run};
+use gridlock_clearing::{Job, Participant, Run};
 use gridlock_committee::{Member, PLANES, Tuning};
-use gridlock_runner::{MEMBERS, testing};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
-use rustix::time::{ClockId, clock_gettime};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use self::common::{Seat, cpu_ns, job};
 
 #[derive(Parser)]
 struct Args {
@@ -51,15 +41,11 @@ struct Args {
     /// Firms in a run. 20,000 for each lane make its layers as wide as those of a full night.
     #[arg(long, default_value_t = 20_000)]
     firms: u64,
-    /// Threads for each member's parallel loops. By default a third of the cores, as in the demo.
-    #[arg(long)]
-    threads: Option<usize>,
     /// Measure one thing.
     #[arg(long)]
     only: Option<Part>,
-    /// Be this member, instead of starting all five.
-    #[arg(long, hide = true)]
-    member: Option<u8>,
+    #[command(flatten)]
+    seat: Seat,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -72,45 +58,8 @@ enum Part {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    match args.member {
-        Some(number) => be_member(ServerId::new(number)?, &args),
-        None => start_members(),
-    }
-}
-
-/// Each member prints its address and is told everybody's. What it prints after that is passed on.
-fn start_members() -> Result<(), Box<dyn Error>> {
-    let (mut members, mut addresses) = (Vec::new(), String::new());
-    for number in 1..=MEMBERS {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(std::env::args().skip(1)).arg(format!("--member={number}"));
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let mut output = BufReader::new(child.stdout.take().ok_or("no output")?);
-        output.read_line(&mut addresses)?;
-        members.push((child, output));
-    }
-    for (child, _) in &mut members {
-        child.stdin.as_mut().ok_or("no input")?.write_all(addresses.as_bytes())?;
-    }
-    let mut lines = Vec::new();
-    for (mut child, output) in members {
-        lines.extend(output.lines().collect::<Result<Vec<_>, _>>()?);
-        child.wait()?.success().then_some(()).ok_or("a member failed")?;
-    }
-    lines.sort();
-    println!("{}", lines.join("\n"));
-    Ok(())
-}
-
-fn be_member(me: ServerId, args: &Args) -> Result<(), Box<dyn Error>> {
-    let threads = args.threads.unwrap_or(thread::available_parallelism()?.get().div_ceil(3));
-    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    println!("{}", listener.local_addr()?);
-    let addresses = std::io::stdin().lines().take(MEMBERS).collect::<Result<Vec<_>, _>>()?;
-    let charter = testing::charter(std::array::from_fn(|i| addresses[i % MEMBERS].clone()));
-    let (members, tuning) = (ServerId::ALL[..MEMBERS].to_vec().into(), Tuning::for_lanes(args.lanes));
-    testing::with_member(charter, me, listener, members, tuning, |member, bytes_sent| {
+    let Some(me) = args.seat.take()? else { return Ok(()) };
+    args.seat.sit(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
         let mut bench = Bench { me, member, bytes_sent };
         let wanted = |part| args.only.is_none_or(|only| only == part);
         if wanted(Part::And) {
@@ -126,7 +75,7 @@ fn be_member(me: ServerId, args: &Args) -> Result<(), Box<dyn Error>> {
             bench.run(&job(args.firms))?;
         }
         Ok(())
-    })?
+    })
 }
 
 struct Bench<'a> {
@@ -226,25 +175,6 @@ impl Bench<'_> {
     }
 }
 
-/// Firms whose sizes follow a power law, with about 30 invoices and 13 partners on each side.
-fn job(firms: u64) -> Job {
-    let firm = |tag: u64| {
-        let rank = (tag * 7919 % firms + 1) as f64 / firms as f64;
-        let invoices = (11.0 * rank.powf(-0.65)) as u64;
-        let entry = |side, number: u64| Entry {
-            side,
-            counterparty: FirmTag(number * 3 / 7),
-            reference: ReferenceTag(number),
-            amount_cents: 1,
-        };
-        let entries: Vec<_> =
-            (0..invoices).flat_map(|number| Side::BOTH.map(|side| entry(side, number))).collect();
-        let book = Book::lay_out(&entries, Padding::default()).expect("a valid book");
-        Participant { tag: FirmTag(tag), shape: book.shape, history: History::New { missed: Vec::new() } }
-    };
-    Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false }
-}
-
 /// Shares of 0, 1, 2 and so on, least significant bit first.
 fn slot_numbers(slots: usize) -> Vec<Column> {
     let column = |bit| {
@@ -254,10 +184,4 @@ fn slot_numbers(slots: usize) -> Vec<Column> {
         column
     };
     (0..slots.next_power_of_two().ilog2()).map(column).collect()
-}
-
-/// Of all threads of this process, in the kernel too.
-fn cpu_ns() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
 }
