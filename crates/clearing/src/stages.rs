@@ -40,7 +40,7 @@ pub enum Stage {
     Convene,
     Join(Meeting),
     Tighten,
-    Descend { epoch: usize },
+    Descend { pass: usize },
     Round,
     Settle { phase: usize },
     Fallback,
@@ -79,7 +79,7 @@ impl Stage {
             Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
             Self::Join(meeting) => between(0.05, 0.15, meeting.progress()),
             Self::Tighten => 0.2,
-            Self::Descend { epoch } => between(0.22, 0.6, *epoch as f64 / schedule.epochs.len() as f64),
+            Self::Descend { pass } => between(0.22, 0.6, *pass as f64 / schedule.passes() as f64),
             Self::Round => 0.6,
             Self::Settle { phase } => {
                 between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases))
@@ -119,7 +119,7 @@ impl Step<'_, '_> {
         };
         match stage {
             Stage::Tighten => self.tighten(graph),
-            Stage::Descend { epoch } => self.descend(graph, epoch),
+            Stage::Descend { pass } => self.descend(graph, pass),
             Stage::Round => self.round(graph),
             Stage::Settle { phase } => self.settle(graph, phase),
             Stage::Fallback => self.fallback(graph),
@@ -192,16 +192,14 @@ impl Step<'_, '_> {
             islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
         self.vault
             .put(self.machine, &[(MAINLAND, &Int::from(&mainland)), (FELL_BACK, &Int::from(&gave_up))])?;
-        Descent::start(self.machine, graph, &capacity[Payable], &mainland, self.schedule.tightenings)?
-            .store(self.machine, self.vault)?;
-        Ok(Stage::Descend { epoch: 0 })
+        let tightenings = self.schedule.tightenings;
+        Descent::start(self.machine, self.vault, graph, &capacity[Payable], &mainland, tightenings)?;
+        Ok(Stage::Descend { pass: 0 })
     }
 
-    fn descend(&mut self, graph: &Graph, epoch: usize) -> Result<Stage, Abort> {
-        let (mut descent, epochs) = (Descent::load(self.machine, self.vault, graph), &self.schedule.epochs);
-        descent.epoch(self.machine, graph, &epochs[epoch], &epochs[epoch.saturating_sub(1)])?;
-        descent.store(self.machine, self.vault)?;
-        Ok(if epoch + 1 < epochs.len() { Stage::Descend { epoch: epoch + 1 } } else { Stage::Round })
+    fn descend(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
+        let pass = Descent::advance(self.machine, self.vault, graph, self.schedule.epoch_of(pass), pass)?;
+        Ok(if pass < self.schedule.passes() { Stage::Descend { pass } } else { Stage::Round })
     }
 
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {

@@ -90,10 +90,6 @@ impl Vault {
         rows.clone()
     }
 
-    pub fn has(&self, name: &str) -> bool {
-        self.parts.contains_key(name)
-    }
-
     pub fn remove(&mut self, name: &str) {
         self.parts.remove(name);
     }

@@ -28,14 +28,15 @@ const MAX_PRICE: i128 = 31 << PRICE_FRACTION;
 const NEWTON_BITS: usize = PRICE_FRACTION;
 /// An account's step at full gain is its window over 2 to about this power.
 const RELATIVE_STEP: usize = 5;
-/// While the largest accounts set the scale, it falls by this many bits an epoch.
-const CEILING_FALL: i128 = 3;
+/// A step of the run has about this many passes times accounts, which takes a few seconds.
+const STEP_WORK: usize = 24_000_000;
 
-/// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
+/// The state between passes. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Descent {
     pub capacity: Int,
+    /// As they were when the epoch began.
     pub flow: Int,
-    /// What each firm's receivables carry beyond its payables.
+    /// What each firm's receivables carry beyond its payables, also when the epoch began.
     pub inflow: Int,
     pub price: Int,
     velocity: Int,
@@ -43,19 +44,33 @@ pub struct Descent {
     anchor: Int,
     /// A slow average of the stiffness, so that the step does not leap when accounts hit their bounds.
     memory: Int,
-    /// Scalars: the bit length that one account in eight reaches, and that of the largest at first.
+    /// Scalars: the bit length that one account in eight reaches, and that of the largest.
     typical: Int,
     ceiling: Int,
+}
+
+/// The flows as one epoch sees them.
+struct Scale {
+    window: Window,
+    opened_at: Int,
+    /// A thermometer for each account. Its step is four to the power of the reading.
+    classes: Sides<Vec<Bits>>,
+    /// Each firm's net sum of positions, now and at the opening.
+    sum: Int,
+    first_sum: Int,
+    /// Its inflow in units, less that sum.
+    base: Int,
 }
 
 impl Descent {
     pub fn start(
         machine: &mut Machine,
+        vault: &mut Vault,
         graph: &Graph,
         capacity: &Int,
         mainland: &Bits,
         tightenings: usize,
-    ) -> Result<Self, Abort> {
+    ) -> Result<(), Abort> {
         let mut capacity = capacity.saturate(CAPACITY_BITS);
         for _ in 0..tightenings {
             capacity = tighten(machine, graph, &capacity)?;
@@ -63,69 +78,98 @@ impl Descent {
         let typical = typical_length(machine, &capacity, &graph.accounts(Payable).spread_bits(mainland))?;
         let largest = machine.union(&capacity)?.bit_length();
         let (capacity, zero) = (&capacity << FLOW_FRACTION, Int::constant(&graph.firms, 0));
-        Ok(Self {
-            flow: Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end()),
-            capacity,
-            inflow: zero.clone(),
-            price: zero.clone(),
-            velocity: zero.clone(),
-            anchor: zero.clone(),
-            memory: zero,
-            typical: typical.plus(FLOW_FRACTION as i128),
-            ceiling: largest.plus(FLOW_FRACTION as i128 - 1),
-        })
+        let flow = Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end());
+        let (typical, ceiling) =
+            (typical.plus(FLOW_FRACTION as i128), largest.plus(FLOW_FRACTION as i128 - 1));
+        let mut parts = vec![(CAPACITY, &capacity), (FLOW, &flow), (TYPICAL, &typical), (CEILING, &ceiling)];
+        parts.extend(FIRMS.into_iter().chain([INFLOW]).map(|name| (name, &zero)));
+        vault.put(machine, &parts)
     }
 
-    /// Runs all passes at one scale. `before` is the previous epoch.
-    pub fn epoch(
-        &mut self,
+    /// Runs a few passes from `first` on, within one epoch, and returns the number of the next.
+    pub fn advance(
         machine: &mut Machine,
+        vault: &mut Vault,
         graph: &Graph,
         epoch: &Epoch,
-        before: &Epoch,
-    ) -> Result<(), Abort> {
-        let (width, longest_step) = (epoch.step_bits + 6, self.typical.plus(epoch.height).max(&self.ceiling));
-        let unit = longest_step.plus(-3 - epoch.step_bits as i128).positive_part();
-        self.ceiling = self.ceiling.plus(-CEILING_FALL);
-        self.memory = &self.memory >> (before.step_bits - epoch.step_bits);
+        first: usize,
+    ) -> Result<usize, Abort> {
+        let steps = (epoch.passes.len() * graph.accounts(Payable).inner().len()).div_ceil(STEP_WORK);
+        let end = epoch.passes.end.min(first + epoch.passes.len().div_ceil(steps));
 
-        let mut window = Window::open(&self.capacity, &self.flow, &unit, width);
-        let opened_at = window.position.clone();
+        let mut descent = Self::load(machine, vault, graph);
+        if first == epoch.passes.start {
+            descent.open(machine, graph, epoch)?.store(machine, vault)?;
+        }
+        let mut scale = Scale::load(vault, graph);
+        for pass in first..end {
+            descent.pass(machine, graph, epoch, &mut scale, pass)?;
+        }
+        if end == epoch.passes.end {
+            descent.close(graph, epoch, &scale);
+            Scale::retire(vault);
+            descent.store(machine, vault, &[(FLOW, &descent.flow), (INFLOW, &descent.inflow)])?;
+        } else {
+            descent.store(machine, vault, &[(POSITION, &scale.window.position), (SUM, &scale.sum)])?;
+        }
+        Ok(end)
+    }
+
+    /// The exponent of an epoch's unit, as a scalar.
+    fn unit(&self, epoch: &Epoch) -> Int {
+        let longest_step = self.typical.plus(epoch.height).max(&self.ceiling.plus(-epoch.fall));
+        longest_step.plus(-3 - epoch.step_bits as i128).positive_part()
+    }
+
+    fn open(&mut self, machine: &mut Machine, graph: &Graph, epoch: &Epoch) -> Result<Scale, Abort> {
+        self.memory = &self.memory >> epoch.step_bits_lost;
+        let unit = self.unit(epoch);
+        let window = Window::open(&self.capacity, &self.flow, &unit, epoch.step_bits + 6);
         let size = window.top.plus(1).thermometer();
         let classes: Vec<Bits> = (1..=epoch.step_bits / 2)
             .map(|class| size.bit(RELATIVE_STEP + usize::from(epoch.height < 0) + 2 * class - 1))
             .collect();
-        let (positions, classes) = graph.share_with(machine, &opened_at, &classes)?;
-        let shift = &Int::reading(&classes[Payable]) << 1;
-        let steps = Sides::from_fn(|side| power_of_four(&classes[side]));
+        let (positions, classes) = graph.share_with(machine, &window.position, &classes)?;
+        let sum = net_inflow(graph, &positions);
+        let base = self.inflow.shifted_right(&unit.fill(&graph.firms), width_of(&sum.range())) - &sum;
+        Ok(Scale { opened_at: window.position.clone(), window, classes, first_sum: sum.clone(), sum, base })
+    }
 
-        let first_sum = net_inflow(graph, &positions);
-        let firm_unit = unit.fill(&graph.firms);
-        let base = self.inflow.shifted_right(&firm_unit, width_of(&first_sum.range())) - &first_sum;
-        let mut last_sum = first_sum.clone();
-        for pass in 0..epoch.passes {
-            let gain = gain(machine, graph, &self.price)?;
-            let request = gain.saturate(GAIN_FRACTION + 1).shifted_left(&shift);
-            // A public dither rounds up or down, so that gains too small for a step add up to one.
-            let dither = (epoch.first_pass + pass + 1) as i128 * 40503 % 65536 / 4096;
-            let carry = Int::unsigned(&request.low_bits(4)).plus(dither).bit(4);
-            let is_free = !window.nudge(&(&request >> 4), &carry) & !window.position.is_negative();
+    fn pass(
+        &mut self,
+        machine: &mut Machine,
+        graph: &Graph,
+        epoch: &Epoch,
+        scale: &mut Scale,
+        pass: usize,
+    ) -> Result<(), Abort> {
+        let gain = gain(machine, graph, &self.price)?;
+        let shift = &Int::reading(&scale.classes[Payable]) << 1;
+        let request = gain.saturate(GAIN_FRACTION + 1).shifted_left(&shift);
+        // A public dither rounds up or down, so that gains too small for a step add up to one.
+        let dither = (pass + 1) as i128 * 40503 % 65536 / 4096;
+        let carry = Int::unsigned(&request.low_bits(4)).plus(dither).bit(4);
+        let is_free = !scale.window.nudge(&(&request >> 4), &carry) & !scale.window.position.is_negative();
 
-            let coasting = self.coast(epoch);
-            machine.hurry(coasting.bits());
-            let (positions, is_free) = graph.share_with(machine, &window.position, &[is_free])?;
-            let sum = net_inflow(graph, &positions);
-            let free_steps = |side| graph.accounts(side).sum(&steps[side].when(&is_free[side][0]));
-            // Looking half a pass ahead is what damps the method.
-            let error = &base + &sum + &(&(&sum - &last_sum) >> 1);
-            self.reprice(&coasting, &error, &(free_steps(Payable) + free_steps(Receivable)));
-            last_sum = sum;
-        }
-
-        self.flow = window.apply(&opened_at, &self.flow, &unit);
-        let bound = self.flow.range().end() * graph.most_accounts() as i128;
-        self.inflow = (&self.inflow + (last_sum - first_sum).shifted_left(&firm_unit)).within(-bound..=bound);
+        let coasting = self.coast(epoch);
+        machine.hurry(coasting.bits());
+        let (positions, is_free) = graph.share_with(machine, &scale.window.position, &[is_free])?;
+        let sum = net_inflow(graph, &positions);
+        let free_steps =
+            |side| graph.accounts(side).sum(&power_of_four(&scale.classes[side]).when(&is_free[side][0]));
+        // Looking half a pass ahead is what damps the method.
+        let error = &scale.base + &sum + &(&(&sum - &scale.sum) >> 1);
+        self.reprice(&coasting, &error, &(free_steps(Payable) + free_steps(Receivable)));
+        scale.sum = sum;
         Ok(())
+    }
+
+    fn close(&mut self, graph: &Graph, epoch: &Epoch, scale: &Scale) {
+        let unit = self.unit(epoch);
+        self.flow = scale.window.apply(&scale.opened_at, &self.flow, &unit);
+        let moved = (&scale.sum - &scale.first_sum).shifted_left(&unit.fill(&graph.firms));
+        let bound = self.flow.range().end() * graph.most_accounts() as i128;
+        self.inflow = (&self.inflow + moved).within(-bound..=bound);
     }
 
     /// Where the price would go by momentum alone.
@@ -162,42 +206,63 @@ impl Descent {
 
     pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
         let [capacity, flow] = [CAPACITY, FLOW].map(|name| vault.get(name, graph.accounts(Payable).inner()));
-        let [inflow, price, velocity, anchor, memory] = FIRMS.map(|name| vault.get(name, &graph.firms));
-        let [typical, ceiling] = SCALES.map(|name| vault.get_scalar(name, machine.lanes()));
+        let [price, velocity, anchor, memory] = FIRMS.map(|name| vault.get(name, &graph.firms));
+        let [typical, ceiling] = [TYPICAL, CEILING].map(|name| vault.get_scalar(name, machine.lanes()));
+        let inflow = vault.get(INFLOW, &graph.firms);
         Self { capacity, flow, inflow, price, velocity, anchor, memory, typical, ceiling }
     }
 
-    pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
-        let mut parts = vec![(FLOW, &self.flow)];
-        parts.extend(FIRMS.into_iter().zip([
-            &self.inflow,
-            &self.price,
-            &self.velocity,
-            &self.anchor,
-            &self.memory,
-        ]));
-        parts.extend(SCALES.into_iter().zip([&self.typical, &self.ceiling]));
-        parts.extend((!vault.has(CAPACITY)).then_some((CAPACITY, &self.capacity)));
-        vault.put(machine, &parts)
+    /// Keeps what every pass changes, and `also`. A checkpoint seals a part again only if it was put.
+    fn store(&self, machine: &mut Machine, vault: &mut Vault, also: &[(&str, &Int)]) -> Result<(), Abort> {
+        let firms = FIRMS.into_iter().zip([&self.price, &self.velocity, &self.anchor, &self.memory]);
+        vault.put(machine, &firms.chain(also.iter().copied()).collect::<Vec<_>>())
     }
 
     /// Forgets all but the prices.
     pub fn retire(vault: &mut Vault) {
-        [CAPACITY, FLOW]
-            .into_iter()
-            .chain(FIRMS)
-            .chain(SCALES)
-            .filter(|&name| name != PRICE)
-            .for_each(|name| vault.remove(name));
+        let names = [CAPACITY, FLOW, INFLOW, TYPICAL, CEILING].into_iter().chain(FIRMS);
+        names.filter(|&name| name != PRICE).for_each(|name| vault.remove(name));
+    }
+}
+
+impl Scale {
+    fn load(vault: &mut Vault, graph: &Graph) -> Self {
+        let [position, top, opened_at] =
+            [POSITION, TOP, OPENED_AT].map(|name| vault.get(name, graph.accounts(Payable).inner()));
+        let classes =
+            Sides::from_fn(|side| vault.get(CLASSES[side], graph.accounts(side).inner()).bits().to_vec());
+        let [sum, first_sum, base] = [SUM, FIRST_SUM, BASE].map(|name| vault.get(name, &graph.firms));
+        Self { window: Window { position, top }, opened_at, classes, sum, first_sum, base }
+    }
+
+    fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
+        let Self { window: Window { position, top }, opened_at, classes, sum, first_sum, base } = self;
+        let [own, theirs] = classes.0.each_ref().map(|classes| Int::unsigned(classes));
+        let parts = [position, top, opened_at, &own, &theirs, sum, first_sum, base];
+        vault.put(machine, &SCALE.into_iter().zip(parts).collect::<Vec<_>>())
+    }
+
+    fn retire(vault: &mut Vault) {
+        SCALE.into_iter().for_each(|name| vault.remove(name));
     }
 }
 
 const CAPACITY: &str = "descent: capacities";
 const FLOW: &str = "descent: flows";
+const INFLOW: &str = "descent: inflows";
+const TYPICAL: &str = "descent: typical size";
+const CEILING: &str = "descent: ceiling";
 pub const PRICE: &str = "descent: prices";
-const FIRMS: [&str; 5] =
-    ["descent: inflows", PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
-const SCALES: [&str; 2] = ["descent: typical size", "descent: ceiling"];
+const FIRMS: [&str; 4] = [PRICE, "descent: velocities", "descent: anchors", "descent: memories"];
+
+const POSITION: &str = "descent: positions";
+const TOP: &str = "descent: tops";
+const OPENED_AT: &str = "descent: first positions";
+const CLASSES: Sides<&str> = Sides(["descent: payables' classes", "descent: receivables' classes"]);
+const SUM: &str = "descent: sums";
+const FIRST_SUM: &str = "descent: first sums";
+const BASE: &str = "descent: bases";
+const SCALE: [&str; 8] = [POSITION, TOP, OPENED_AT, CLASSES.0[0], CLASSES.0[1], SUM, FIRST_SUM, BASE];
 
 /// Whether any account is larger than the solver sees.
 pub fn exceeds_limit(machine: &mut Machine, capacity: &Int) -> Result<Bits, Abort> {

@@ -1,5 +1,7 @@
 //! How long each stage runs. It depends on the number of firms and on nothing else.
 
+use std::ops::Range;
+
 /// The most that a loss of one cent a cent adds to an arc's length.
 pub const MAX_WEIGHT: usize = 8;
 
@@ -9,8 +11,12 @@ pub struct Epoch {
     pub height: i128,
     /// The longest step over the shortest, as a power of two. It is even, and never grows.
     pub step_bits: usize,
-    pub first_pass: usize,
-    pub passes: usize,
+    /// By how much it is less than in the epoch before.
+    pub step_bits_lost: usize,
+    /// The longest step is at least the largest account over 2 to this power.
+    pub fall: i128,
+    /// Passes are numbered across all epochs.
+    pub passes: Range<usize>,
     /// In each pass a price goes back towards its slow average, by the distance over 2 to this power.
     pub lean: Option<usize>,
 }
@@ -50,6 +56,15 @@ const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24,
 const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
 
 impl Schedule {
+    /// The descent's passes, in all epochs.
+    pub fn passes(&self) -> usize {
+        self.epochs.last().map_or(0, |epoch| epoch.passes.end)
+    }
+
+    pub fn epoch_of(&self, pass: usize) -> &Epoch {
+        &self.epochs[self.epochs.partition_point(|epoch| epoch.passes.end <= pass)]
+    }
+
     pub fn for_firms(firms: usize) -> Self {
         let (passes, first_to_lean, settlement_bits, phases) = match firms {
             0..=16 => (26, 6, 20, TINY),
@@ -60,8 +75,9 @@ impl Schedule {
         let epoch = |(j, step_bits): (usize, usize)| Epoch {
             height: 6 - 2 * j as i128,
             step_bits,
-            first_pass: j * passes,
-            passes,
+            step_bits_lost: STEP_BITS[j.saturating_sub(1)] - step_bits,
+            fall: 3 * j as i128,
+            passes: j * passes..(j + 1) * passes,
             lean: j.checked_sub(first_to_lean).map(|later| if later == 0 { 4 } else { 3 }),
         };
         let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
