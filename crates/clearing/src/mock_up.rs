@@ -12,7 +12,7 @@ use crate::{Cost, Error, Job, Run, join};
 /// Where a [`mock_up`] stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landmark {
-    /// At the descent's second epoch.
+    /// After the descent's first step.
     Descent,
     /// At the settlement's first phase.
     Settlement,
@@ -23,7 +23,7 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run =
         Run::at(job, Some(Stage::Tighten), joined(&mut Machine::new(backend)?, job)?, Cost::default());
-    while !matches!(run.stage, Some(Stage::Descend { epoch: 1, .. })) {
+    while !matches!(run.stage, Some(Stage::Descend { pass: 1.., .. })) {
         run.step(backend)?;
     }
     if landmark == Landmark::Settlement {
