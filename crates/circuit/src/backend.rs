@@ -38,11 +38,19 @@ pub trait Backend {
     fn coin(&mut self) -> Result<[u8; 32], Abort>;
 }
 
-/// One stream of AND gates.
+/// The operands of one AND, bit by bit.
+pub type Product<'a> = (&'a Column, &'a Column);
+
+/// One stream of gates.
 pub trait Lane: Send {
-    /// One layer: the bitwise AND of each pair. The two columns of a pair have the same length,
-    /// which may be zero. Pairs differ in length.
-    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort>;
+    /// One layer. Each gate is the XOR of one or more products, and costs as much traffic as a lone
+    /// AND. All columns of a gate have the same length, which may be zero. Gates differ in length.
+    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort>;
+
+    /// A layer of plain AND gates.
+    fn and(&mut self, pairs: &[Product]) -> Result<Vec<Column>, Abort> {
+        self.multiply(&pairs.chunks(1).collect::<Vec<_>>())
+    }
 }
 
 /// Names a secret permutation inside the backend that made it.

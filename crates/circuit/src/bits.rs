@@ -3,6 +3,7 @@
 //! An operation computes nothing: it adds a node. The graph runs only when a [`crate::Machine`]
 //! needs a value, and then every gate runs in the earliest layer that its inputs allow. So plain
 //! ripple adders, written one after another, overlap by themselves, and unused gates never run.
+//! ANDs that are only ever XORed together become one gate, which costs the traffic of one.
 
 use std::cell::{Cell, RefCell};
 use std::ops::{BitAnd, BitOr, BitXor, Not};
@@ -190,7 +191,6 @@ impl BitXor for &Bits {
             (Some(true), _) => !other,
             (_, Some(true)) => !self,
             _ if self.is(other) => Bits::constant(self.span(), false),
-            _ if self.0.public => Bits::binary(Binary::Xor, other, self),
             _ => Bits::binary(Binary::Xor, self, other),
         }
     }

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use crate::{Abort, Backend, Column, Lane, Parcel, RouteId, Rows, Span};
+use crate::{Abort, Backend, Column, Lane, Parcel, Product, RouteId, Rows, Span};
 
 /// Runs a circuit on plain bits.
 pub struct Clear {
@@ -62,15 +62,18 @@ fn permute_bits(from: &[u64], sources: &[u32], rows_a_task: usize) -> Column {
 }
 
 impl Lane for ClearLane {
-    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
-        let and = |(left, right): &(&Column, &Column)| {
-            Column::from_words(
-                1,
-                left.len(),
-                left.words().iter().zip(right.words()).map(|(a, b)| a & b).collect(),
-            )
+    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
+        fn and<'a>((x, y): &Product<'a>) -> impl Iterator<Item = u64> + 'a {
+            x.words().iter().zip(y.words()).map(|(x, y)| x & y)
+        }
+        let sum = |products: &&[Product]| {
+            let mut sum: Vec<u64> = and(&products[0]).collect();
+            for product in &products[1..] {
+                sum.iter_mut().zip(and(product)).for_each(|(sum, word)| *sum ^= word);
+            }
+            Column::from_words(1, products[0].0.len(), sum)
         };
-        Ok(pairs.iter().map(and).collect())
+        Ok(gates.iter().map(sum).collect())
     }
 }
 

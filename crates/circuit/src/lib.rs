@@ -21,6 +21,7 @@ mod bits;
 mod clear;
 mod column;
 mod compaction;
+mod fusion;
 mod int;
 mod machine;
 mod program;
@@ -30,7 +31,7 @@ mod shifts;
 mod span;
 mod tally;
 
-pub use backend::{Abort, Backend, Lane, Parcel, RouteId};
+pub use backend::{Abort, Backend, Lane, Parcel, Product, RouteId};
 pub use bits::Bits;
 pub use clear::Clear;
 pub use column::Column;

@@ -63,6 +63,7 @@ impl<'a> Machine<'a> {
             return Ok(());
         }
         self.tally.gates += program.and_gates;
+        self.tally.products += program.products;
         self.tally.layers += program.layers;
 
         let engines: Vec<_> = self.backend.lanes().into_iter().map(Mutex::new).collect();

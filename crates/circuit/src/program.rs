@@ -1,5 +1,6 @@
 //! Turns the pending part of a graph of gates into layers, and runs them in one lane.
 
+use std::cmp::Ordering;
 use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -7,7 +8,8 @@ use std::sync::Arc;
 use gridlock_kernels::select;
 
 use crate::bits::{Binary, State, Unary};
-use crate::{Abort, Bits, Column, Lane};
+use crate::fusion::fuse;
+use crate::{Abort, Bits, Column, Lane, Product};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
 pub(crate) struct Program {
@@ -17,14 +19,21 @@ pub(crate) struct Program {
     reads: Vec<u32>,
     results: Vec<usize>,
     pub and_gates: u64,
+    pub products: u64,
     pub layers: u64,
 }
 
-enum Gate {
+pub(crate) enum Gate {
     Known(Arc<[Column]>),
     Unary(Unary, usize),
-    /// The first operand of a linear gate is secret if either is.
-    Binary(Binary, usize, usize),
+    Xor(usize, usize),
+    /// An AND whose second operand is public.
+    Mask(usize, usize),
+    /// The XOR of the ANDs of some pairs of secrets, which have `len` bits in all lanes together.
+    Sum {
+        pairs: Vec<[usize; 2]>,
+        len: usize,
+    },
 }
 
 enum Step {
@@ -34,17 +43,17 @@ enum Step {
 
 impl Gate {
     fn operands(&self) -> impl Iterator<Item = usize> {
-        match *self {
-            Self::Known(_) => [None, None],
-            Self::Unary(_, only) => [Some(only), None],
-            Self::Binary(_, left, right) => [Some(left), Some(right)],
-        }
-        .into_iter()
-        .flatten()
+        let (few, pairs) = match *self {
+            Self::Known(_) => ([None, None], &[][..]),
+            Self::Unary(_, only) => ([Some(only), None], &[][..]),
+            Self::Xor(left, right) | Self::Mask(left, right) => ([Some(left), Some(right)], &[][..]),
+            Self::Sum { ref pairs, .. } => ([None, None], &pairs[..]),
+        };
+        few.into_iter().flatten().chain(pairs.as_flattened().iter().copied())
     }
 
     fn is_and(&self) -> bool {
-        matches!(self, Self::Binary(Binary::And, ..))
+        matches!(self, Self::Sum { .. })
     }
 }
 
@@ -53,15 +62,11 @@ impl Program {
     /// node on the way that something outside the program still refers to.
     pub fn compile(targets: &[Bits]) -> (Self, Vec<Bits>) {
         let (gates, nodes) = linearise(targets);
-        let mut reads = vec![0u32; gates.len()];
-        gates.iter().flat_map(Gate::operands).for_each(|operand| reads[operand] += 1);
+        let mut reads = count_reads(&gates, &[]);
 
-        let (mut results, mut kept, mut and_gates) = (Vec::new(), Vec::new(), 0);
+        let (mut results, mut kept) = (Vec::new(), Vec::new());
         for (register, node) in nodes.into_iter().enumerate() {
             node.0.register.set(None);
-            if gates[register].is_and() {
-                and_gates += node.span().len() as u64;
-            }
             let held_outside = Rc::strong_count(&node.0) > 1 + reads[register] as usize;
             if held_outside && !matches!(gates[register], Gate::Known(_)) {
                 reads[register] += 1;
@@ -69,9 +74,18 @@ impl Program {
                 kept.push(node);
             }
         }
-        let order = schedule(&gates);
+        let gates = fuse(gates, &reads, &mut results);
+
+        let (mut and_gates, mut products) = (0, 0);
+        for gate in &gates {
+            if let Gate::Sum { pairs, len } = gate {
+                and_gates += *len as u64;
+                products += (len * pairs.len()) as u64;
+            }
+        }
+        let (order, reads) = (schedule(&gates), count_reads(&gates, &results));
         let layers = order.iter().filter(|step| matches!(step, Step::Layer(_))).count() as u64;
-        (Self { gates, order, reads, results, and_gates, layers }, kept)
+        (Self { gates, order, reads, results, and_gates, products, layers }, kept)
     }
 
     pub fn run(&self, lane: usize, engine: &mut dyn Lane) -> Result<Vec<Column>, Abort> {
@@ -81,11 +95,11 @@ impl Program {
             match step {
                 Step::Linear(register) => registers.values[*register] = Some(registers.linear(*register)),
                 Step::Layer(layer) => {
-                    let operands = || layer.iter().flat_map(|&register| self.gates[register].operands());
-                    let columns: Vec<&Column> = operands().map(|operand| registers.read(operand)).collect();
-                    let products =
-                        engine.and(&columns.chunks(2).map(|pair| (pair[0], pair[1])).collect::<Vec<_>>())?;
-                    operands().for_each(|operand| registers.release(operand));
+                    let sums: Vec<_> = layer.iter().map(|&register| registers.products(register)).collect();
+                    let products = engine.multiply(&sums.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
+                    for operand in layer.iter().flat_map(|&register| self.gates[register].operands()) {
+                        registers.release(operand);
+                    }
                     for (&register, product) in layer.iter().zip(products) {
                         registers.values[register] = Some(product);
                     }
@@ -94,6 +108,12 @@ impl Program {
         }
         Ok(self.results.iter().map(|&register| registers.take(register)).collect())
     }
+}
+
+fn count_reads(gates: &[Gate], results: &[usize]) -> Vec<u32> {
+    let mut reads = vec![0; gates.len()];
+    gates.iter().flat_map(Gate::operands).chain(results.iter().copied()).for_each(|read| reads[read] += 1);
+    reads
 }
 
 /// Lists the nodes that the targets depend on, each after its operands.
@@ -111,9 +131,14 @@ fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
             State::Constant(_) => unreachable!("constants are folded away as gates are made"),
             State::Known(pieces) => Ok(Gate::Known(pieces.clone())),
             State::Unary(gate, only) => register(only).map(|only| Gate::Unary(gate.clone(), only)),
-            State::Binary(gate, left, right) => {
-                register(left).and_then(|left| Ok(Gate::Binary(*gate, left, register(right)?)))
-            }
+            State::Binary(gate, left, right) => register(left).and_then(|left| {
+                let right = register(right)?;
+                Ok(match gate {
+                    Binary::Xor => Gate::Xor(left, right),
+                    Binary::Mask => Gate::Mask(left, right),
+                    Binary::And => Gate::Sum { pairs: vec![[left, right]], len: node.span().len() },
+                })
+            }),
         };
         match gate {
             Ok(gate) => {
@@ -176,6 +201,11 @@ impl Registers<'_> {
         }
     }
 
+    fn products(&self, register: usize) -> Vec<Product<'_>> {
+        let Gate::Sum { pairs, .. } = &self.gates[register] else { unreachable!("a layer holds only sums") };
+        pairs.iter().map(|&[left, right]| (self.read(left), self.read(right))).collect()
+    }
+
     fn release(&mut self, register: usize) {
         self.reads[register] -= 1;
         if self.reads[register] == 0 {
@@ -193,9 +223,9 @@ impl Registers<'_> {
     fn linear(&mut self, register: usize) -> Column {
         let (gates, lane) = (self.gates, self.lane);
         match gates[register] {
-            Gate::Known(_) => unreachable!("known values are never scheduled"),
-            Gate::Binary(Binary::Xor, left, right) => self.xor(left, right),
-            Gate::Binary(_, secret, public) => {
+            Gate::Known(_) | Gate::Sum { .. } => unreachable!("it is not scheduled as a linear gate"),
+            Gate::Xor(left, right) => self.xor(left, right),
+            Gate::Mask(secret, public) => {
                 let mut value = self.take(secret);
                 value.mask(self.read(public));
                 self.release(public);
@@ -234,15 +264,18 @@ impl Registers<'_> {
     /// Overwrites an operand that is no longer wanted, if there is one.
     fn xor(&mut self, left: usize, right: usize) -> Column {
         let is_spare = |register: usize| self.reads[register] == 1 && self.values[register].is_some();
-        let (kept, added) = if is_spare(left) || self.read(left).planes() != self.read(right).planes() {
-            (left, right)
-        } else if is_spare(right) {
-            (right, left)
-        } else {
-            let value = self.read(left).sum(self.read(right));
-            self.release(left);
-            self.release(right);
-            return value;
+        // A public operand has fewer planes than a secret one, and so cannot take the result.
+        let (kept, added) = match self.read(left).planes().cmp(&self.read(right).planes()) {
+            Ordering::Greater => (left, right),
+            Ordering::Less => (right, left),
+            Ordering::Equal if is_spare(left) => (left, right),
+            Ordering::Equal if is_spare(right) => (right, left),
+            Ordering::Equal => {
+                let value = self.read(left).sum(self.read(right));
+                self.release(left);
+                self.release(right);
+                return value;
+            }
         };
         let mut value = self.take(kept);
         value.add(self.read(added));

@@ -14,8 +14,10 @@ const ROUTE_TAG_BITS: usize = 128;
 /// Counted work. It is the same on every backend with the same number of lanes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// AND gates proper.
+    /// Gates that cost traffic: an AND, or the XOR of several.
     pub gates: u64,
+    /// The ANDs in those gates, each of which costs processor time.
+    pub products: u64,
     /// Bits moved through a secret permutation, its set-up included.
     pub exchanged_bits: u64,
     /// Bits made public.
@@ -50,6 +52,7 @@ impl Tally {
 impl AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
         self.gates += other.gates;
+        self.products += other.products;
         self.exchanged_bits += other.exchanged_bits;
         self.opened_bits += other.opened_bits;
         self.layers += other.layers;

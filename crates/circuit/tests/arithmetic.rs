@@ -3,6 +3,7 @@
 use gridlock_circuit::{Bits, Clear, Compaction, Int, Machine, Segments, Span};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::sample::Index;
 
 fn secret(machine: &mut Machine, span: &Span, bound: i64, values: &[i64]) -> Int {
     let min = if values.iter().any(|&value| value < 0) { -bound } else { 0 };
@@ -103,4 +104,38 @@ fn a_route_must_be_a_permutation() {
     let arrived = machine.scatter(Int::positions(&span).bits(), &reversed, &span).unwrap();
     assert_eq!(reveal(machine, &reversed.with_bits(&arrived)), reveal(machine, &reversed));
     assert!(machine.route(&Int::from(&Bits::constant(&span, true)), &span).is_err());
+}
+
+proptest! {
+    /// Any graph of gates, with public operands among them and any of its nodes still held.
+    #[test]
+    fn fused_gates(gates in vec((0..6u8, any::<[Index; 2]>(), 0..4u8), 1..120), inputs: [u16; 5]) {
+        let mut backend = Clear::new(2);
+        let (machine, span) = (&mut Machine::new(&mut backend).unwrap(), Span::even(2, 16));
+        let input = |(i, word): (usize, u16)| {
+            let public = Int::public(&span, 0..=1, |place| i64::from(word >> place & 1));
+            (if i == 0 { public.bit(0) } else { machine.regroup(public.bits(), 0, &span).unwrap().remove(0) }, word)
+        };
+        let mut nodes: Vec<(Bits, u16)> = inputs.into_iter().enumerate().map(input).collect();
+        for (kind, operands, keep) in gates {
+            let [(x, a), (y, b)] = operands.map(|operand| {
+                let place = operand.index(nodes.len());
+                if keep == 0 || place < inputs.len() { nodes[place].clone() } else { nodes.remove(place) }
+            });
+            nodes.push(match kind { 0 => (!x, !a), 1 | 2 => (x & y, a & b), _ => (x ^ y, a ^ b) });
+        }
+        for (bits, word) in nodes.iter().rev() {
+            assert_eq!(machine.open(bits).unwrap(), Vec::from_iter((0..16).map(|place| word >> place & 1 == 1)));
+        }
+    }
+}
+
+#[test]
+fn a_sum_of_products_is_one_gate() {
+    let mut backend = Clear::new(1);
+    let machine = &mut Machine::new(&mut backend).unwrap();
+    let x = secret(machine, &Span::even(1, 1), 255, &[0b0111_1111]);
+    let sum = !((x.bit(0) & x.bit(1)) ^ x.bit(6)) ^ (x.bit(2) & x.bit(3)) ^ (x.bit(4) & x.bit(7));
+    assert_eq!(machine.open(&sum).unwrap(), [false]);
+    assert_eq!((machine.tally().gates, machine.tally().products), (1, 3));
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use common::*;
 use gridlock_book::{Book, Padding};
-use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, RouteId};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Product, RouteId};
 use gridlock_clearing::{Job, Mode, Run, rehearse};
 use gridlock_testbed::generate::{Kind, Recipe};
 
@@ -27,9 +27,9 @@ impl Recorder {
 }
 
 impl Lane for Recorder {
-    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
-        self.note("and", pairs.iter().map(|pair| pair.0));
-        self.clear.lanes()[0].and(pairs)
+    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
+        self.calls.push(("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]).collect()));
+        self.clear.lanes()[0].multiply(gates)
     }
 }
 

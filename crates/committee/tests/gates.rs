@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use gridlock_circuit::{Abort, Backend, Column, Lane};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
 use gridlock_committee::testing::{Fate, Harness, Message, Secret};
 use gridlock_committee::{Committee, Fault, Member, PLANES, Step, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
@@ -36,14 +36,6 @@ fn recorded(harness: Harness) -> (Harness, Arc<Mutex<Vec<Message>>>) {
         Fate::Deliver
     });
     (harness, log)
-}
-
-struct InTheClear;
-
-impl Lane for InTheClear {
-    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
-        Ok(pairs.iter().map(|(x, y)| Column::from_words(1, x.len(), and(x.words(), y.words()))).collect())
-    }
 }
 
 /// A Feistel network, in which every layer needs the one before and no bit dies out.
@@ -82,6 +74,35 @@ fn every_committee_multiplies_columns_of_any_length() {
 }
 
 #[test]
+fn a_gate_sums_any_number_of_products_for_the_traffic_of_one() {
+    let traffic = |shapes: [(usize, usize); 5]| {
+        let inputs =
+            shapes.map(|(len, products)| Vec::from_iter((0..2 * products as u8).map(|i| bits(i, len))));
+        let sum = |columns: &Vec<Vec<u64>>| {
+            let products = columns.chunks(2).map(|pair| and(&pair[0], &pair[1]));
+            products.reduce(|a, b| a.iter().zip(b).map(|(a, b)| a ^ b).collect()).unwrap()
+        };
+        let secrets: Vec<Vec<_>> = (shapes.iter().zip(&inputs))
+            .map(|(&(len, _), columns)| columns.iter().map(|words| Secret::new(len, words)).collect())
+            .collect();
+        let (harness, log) = recorded(small(1));
+        let opened = harness.run_honestly(|me, member| {
+            let shares: Vec<Vec<_>> =
+                secrets.iter().map(|gate| gate.iter().map(|x| x.share(me)).collect()).collect();
+            let gates: Vec<Vec<_>> =
+                shares.iter().map(|gate| gate.chunks(2).map(|pair| (&pair[0], &pair[1])).collect()).collect();
+            let sums = member.lanes()[0].multiply(&gates.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
+            sums.iter().map(|sum| member.open(sum)).collect::<Result<Vec<_>, _>>()
+        });
+        assert_eq!(opened, inputs.each_ref().map(sum));
+        let log = log.lock().unwrap();
+        log.iter().filter(|m| m.tag.step == Step::And).map(|m| m.payload.len()).sum::<usize>()
+    };
+    let shapes = [(65, 3), (0, 2), (100_003, 3), (70_000, 1), (1, 40)];
+    assert_eq!(traffic(shapes), traffic(shapes.map(|(len, _)| (len, 1))));
+}
+
+#[test]
 fn twenty_lanes_run_at_their_own_pace() {
     let shape = |lane: usize| (1 + 37 * lane * lane, lane % 7 * 15);
     let secrets: Vec<_> = (0..20)
@@ -104,7 +125,7 @@ fn twenty_lanes_run_at_their_own_pace() {
     for (lane, opened) in opened.iter().enumerate() {
         let (len, layers) = shape(lane);
         let inputs = [1, 2, 3].map(|seed| Column::from_words(1, len, bits(seed, len)));
-        assert_eq!(opened, scramble(&mut InTheClear, inputs, layers).unwrap().words());
+        assert_eq!(opened, scramble(Clear::new(1).lanes()[0], inputs, layers).unwrap().words());
     }
 }
 
@@ -144,7 +165,8 @@ fn the_committee_can_change_at_every_checkpoint() {
             });
             seeds = next_seeds;
             expected =
-                scramble(&mut InTheClear, [expected, inputs[1].clone(), inputs[2].clone()], 4).unwrap();
+                scramble(Clear::new(1).lanes()[0], [expected, inputs[1].clone(), inputs[2].clone()], 4)
+                    .unwrap();
         }
         seeds.unseal(&label, &mut blob);
         blob.resize(8 * len.div_ceil(64), 0);

@@ -3,6 +3,7 @@
 mod lies;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
@@ -196,6 +197,36 @@ fn errors_built_to_cancel_do_not() {
             assert!(!outcome.opened_anything());
         }
     }
+}
+
+/// The products of one gate share a weight. Two gates never may, whether they lie in one tile, in
+/// two, or in a tray that was not full.
+#[test]
+fn errors_in_sums_of_products_do_not_cancel() {
+    const WORDS: usize = 1100;
+    let ones = Secret::new(64 * WORDS, &[u64::MAX; WORDS]);
+    let gaps = [0, 1, 8, 512, 1024, WORDS, WORDS + 512, 2 * WORDS];
+    let caught = AtomicUsize::new(0);
+    let cases: Vec<_> = gaps.into_iter().flat_map(|gap| members().map(|liar| (gap, liar))).collect();
+    in_parallel(&cases, |&(gap, liar)| {
+        let mut harness = Harness::new(1).tap(move |message| {
+            if message.from == liar && message.tag.step == Step::And {
+                BTreeSet::from([3, 3 + gap]).iter().for_each(|word| message.payload[8 * word] ^= 1);
+            }
+            Fate::Deliver
+        });
+        (harness.tuning.direct_words, harness.tuning.chunk_words) = (3 * WORDS, 3 * WORDS);
+        let outcomes = harness.run(|me, member| {
+            let ones = ones.share(me);
+            let pairs = [(&ones, &ones); 3];
+            let sums = member.lanes()[0].multiply(&[&pairs, &pairs[..2], &pairs[..1]])?;
+            member.open(&sums[0])
+        });
+        assert!(outcomes.iter().all(Result::is_err), "{gap} {liar}");
+        outcomes.contains(&Err(Fault::WrongProduct)).then(|| caught.fetch_add(1, Relaxed));
+    });
+    // A liar outside the trio is heard alike by all, and so gets as far as the verdict.
+    assert!(caught.into_inner() >= 2 * gaps.len());
 }
 
 #[test]

@@ -34,6 +34,8 @@ struct Report {
 struct Phase {
     name: String,
     and_gates_per_invoice: f64,
+    /// The same, with every product in a sum of products counted apart.
+    products_per_invoice: f64,
     layers: u64,
 }
 
@@ -75,6 +77,7 @@ pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
             .map(|(name, cost)| Phase {
                 name: name.clone(),
                 and_gates_per_invoice: per_invoice(cost.and_gates()),
+                products_per_invoice: per_invoice(cost.and_gates() - cost.gates + cost.products),
                 layers: cost.layers,
             })
             .collect(),
@@ -96,11 +99,13 @@ fn print_costs(phases: &[Phase]) {
     let total = Phase {
         name: "in all".into(),
         and_gates_per_invoice: phases.iter().map(|phase| phase.and_gates_per_invoice).sum(),
+        products_per_invoice: phases.iter().map(|phase| phase.products_per_invoice).sum(),
         layers: phases.iter().map(|phase| phase.layers).sum(),
     };
-    println!("\n{:<16} {:>16} {:>10}", "Phase", "ANDs an invoice", "Layers");
-    for Phase { name, and_gates_per_invoice, layers } in phases.iter().chain([&total]) {
-        let and_gates = grouped(and_gates_per_invoice.round() as u128);
-        println!("{name:<16} {and_gates:>16} {:>10}", grouped((*layers).into()));
+    println!("\n{:<16} {:>16} {:>10} {:>10}", "Phase", "ANDs an invoice", "Unfused", "Layers");
+    for Phase { name, and_gates_per_invoice, products_per_invoice, layers } in phases.iter().chain([&total]) {
+        let [fused, apart] =
+            [and_gates_per_invoice, products_per_invoice].map(|n| grouped(n.round() as u128));
+        println!("{name:<16} {fused:>16} {apart:>10} {:>10}", grouped((*layers).into()));
     }
 }

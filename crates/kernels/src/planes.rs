@@ -28,7 +28,7 @@ pub fn map(target: [&mut [u64]; 3], matrix: Matrix, source: [&[u64]; 3]) {
     Level::current().run(Map(target, matrix, source));
 }
 
-/// `target = xᵀ · matrix · y`.
+/// `target += xᵀ · matrix · y`.
 ///
 /// # Panics
 /// If a plane is shorter than `target`.
@@ -113,7 +113,7 @@ impl Kernel for Bilinear<'_> {
         let (x, y) = (self.1.map(|plane| &plane[..target.len()]), self.3.map(|plane| &plane[..target.len()]));
         for i in 0..target.len() {
             let y = apply(&masks, [y[0][i], y[1][i], y[2][i]]);
-            target[i] = x[0][i] & y[0] ^ x[1][i] & y[1] ^ x[2][i] & y[2];
+            target[i] ^= x[0][i] & y[0] ^ x[1][i] & y[1] ^ x[2][i] & y[2];
         }
     }
 }
@@ -154,7 +154,7 @@ mod tests {
             for i in 0..len {
                 let expected = [y[1][i], y[0][i] ^ y[2][i], y[0][i] ^ y[1][i] ^ y[2][i]];
                 assert_eq!(mapped.each_ref().map(|plane| plane[i]), expected);
-                assert_eq!(product[i], (0..3).fold(x[0][i], |sum, m| sum ^ x[m][i] & expected[m]));
+                assert_eq!(product[i], (0..3).fold(7 ^ x[0][i], |sum, m| sum ^ x[m][i] & expected[m]));
             }
         }
     }

@@ -150,7 +150,7 @@ fn inner(u: [&[u64]; PLANES], v: [&[u64]; PLANES]) -> u64 {
     u.into_iter().zip(v).fold(0, |sum, (u, v)| sum ^ dot(u, v))
 }
 
-fn slices(vector: &Planes) -> [&[u64]; PLANES] {
+pub(super) fn slices(vector: &Planes) -> [&[u64]; PLANES] {
     vector.each_ref().map(Vec::as_slice)
 }
 

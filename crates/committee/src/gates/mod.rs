@@ -10,15 +10,18 @@
 mod batch;
 mod checker;
 mod claim;
+mod tray;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use gridlock_circuit::{Abort, Column};
+use gridlock_circuit::{Abort, Column, Product};
 use gridlock_kernels::planes::bilinear;
 
 use self::batch::Batch;
 use self::checker::Checker;
 use self::claim::BlindClaim;
+use self::tray::{Gates, Tray};
 use crate::party::{Audience, Party};
 use crate::seating::planes;
 use crate::{Fault, PLANES, Step, Tuning};
@@ -30,13 +33,15 @@ pub(crate) struct Lane {
     party: Party,
     checker: Checker,
     batch: Batch,
-    /// One window of a layer, all pairs end to end: my XOR share of the products, then three planes.
+    /// What does not yet fill a tile of the batch, by the number of products in a gate.
+    trays: BTreeMap<usize, Tray>,
+    /// One window of a layer, all gates end to end: my XOR share of the products, then three planes.
     scratch: [Vec<u64>; 1 + PLANES],
 }
 
-/// Some words of one pair of a layer.
+/// Some words of one gate of a layer.
 struct Span {
-    pair: usize,
+    gate: usize,
     words: Range<usize>,
 }
 
@@ -59,15 +64,17 @@ impl Span {
 }
 
 impl gridlock_circuit::Lane for Lane {
-    fn and(&mut self, pairs: &[(&Column, &Column)]) -> Result<Vec<Column>, Abort> {
+    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
         self.party.wire.check()?;
-        assert!(pairs.iter().all(|(x, y)| x.len() == y.len()), "the columns of a pair differ in length");
-        let mut products = vec![Vec::new(); pairs.len()];
-        for window in windows(pairs) {
-            self.multiply(pairs, &window, &mut products)?;
+        let is_even =
+            |gate: &&[Product]| gate.iter().all(|(x, y)| [x.len(), y.len()] == [gate[0].0.len(); 2]);
+        assert!(gates.iter().all(is_even), "the columns of a gate differ in length");
+        let mut sums = vec![Vec::new(); gates.len()];
+        for window in windows(gates) {
+            self.evaluate(gates, &window, &mut sums)?;
         }
-        let column = |((x, _), words): (&(&Column, _), _)| Column::from_words(PLANES, x.len(), words);
-        Ok(pairs.iter().zip(products).map(column).collect())
+        let column = |(gate, words): (&&[Product], _)| Column::from_words(PLANES, gate[0].0.len(), words);
+        Ok(gates.iter().zip(sums).map(column).collect())
     }
 }
 
@@ -77,16 +84,17 @@ impl Lane {
         Self {
             checker: Checker::spawn(checking, batch()),
             batch: batch(),
+            trays: BTreeMap::new(),
             party,
             scratch: Default::default(),
         }
     }
 
-    fn multiply(
+    fn evaluate(
         &mut self,
-        pairs: &[(&Column, &Column)],
+        gates: &[&[Product]],
         window: &[Span],
-        products: &mut [Vec<u64>],
+        sums: &mut [Vec<u64>],
     ) -> Result<(), Fault> {
         let len = window.iter().map(|span| span.words.len()).sum();
         let mut scratch = std::mem::take(&mut self.scratch);
@@ -97,8 +105,10 @@ impl Lane {
 
         let form = self.party.seating().product_form();
         for (span, place) in places(window) {
-            let (x, y) = pairs[span.pair];
-            bilinear(&mut xor_share[place], span.of(x), form, span.of(y));
+            xor_share[place.clone()].fill(0);
+            for (x, y) in gates[span.gate] {
+                bilinear(&mut xor_share[place.clone()], span.of(x), form, span.of(y));
+            }
         }
         self.party.reshare_into(
             Step::And,
@@ -107,23 +117,38 @@ impl Lane {
             shares.each_mut().map(|plane| &mut **plane),
         )?;
         for (span, place) in places(window) {
-            let ((x, y), z) = (pairs[span.pair], shares.each_ref().map(|plane| &plane[place.clone()]));
-            span.put(z, &mut products[span.pair], x.plane_words());
-            self.log([span.of(x), span.of(y), z])?;
+            let (gate, z) = (gates[span.gate], shares.each_ref().map(|plane| &plane[place.clone()]));
+            span.put(z, &mut sums[span.gate], gate[0].0.plane_words());
+            self.log(Gates { pairs: gate.iter().map(|(x, y)| [span.of(x), span.of(y)]).collect(), z })?;
         }
         self.scratch = scratch;
         Ok(())
     }
 
-    fn log(&mut self, mut gates: [[&[u64]; PLANES]; 3]) -> Result<(), Fault> {
-        while !gates[0][0].is_empty() {
-            let taken = self.batch.push(gates);
-            gates = gates.map(|shares| shares.map(|plane| &plane[taken..]));
+    fn log(&mut self, mut gates: Gates) -> Result<(), Fault> {
+        while !gates.is_empty() {
+            let products = gates.pairs.len();
+            self.trays
+                .entry(products)
+                .or_insert_with(|| Tray::new(products))
+                .pour(&mut gates, &mut self.batch);
             if self.batch.is_full() {
                 self.hand_over()?;
             }
         }
         Ok(())
+    }
+
+    /// Hands in every gate that is not yet with the checker.
+    fn flush(&mut self) -> Result<(), Fault> {
+        let mut trays = std::mem::take(&mut self.trays);
+        for tray in trays.values_mut() {
+            tray.empty_into(&mut self.batch);
+            if self.batch.is_full() {
+                self.hand_over()?;
+            }
+        }
+        if self.batch.is_empty() { Ok(()) } else { self.hand_over() }
     }
 
     fn hand_over(&mut self) -> Result<(), Fault> {
@@ -132,17 +157,17 @@ impl Lane {
 }
 
 /// Cuts a layer into windows.
-fn windows(pairs: &[(&Column, &Column)]) -> Vec<Vec<Span>> {
+fn windows(gates: &[&[Product]]) -> Vec<Vec<Span>> {
     let (mut windows, mut room) = (Vec::<Vec<Span>>::new(), 0);
-    for (pair, (x, _)) in pairs.iter().enumerate() {
-        let mut start = 0;
+    for (gate, products) in gates.iter().enumerate() {
+        let (x, mut start) = (products[0].0, 0);
         while start < x.plane_words() {
             if room == 0 {
                 windows.push(Vec::new());
                 room = WINDOW_WORDS;
             }
             let len = room.min(x.plane_words() - start);
-            windows.last_mut().expect("one with room").push(Span { pair, words: start..start + len });
+            windows.last_mut().expect("one with room").push(Span { gate, words: start..start + len });
             (start, room) = (start + len, room - len);
         }
     }
@@ -168,9 +193,7 @@ pub(crate) struct Proved(());
 /// Brings the check of every lane to the point where only the opening remains.
 pub(crate) fn settle(lanes: &mut [Lane]) -> Result<Unproved, Fault> {
     for lane in lanes.iter_mut() {
-        if !lane.batch.is_empty() {
-            lane.hand_over()?;
-        }
+        lane.flush()?;
         lane.checker.ask_for_claim();
     }
     let claims = lanes.iter_mut().filter_map(|lane| lane.checker.claim().transpose());
