@@ -22,7 +22,7 @@ pub enum Landmark {
 pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run =
-        Run::at(job, Some(Stage::Tighten), joined(&mut Machine::new(backend)?, job)?, Cost::default());
+        Run::at(job, Some(Stage::CutChains), joined(&mut Machine::new(backend)?, job)?, Cost::default());
     while !matches!(run.stage, Some(Stage::Descend { pass: 1.., .. })) {
         run.step(backend)?;
     }

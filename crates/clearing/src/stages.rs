@@ -12,8 +12,10 @@ use crate::layout::{Layout, Sides};
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
 use crate::solver::descent::{self, Descent};
+use crate::solver::giants::{self, Split};
 use crate::solver::schedule::{Phase, Schedule};
 use crate::solver::settlement::Settlement;
+use crate::solver::tightening::{self, Census};
 use crate::solver::{chains, islands};
 use crate::vault::Vault;
 use crate::{Job, Mode, accounts, join, result};
@@ -27,6 +29,9 @@ const CONFIRMED: &str = "confirmed";
 const ENDS_ACCOUNT: &str = "ends of accounts";
 pub const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 pub const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
+const CUT: &str = "cut accounts";
+const TIGHT: &str = "tightened capacities";
+const BULK: &str = "bulk flows";
 const MAINLAND: &str = "mainland";
 /// The best balanced flow so far.
 const BEST: &str = "best flows";
@@ -39,7 +44,9 @@ pub enum Stage {
     CatchUp(Meeting),
     Convene,
     Join(Meeting),
+    CutChains,
     Tighten,
+    Survey,
     Descend { pass: usize },
     Round,
     Settle { phase: usize },
@@ -62,7 +69,7 @@ impl Stage {
         match self {
             Self::Read | Self::CatchUp(_) => "carry forward",
             Self::Convene | Self::Join(_) => "join",
-            Self::Tighten | Self::Descend { .. } => "descent",
+            Self::CutChains | Self::Tighten | Self::Survey | Self::Descend { .. } => "descent",
             Self::Round | Self::Settle { .. } => "settlement",
             Self::Fallback => "fallback",
             Self::Certify { .. } => "certificate",
@@ -78,7 +85,7 @@ impl Stage {
         match self {
             Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
             Self::Join(meeting) => between(0.05, 0.15, meeting.progress()),
-            Self::Tighten => 0.2,
+            Self::CutChains | Self::Tighten | Self::Survey => 0.2,
             Self::Descend { pass } => between(0.22, 0.6, *pass as f64 / schedule.passes() as f64),
             Self::Round => 0.6,
             Self::Settle { phase } => {
@@ -118,7 +125,9 @@ impl Step<'_, '_> {
             None => graph.insert(self.graph()?),
         };
         match stage {
+            Stage::CutChains => self.cut_chains(graph),
             Stage::Tighten => self.tighten(graph),
+            Stage::Survey => self.survey(graph),
             Stage::Descend { pass } => self.descend(graph, pass),
             Stage::Round => self.round(graph),
             Stage::Settle { phase } => self.settle(graph, phase),
@@ -174,7 +183,7 @@ impl Step<'_, '_> {
         let parts = Side::BOTH.map(|side| [(CAPACITY[side], &capacity[side]), (MATES[side], &mates[side])]);
         drop(links);
         self.vault.put(self.machine, parts.as_flattened())?;
-        Ok(Stage::Tighten)
+        Ok(Stage::CutChains)
     }
 
     fn graph(&mut self) -> Result<Graph, Abort> {
@@ -185,15 +194,33 @@ impl Step<'_, '_> {
         Graph::new(self.machine, self.layout, capacity, &mates)
     }
 
+    fn cut_chains(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+        let (is_cut, has_cut) = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
+        self.vault.put(self.machine, &[(CUT, &Int::from(&is_cut)), (FELL_BACK, &Int::from(&has_cut))])?;
+        Ok(Stage::Tighten)
+    }
+
     fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let (capacity, has_cut) = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
-        let gave_up = has_cut | descent::exceeds_limit(self.machine, &capacity[Payable])?;
+        let (capacity, is_over) = giants::limit(self.machine, graph)?;
+        let capacity = capacity.when(&!self.vault.take(CUT, capacity.span()).bit(0));
+        let capacity = tightening::tighten(self.machine, graph, &capacity, self.schedule.tightenings)?;
+        let fell_back = Int::from(&(self.fell_back() | is_over));
+        self.vault.put(self.machine, &[(TIGHT, &capacity), (FELL_BACK, &fell_back)])?;
+        Ok(Stage::Survey)
+    }
+
+    /// Finds the scales at which the descent starts.
+    fn survey(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+        let capacity = self.vault.take(TIGHT, graph.accounts(Payable).inner());
+        let Split { tips, bulk_flow, gave_up } = giants::split(self.machine, graph, &capacity)?;
         let mainland =
-            islands::mainland(self.machine, self.job, graph, &capacity, self.schedule.flood_passes / 2)?;
+            islands::mainland(self.machine, self.job, graph, &tips, self.schedule.flood_passes / 2)?;
+        let on_mainland = tips.when(&graph.accounts(Payable).spread_bits(&mainland));
+        let typical = Int::reading(&Census::take(self.machine, &on_mainland)?.typical());
+        let (mainland, fell_back) = (Int::from(&mainland), Int::from(&(self.fell_back() | gave_up)));
         self.vault
-            .put(self.machine, &[(MAINLAND, &Int::from(&mainland)), (FELL_BACK, &Int::from(&gave_up))])?;
-        let tightenings = self.schedule.tightenings;
-        Descent::start(self.machine, self.vault, graph, &capacity[Payable], &mainland, tightenings)?;
+            .put(self.machine, &[(BULK, &bulk_flow), (MAINLAND, &mainland), (FELL_BACK, &fell_back)])?;
+        Descent::start(self.machine, self.vault, graph, &tips, &typical)?;
         Ok(Stage::Descend { pass: 0 })
     }
 
@@ -231,6 +258,8 @@ impl Step<'_, '_> {
         let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
         let (best, fell_back) =
             islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
+        let bulk = self.vault.take(BULK, flow.span());
+        let [best, flow] = [best, flow].map(|flow| (&flow + &bulk).within(flow.range()));
         let fell_back = Int::from(&(fell_back | self.fell_back()));
         self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &fell_back)])?;
         let price = self.vault.get(descent::PRICE, &graph.firms);

@@ -70,6 +70,13 @@ impl Vault {
         self.thaw(name, |bits| bits.thaw(span))
     }
 
+    /// [`Vault::get`] for the last time.
+    pub fn take(&mut self, name: &str, span: &Span) -> Int {
+        let value = self.get(name, span);
+        self.remove(name);
+        value
+    }
+
     pub fn get_scalar(&mut self, name: &str, lanes: usize) -> Int {
         self.thaw(name, |bits| bits.thaw_scalar(lanes))
     }

@@ -3,7 +3,8 @@
 mod common;
 
 use common::*;
-use gridlock_clearing::Mode;
+use gridlock_book::MAX_AMOUNT_CENTS;
+use gridlock_clearing::{Audit, Mode};
 use gridlock_testbed::generate::{Kind, Recipe};
 use gridlock_testbed::{Economy, Row};
 
@@ -81,4 +82,46 @@ fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
         assert!(kept >= best - best / 10_000);
         assert!(cleared.audit.fell_back && cleared.certified == certified);
     }
+}
+
+/// What the economy's own invoices clear, the audit and the optimum, when some of its firms add
+/// sixteen invoices of nearly the largest amount along each of these links.
+fn beside_giants(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) {
+    let mut rows = rest.rows().to_vec();
+    for (i, &(debtor, creditor)) in (0..).zip(links) {
+        rows.extend([Row::new(debtor, creditor, MAX_AMOUNT_CENTS - 31_415_926_535 * (i * i % 17)); 16]);
+    }
+    let (best, cleared) = (best_total(&rows), clear(&Economy::numbered(rows), Mode::Fixed));
+    (cleared.setoffs[..rest.rows().len()].iter().copied().map(u128::from).sum(), cleared.audit, best)
+}
+
+#[test]
+fn a_short_ring_of_giants_is_cleared_and_costs_the_others_nothing() {
+    let rest = economy(Kind::Tiers, 300, 2);
+    let alone = best_total(rest.rows());
+    for len in [2, 3, 8] {
+        let ring: Vec<_> = (0..len).map(|i| (30 * i + 7, 30 * ((i + 1) % len) + 7)).collect();
+        let (others, audit, best) = beside_giants(&rest, &ring);
+        assert!(others >= alone - alone / 1000, "ring of {len}: {others} of {alone}");
+        assert!(!audit.fell_back && audit.total_cents >= best - alone / 1000, "{audit:?} of {best}");
+    }
+}
+
+#[test]
+fn a_tangle_of_giants_loses_only_its_own_bulk_and_is_reported() {
+    let rest = economy(Kind::Tiers, 300, 2);
+    let alone = best_total(rest.rows());
+    let tangle: Vec<_> =
+        (0..6).flat_map(|i| [1, 2, 4].map(|ahead| (40 * i, 40 * ((i + ahead) % 6)))).collect();
+    let (others, audit, _) = beside_giants(&rest, &tangle);
+    assert!(audit.fell_back && others >= alone - alone / 1000, "{others} of {alone}");
+}
+
+#[test]
+fn a_second_economy_on_a_far_larger_scale_is_not_taken_for_giants() {
+    let (small, large) = (economy(Kind::Market, 500, 1), economy(Kind::Market, 30, 2));
+    let enlarged = large.rows().iter().map(|row| Row::new(row.debtor, row.creditor, row.amount_cents << 16));
+    let economy = Economy::numbered(small.rows().iter().copied().chain(enlarged).collect());
+    let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
+    assert!(!audit.fell_back && audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
 }

@@ -10,7 +10,8 @@ use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
 use crate::graph::Graph;
 use crate::slopes::Direction;
-use crate::solver::descent::{PRICE_FRACTION, tighten};
+use crate::solver::descent::PRICE_FRACTION;
+use crate::solver::tightening::tighten;
 use crate::vault::Vault;
 
 /// The weight starts as 2 to the first power, and may double up to the second.
@@ -85,8 +86,7 @@ impl Exact {
         graph: &Graph,
         tightenings: usize,
     ) -> Result<Int, Abort> {
-        let capacity = (0..tightenings)
-            .try_fold(graph.capacity(Payable).clone(), |capacity, _| tighten(machine, graph, &capacity))?;
+        let capacity = tighten(machine, graph, graph.capacity(Payable), tightenings)?;
         let (price, half) = (&self.solution.price, (&self.weight >> 1).fill(&graph.firms));
         certificate::upper_bound(
             machine,

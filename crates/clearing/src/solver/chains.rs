@@ -12,17 +12,17 @@ use gridlock_circuit::{Abort, Bits, Int, Machine};
 use crate::graph::{Graph, codes};
 use crate::layout::Sides;
 
-/// The capacities, with zero where a chain or ring of more than `hops` firms meets anything else.
-/// Also returns whether there was any.
-pub fn cut(machine: &mut Machine, graph: &Graph, hops: usize) -> Result<(Sides<Int>, Bits), Abort> {
+/// The payables at which a chain or ring of more than `hops` firms meets anything else. Also returns
+/// whether there are any.
+pub fn cut(machine: &mut Machine, graph: &Graph, hops: usize) -> Result<(Bits, Bits), Abort> {
     let links = links(machine, graph)?;
     let is_long = on_long_chain(machine, graph, &links, hops)?;
     let has_other_trade = graph.any(|side| graph.capacity(side).is_nonzero() & !&links[side]);
 
     let cutters = is_long & has_other_trade;
-    let neighbours = graph.neighbours(machine, std::slice::from_ref(&cutters))?;
-    let is_cut = |side| &links[side] & (graph.accounts(side).spread_bits(&cutters) | &neighbours[side][0]);
-    Ok((Sides::from_fn(|side| graph.capacity(side).when(&!is_cut(side))), machine.any(&cutters)?))
+    let creditor_cuts = graph.of_creditors(machine, &Int::from(&cutters))?.bit(0);
+    let is_cut = &links[Payable] & (graph.accounts(Payable).spread_bits(&cutters) | creditor_cuts);
+    Ok((is_cut, machine.any(&cutters)?))
 }
 
 /// A link is more than half of what its debtor owes, and more than half of what its creditor is

@@ -16,9 +16,6 @@ use crate::graph::Graph;
 use crate::layout::Sides;
 use crate::vault::Vault;
 
-/// The solver sees at most this many bits of an account's capacity: 16 of the largest invoices.
-/// The largest account sets the scale, so without a limit two firms could make it too coarse for all.
-const CAPACITY_BITS: usize = 44;
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;
 pub const PRICE_FRACTION: usize = 10;
@@ -68,16 +65,10 @@ impl Descent {
         vault: &mut Vault,
         graph: &Graph,
         capacity: &Int,
-        mainland: &Bits,
-        tightenings: usize,
+        typical: &Int,
     ) -> Result<(), Abort> {
-        let mut capacity = capacity.saturate(CAPACITY_BITS);
-        for _ in 0..tightenings {
-            capacity = tighten(machine, graph, &capacity)?;
-        }
-        let typical = typical_length(machine, &capacity, &graph.accounts(Payable).spread_bits(mainland))?;
-        let largest = machine.union(&capacity)?.bit_length();
-        let (capacity, zero) = (&capacity << FLOW_FRACTION, Int::constant(&graph.firms, 0));
+        let largest = machine.union(capacity)?.bit_length();
+        let (capacity, zero) = (capacity << FLOW_FRACTION, Int::constant(&graph.firms, 0));
         let flow = Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end());
         let (typical, ceiling) =
             (typical.plus(FLOW_FRACTION as i128), largest.plus(FLOW_FRACTION as i128 - 1));
@@ -264,11 +255,6 @@ const FIRST_SUM: &str = "descent: first sums";
 const BASE: &str = "descent: bases";
 const SCALE: [&str; 8] = [POSITION, TOP, OPENED_AT, CLASSES.0[0], CLASSES.0[1], SUM, FIRST_SUM, BASE];
 
-/// Whether any account is larger than the solver sees.
-pub fn exceeds_limit(machine: &mut Machine, capacity: &Int) -> Result<Bits, Abort> {
-    machine.any(&(capacity >> CAPACITY_BITS).is_nonzero())
-}
-
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
 pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {
     let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
@@ -285,23 +271,6 @@ fn net_inflow(graph: &Graph, flow: &Sides<Int>) -> Int {
 /// Minus one, less a signed value. This is free, so it turns an adder into a subtractor.
 fn complement(value: &Int) -> Int {
     Int::from_fn(!*value.range().end()..=!*value.range().start(), |i| !value.bit(i))
-}
-
-/// An account cannot carry more than its debtor can receive or its creditor can pay.
-pub fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
-    let capacities = graph.share(machine, capacity)?;
-    let sums =
-        Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(capacity.bits().len()));
-    let capacity = capacity.min(&graph.accounts(Payable).spread(&sums[Receivable]));
-    machine.hurry(capacity.bits());
-    Ok(capacity.min(&graph.of_creditors(machine, &sums[Payable])?))
-}
-
-/// The bit length that one in eight reaches, of the chosen accounts that are in use.
-fn typical_length(machine: &mut Machine, capacity: &Int, chosen: &Bits) -> Result<Int, Abort> {
-    let reached: Vec<Int> = capacity.when(chosen).thermometer().bits().iter().map(Int::from).collect();
-    let counts = machine.totals(&reached)?;
-    Ok(Int::reading(&counts.iter().map(|count| counts[0].is_below(&(count << 3))).collect::<Vec<_>>()))
 }
 
 /// Four to the power of a thermometer's reading. This is free.

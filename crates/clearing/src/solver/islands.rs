@@ -21,10 +21,11 @@ pub fn mainland(
     machine: &mut Machine,
     job: &Job,
     graph: &Graph,
-    capacity: &Sides<Int>,
+    capacity: &Int,
     passes: usize,
 ) -> Result<Bits, Abort> {
-    let trades = Sides::from_fn(|side| capacity[side].is_nonzero());
+    let trades = graph.share(machine, &Int::from(&capacity.is_nonzero()))?;
+    let trades = Sides::from_fn(|side| trades[side].bit(0));
     let mut mainland = Bits::constant(&graph.firms, false);
     for Flood { wet, rising } in flood(machine, graph, anchors(job, graph), &trades, passes)? {
         mainland = mainland | (wet & !machine.any(&rising)?.fill(&graph.firms));

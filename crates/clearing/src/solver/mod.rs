@@ -6,11 +6,14 @@
 //! 3. [`islands`] keeps what it can if the rounds run out.
 //!
 //! The first two touch only a narrow [`window`] of each flow. Before all three, [`chains`] cuts loose
-//! what no schedule could balance.
+//! what no schedule could balance, [`tightening`] lowers the capacities, and [`giants`] takes the bulk
+//! out of the very largest.
 
 pub mod chains;
 pub mod descent;
+pub mod giants;
 pub mod islands;
 pub mod schedule;
 pub mod settlement;
+pub mod tightening;
 mod window;
