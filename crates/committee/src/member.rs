@@ -124,7 +124,10 @@ impl Backend for Member {
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        Ok(self.verify()?.open(column)?)
+        let words = self.verify()?.open(column)?;
+        #[cfg(feature = "testing")]
+        crate::testing::opened(&words);
+        Ok(words)
     }
 
     fn coin(&mut self) -> Result<[u8; 32], Abort> {

@@ -10,3 +10,5 @@
 
 /// A file in the server's directory with more arguments, for programs that start all seven alike.
 pub const PLOT_FILE: &str = "plot";
+/// A folder in the server's directory. With `--tap`, each life of the server writes a file there.
+pub const TAP_FOLDER: &str = "tap";

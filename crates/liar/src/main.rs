@@ -5,7 +5,8 @@ use std::{env, fs, io};
 
 use clap::Parser;
 use gridlock_charter::ServerId;
-use gridlock_liar::PLOT_FILE;
+use gridlock_liar::{PLOT_FILE, TAP_FOLDER};
+use gridlock_runner::tap::{self, Leak};
 use gridlock_server::ServerDir;
 use gridlock_server::liar::{Lie, Plot};
 use tracing_subscriber::EnvFilter;
@@ -29,6 +30,15 @@ struct Args {
     /// The number of the other liar.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
     accomplice: Option<u8>,
+    /// Write down all that this server sees, secrets included.
+    #[arg(long)]
+    tap: bool,
+    /// Plant the leaks that the privacy test must find.
+    #[arg(long, requires = "tap")]
+    leak: bool,
+    /// Never vouch for this checkpoint of a run, for a later one, or for a result.
+    #[arg(long)]
+    balks_at_checkpoint: Option<u32>,
     /// Exit when stdin closes.
     #[arg(long)]
     exit_with_stdin: bool,
@@ -36,7 +46,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let plot = fs::read_to_string(Args::parse().dir.join(PLOT_FILE)).unwrap_or_default();
-    let Args { dir, lies, accomplice, exit_with_stdin, .. } =
+    let Args { dir, lies, accomplice, tap, leak, balks_at_checkpoint, exit_with_stdin, .. } =
         Args::parse_from(env::args().chain(plot.split_whitespace().map(String::from)));
     let filter =
         EnvFilter::try_from_env("GRIDLOCK_LOG").unwrap_or("warn,gridlock=info,commonware=error".into());
@@ -47,6 +57,14 @@ fn main() -> anyhow::Result<()> {
             std::process::exit(0);
         });
     }
-    Plot { lies, accomplice: accomplice.map(|number| ServerId::ALL[usize::from(number) - 1]) }.hatch();
+    if tap {
+        let folder = dir.join(TAP_FOLDER);
+        fs::create_dir_all(&folder)?;
+        let life = fs::read_dir(&folder)?.count();
+        let leaks = if leak { vec![Leak::BookSeeds, Leak::RunSeeds, Leak::StaleSeeds] } else { Vec::new() };
+        tap::install(fs::File::create(folder.join(life.to_string()))?, leaks);
+    }
+    let accomplice = accomplice.map(|number| ServerId::ALL[usize::from(number) - 1]);
+    Plot { lies, accomplice, balks_at_checkpoint }.hatch();
     match gridlock_server::run(&ServerDir::new(dir))? {}
 }

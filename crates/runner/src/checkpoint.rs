@@ -79,6 +79,8 @@ impl Sealed {
         let mut parts: Vec<_> = before.iter().filter(|part| self.kept.contains(&part.id)).cloned().collect();
         pin.write_keys(&keys.public, &keys.seeds)?;
         for (id, bits, blob) in self.fresh {
+            #[cfg(feature = "testing")]
+            crate::tap::sealed_part(&id, label(&id, self.sealing), &keys.seeds, &blob);
             let blob = pin.write_blob(&blob)?;
             parts.push(SealedPart { id, bits, blob, keys: keys.public.clone(), sealing: self.sealing });
         }

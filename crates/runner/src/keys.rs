@@ -76,6 +76,8 @@ pub(crate) fn deal(channel: &mut Channel, me: ServerId, purpose: Purpose) -> Res
 
     for pair in Pair::all().filter(|&pair| dealer_of(pair) == me) {
         let seed = seeds[pair.index()].insert(Seed::random());
+        #[cfg(feature = "testing")]
+        crate::tap::spoil(seed, purpose, pair);
         let commitment = purpose.commit(pair, seed);
         commitments.0[pair.index()] = commitment;
         for &peer in &peers {

@@ -32,6 +32,8 @@ mod state;
 mod status;
 mod store;
 #[cfg(feature = "testing")]
+pub mod tap;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod watchdog;
 mod worker;

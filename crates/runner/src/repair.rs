@@ -53,6 +53,8 @@ impl Source {
         let deadline = || Instant::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
             Wanted::Keys(keys) => {
+                #[cfg(feature = "testing")]
+                let peer = if crate::tap::has(crate::tap::Leak::RunSeeds) { cx.me } else { peer };
                 let held = cx.store.read_keys(&keys)?;
                 let theirs: Vec<_> = held.iter().filter(|(pair, _)| !pair.contains(peer)).collect();
                 wire.send(&theirs, deadline())

@@ -104,6 +104,8 @@ impl Sealed {
         roster: &Roster,
         pin: &mut Pin<'_>,
     ) -> io::Result<Outcome> {
+        #[cfg(feature = "testing")]
+        crate::tap::sealed_result(run, attempt, &self);
         let index = self.index(roster);
         let root = MerkleTree::new(index.iter().map(|entry| entry.leaf).collect()).root();
         for keys in [&self.release_keys, &self.audit_keys] {

@@ -21,6 +21,7 @@ use crate::{
     context::Context,
     links::{Links, Meter, Plan, Port, Wanted, Wire},
     segments::seating,
+    tap::{self, Sight},
 };
 
 /// Sees each message of the circuit before it is sent. It may change the message, or take its time.
@@ -64,8 +65,10 @@ pub(crate) fn serve_falsely(cx: &Context, wanted: &Wanted, wire: &mut Wire) -> i
 }
 
 pub(crate) fn tampered(honest: Arc<dyn Transport>, tamper: Option<Tamper>) -> Arc<dyn Transport> {
+    tap::see(|| Sight::Seated);
     match tamper {
         Some(tamper) => Arc::new(Tampered(honest, tamper)),
+        None if tap::is_installed() => Arc::new(Tampered(honest, Arc::new(|_, _, _| {}))),
         None => honest,
     }
 }
@@ -90,7 +93,7 @@ impl Channel for Tampered<Box<dyn Channel>> {
     }
 
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
-        self.0.recv(from, tag, message)
+        self.0.recv(from, tag, message).map(|()| tap::received(from, tag, message))
     }
 }
 

@@ -61,7 +61,7 @@ impl Drop for Seed {
 }
 
 /// Names one use of a seed. Two different secrets must never be sealed under the same seeds and label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label([u8; 32]);
 
 impl Label {

@@ -15,7 +15,7 @@
 mod network;
 
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -149,4 +149,15 @@ impl Harness {
         assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "the members disagree");
         outcomes.into_iter().flatten().next().expect("no faults")
     }
+}
+
+static WATCHER: OnceLock<fn(&[u64])> = OnceLock::new();
+
+/// Shows `watcher` all that any circuit in this process opens. Only the first call counts.
+pub fn watch_openings(watcher: fn(&[u64])) {
+    WATCHER.get_or_init(|| watcher);
+}
+
+pub(crate) fn opened(words: &[u64]) {
+    WATCHER.get().inspect(|watcher| watcher(words));
 }

@@ -87,6 +87,8 @@ impl Wire {
             while plain > 0 {
                 let record = reader.fill_buf()?;
                 let count = record.len();
+                #[cfg(feature = "testing")]
+                crate::tap::heard_on(&self.socket, record);
                 self.inbox.extend(record);
                 reader.consume(count);
                 plain -= count;

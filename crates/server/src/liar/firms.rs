@@ -7,13 +7,14 @@ use futures::future::BoxFuture;
 use gridlock_charter::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
 use gridlock_net::Caller;
 
-use super::{Lie, as_a, flip_a_bit, victim};
+use super::{Lie, as_a, flip_a_bit, tapped, victim};
 use crate::node::Node;
 
 pub fn api<Answer: Future<Output = Response> + Send + 'static>(
     honest: impl Fn(Caller, Request) -> Answer + Send + Sync + 'static,
 ) -> impl Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync + 'static {
     move |caller, request| {
+        tapped::from_a_client(&request);
         let receipt = match (as_a(Lie::FalseReceipts), &request) {
             (Some(node), Request::Save(deposit)) => Some(false_receipt(node, deposit)),
             _ => None,

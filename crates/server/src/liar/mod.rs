@@ -7,6 +7,7 @@
 mod firms;
 mod peers;
 mod runs;
+mod tapped;
 
 use std::str::FromStr;
 use std::sync::OnceLock;
@@ -17,6 +18,7 @@ use gridlock_runner::{Runner, Servers};
 pub(crate) use self::firms::api;
 pub(crate) use self::peers::{peer_port, transport};
 pub(crate) use self::runs::host;
+pub use self::tapped::BALKED;
 use crate::node::Node;
 
 static PLOT: OnceLock<Plot> = OnceLock::new();
@@ -94,6 +96,8 @@ pub struct Plot {
     pub lies: Vec<Lie>,
     /// The other liar. It is never accused or censored, and both pick on the same victim.
     pub accomplice: Option<ServerId>,
+    /// It never vouches for this checkpoint of a run, for a later one, or for a result.
+    pub balks_at_checkpoint: Option<u32>,
 }
 
 impl Plot {

@@ -9,10 +9,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_charter::{ServerId, decode, encode};
 use gridlock_net::Caller;
+use gridlock_runner::tap::{self, Source};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Lie, as_a, flip_a_bit, honest, runs, victim};
+use super::{Lie, as_a, flip_a_bit, honest, runs, tapped, victim};
 use crate::books::repair::Copy;
 use crate::ledger::Motion;
 use crate::log::lies::Twins;
@@ -61,7 +62,11 @@ impl Transport for LyingTransport {
     }
 
     fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {
-        self.links.ask(to, query)
+        let overhear = |answer: Bytes| {
+            tap::heard(Source::Peer, &answer);
+            answer
+        };
+        self.links.ask(to, query).map(move |answer| answer.map(overhear)).boxed()
     }
 }
 
@@ -77,7 +82,7 @@ fn remember_and_recall(message: &[u8]) -> Bytes {
 pub fn peer_port<Answer: Future<Output = Vec<u8>> + Send + 'static>(
     honest: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
 ) -> impl Fn(Caller, Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static {
-    move |caller, bytes| match (caller.server, bytes.split_first()) {
+    let answer = move |caller: Caller, bytes: Vec<u8>| match (caller.server, bytes.split_first()) {
         (Some(peer), Some((&TELL, message))) if !cares_to_hear(peer, message) => async { Vec::new() }.boxed(),
         (Some(peer), Some((&kind, query))) if kind != TELL => {
             let (query, answer) = (decode(query), honest(caller, bytes));
@@ -90,6 +95,10 @@ pub fn peer_port<Answer: Future<Output = Vec<u8>> + Send + 'static>(
             .boxed()
         }
         _ => honest(caller, bytes).boxed(),
+    };
+    move |mut caller, bytes| {
+        tapped::from_a_peer(&mut caller, &bytes);
+        answer(caller, bytes)
     }
 }
 

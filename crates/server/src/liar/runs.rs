@@ -15,7 +15,7 @@ use gridlock_runner::{ActiveRun, Fault, HeldBook, Host, Roster, RunEntry, RunSta
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
-use super::{Lie, as_a, flip_a_bit, honest, victim};
+use super::{Lie, as_a, flip_a_bit, honest, tapped, victim};
 use crate::ledger::Motion;
 use crate::node::Node;
 
@@ -44,6 +44,9 @@ impl Host for LyingHost {
     }
 
     fn submit(&self, mut entry: RunEntry) {
+        if tapped::balks(&self.0, &entry) {
+            return;
+        }
         if let Some(node) = as_a(Lie::Forger) {
             forge(node, &mut entry.vote);
         }

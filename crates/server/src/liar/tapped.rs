@@ -1,0 +1,55 @@
+//! A server that tells no lie, for the privacy test. Its [`tap`] hears all that comes from clients and
+//! peers, and it can hold a run at a chosen point.
+
+use std::thread;
+use std::time::Duration;
+
+use gridlock_charter::{Request, decode, encode};
+use gridlock_net::Caller;
+use gridlock_runner::tap::{self, Leak, Source};
+use gridlock_runner::{Host, MEMBERS, RunEntry, Stage, Vote};
+
+use super::{NODE, PLOT};
+use crate::node::Node;
+use crate::peers::Query;
+use crate::process::links::TELL;
+
+/// What a server logs when it [balks](super::Plot::balks_at_checkpoint).
+pub const BALKED: &str = "refusing to vouch, as the plot says";
+
+pub fn from_a_client(request: &Request) {
+    if tap::is_installed() {
+        tap::heard(Source::Client, &encode(request));
+    }
+}
+
+/// Plants [`Leak::BookSeeds`], by taking whoever asks for books to be this server itself.
+pub fn from_a_peer(caller: &mut Caller, bytes: &[u8]) {
+    tap::heard(Source::Peer, bytes);
+    if tap::has(Leak::BookSeeds)
+        && let Some((&kind, query)) = bytes.split_first()
+        && kind != TELL
+        && let Ok(Query::Books { .. }) = decode(query)
+    {
+        caller.server = NODE.get().map(|node| node.core.me);
+    }
+}
+
+/// Whether to hold this vote back. [`BALKED`] is logged once the other four have vouched, so that what
+/// the five sealed is on their disks, and never counts.
+pub fn balks(node: &Node, entry: &RunEntry) -> bool {
+    let Some(first) = PLOT.get().and_then(|plot| plot.balks_at_checkpoint) else { return false };
+    match &entry.vote {
+        Vote::Checkpoint { checkpoint, .. } if checkpoint.number >= first => {}
+        Vote::Finish(_) => {}
+        _ => return false,
+    }
+    let is_early = |stage: &Stage| matches!(stage, Stage::Computing(it) if it.vouched.len() < MEMBERS - 1);
+    while node.state().is_some_and(|state| {
+        state.active().is_some_and(|active| active.round == entry.round && is_early(&active.stage))
+    }) {
+        thread::sleep(Duration::from_millis(10));
+    }
+    tracing::warn!("{BALKED}");
+    true
+}
