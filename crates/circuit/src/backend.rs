@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use crate::Column;
+use crate::{Column, Parcel, Post, Shipment};
 
 /// Runs the non-linear part of a circuit, in the clear or on shares.
 ///
@@ -12,10 +12,17 @@ pub trait Backend {
     /// The number of planes in each [`Column`].
     fn planes(&self) -> usize;
 
-    /// The engines for AND gates. Their number never changes. Each is driven by a thread of its
-    /// own, at its own pace, so that one lane computes while another waits for the network. When
-    /// one lane fails, the others must fail soon rather than wait.
-    fn lanes(&mut self) -> Vec<&mut dyn Lane>;
+    /// The engines for gates, and the one for exchanges, which all work at the same time.
+    ///
+    /// The number of lanes never changes. Each is driven by a thread of its own, at its own pace, so
+    /// that one computes while another waits for the network. When any engine fails, the others must
+    /// fail soon rather than wait.
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post);
+
+    /// The engines for gates.
+    fn lanes(&mut self) -> Vec<&mut dyn Lane> {
+        self.engines().0
+    }
 
     /// Reorders the rows of a table by a fresh permutation that is uniform and known to nobody.
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort>;
@@ -28,8 +35,16 @@ pub trait Backend {
     /// Frees a route.
     fn forget(&mut self, route: RouteId);
 
-    /// Moves each table along its route, all at the same time, and returns them in the same order.
-    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort>;
+    /// Moves whole tables along their routes, with nothing beside them, and returns them in order.
+    fn exchange(&mut self, tables: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+        let mut parcels = Vec::new();
+        let ship = |Parcel { route, table }| {
+            Shipment::new(table, |table, recipient| parcels.push((Parcel { route, table }, recipient)))
+        };
+        let shipments: Vec<_> = tables.into_iter().map(ship).collect();
+        self.engines().1.carry(&mut parcels.into_iter())?;
+        Ok(shipments.into_iter().map(Shipment::arrived).collect())
+    }
 
     /// Verifies everything computed so far, and only then makes the bits public.
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort>;
@@ -56,15 +71,6 @@ pub trait Lane: Send {
 /// Names a secret permutation inside the backend that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RouteId(pub u32);
-
-/// A table on its way along a route.
-#[derive(Debug)]
-pub struct Parcel {
-    /// Where its rows go.
-    pub route: RouteId,
-    /// Any number of columns, each as long as the route.
-    pub table: Vec<Column>,
-}
 
 /// The backend gave up. What it holds must be thrown away.
 #[derive(Debug, thiserror::Error)]

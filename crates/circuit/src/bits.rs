@@ -10,7 +10,7 @@ use std::ops::{BitAnd, BitOr, BitXor, Not};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use crate::{Column, Selection, Span};
+use crate::{Column, Route, Selection, Span};
 
 /// A vector of secret bits. It has no method that tells anything about their values.
 ///
@@ -35,6 +35,8 @@ pub(crate) enum State {
     Known(Arc<[Column]>),
     Unary(Unary, Bits),
     Binary(Binary, Bits, Bits),
+    /// Some columns on their way along a route. It is no vector: only [`Unary::Unpack`] reads it.
+    Parcel(Route, Vec<Bits>),
 }
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub(crate) enum Unary {
     Spread(Selection),
     Parity(Selection),
     Fill(Span),
+    /// One column of a parcel, once it has arrived.
+    Unpack(usize, Span),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +82,18 @@ impl Bits {
 
     pub(crate) fn known(span: &Span, public: bool, pieces: Arc<[Column]>) -> Self {
         Self::new(span, public, State::Known(pieces))
+    }
+
+    /// What arrives when some columns travel together along a route.
+    pub(crate) fn arriving(route: &Route, columns: &[Self]) -> Vec<Self> {
+        let operand = |bits: &Self| match bits.as_constant() {
+            Some(_) => Self::known(bits.span(), true, bits.pieces()),
+            None => bits.clone(),
+        };
+        let span = &route.arrival;
+        let parcel =
+            Self::new(span, false, State::Parcel(route.clone(), columns.iter().map(operand).collect()));
+        (0..columns.len()).map(|column| parcel.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
     }
 
     /// Its public geometry.
@@ -157,6 +173,20 @@ impl Bits {
         Self::new(left.span(), public, State::Binary(gate, left.clone(), right.clone()))
     }
 
+    /// The value of a vector that has been evaluated.
+    pub(crate) fn pieces(&self) -> Arc<[Column]> {
+        match &*self.0.state.borrow() {
+            State::Known(pieces) => pieces.clone(),
+            State::Constant(value) => {
+                let piece = |&len: &usize| {
+                    Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)])
+                };
+                self.span().pieces().iter().map(piece).collect()
+            }
+            State::Unary(..) | State::Binary(..) | State::Parcel(..) => unreachable!("it was evaluated"),
+        }
+    }
+
     pub(crate) fn as_constant(&self) -> Option<bool> {
         match *self.0.state.borrow() {
             State::Constant(value) => Some(value),
@@ -166,6 +196,26 @@ impl Bits {
 
     pub(crate) fn is(&self, other: &Self) -> bool {
         Rc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// Frees a chain of gates in a loop. Left to recursion, a long one would overflow the stack.
+impl Drop for Node {
+    fn drop(&mut self) {
+        let (mut next, mut others) = (Some(self.state.replace(State::Constant(false))), Vec::new());
+        while let Some(state) = next.take().or_else(|| others.pop()) {
+            let mut release = |operand: Bits| {
+                if let Some(node) = Rc::into_inner(operand.0) {
+                    others.extend(next.replace(node.state.replace(State::Constant(false))));
+                }
+            };
+            match state {
+                State::Constant(_) | State::Known(_) => {}
+                State::Unary(_, only) => release(only),
+                State::Binary(_, left, right) => [left, right].into_iter().for_each(release),
+                State::Parcel(_, columns) => columns.into_iter().for_each(release),
+            }
+        }
     }
 }
 

@@ -1,15 +1,23 @@
 //! The backend that hides nothing. It is for rehearsals and tests.
 
+use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
-use crate::{Abort, Backend, Column, Lane, Parcel, Product, RouteId, Rows, Span};
+use crate::{Abort, Backend, Column, Lane, PARCEL_COLUMNS, Parcel, Post, Product, Recipient, RouteId, Rows};
+
+/// Fewer rows than this are not worth waking another thread for.
+const TASK_ROWS: usize = 1 << 18;
 
 /// Runs a circuit on plain bits.
 pub struct Clear {
     lanes: Vec<ClearLane>,
+    post: ClearPost,
+    random: fastrand::Rng,
+}
+
+struct ClearPost {
     /// For each route, where each row comes from.
     routes: Vec<Vec<u32>>,
-    random: fastrand::Rng,
 }
 
 struct ClearLane;
@@ -27,38 +35,35 @@ impl Clear {
 
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
-        let lanes = (0..lanes).map(|_| ClearLane).collect();
-        Self { lanes, routes: Vec::new(), random: fastrand::Rng::with_seed(seed) }
-    }
-
-    fn permute(&self, table: &[Column], sources: &[u32]) -> Vec<Column> {
-        let ranges = Span::even(self.lanes.len(), sources.len()).ranges();
-        if table.len() <= 2 {
-            return table
-                .iter()
-                .map(|column| permute_bits(column.words(), sources, ranges[0].len()))
-                .collect();
-        }
-        let rows = Rows::pack(table);
-        let piece = |range: std::ops::Range<usize>| {
-            rows.gather(range.len(), table.len(), |i| sources[range.start + i] as usize)
-        };
-        let pieces: Vec<Vec<Column>> = ranges.into_par_iter().map(piece).collect();
-        (0..table.len())
-            .into_par_iter()
-            .with_min_len(table.len().div_ceil(pieces.len()))
-            .map(|i| Column::concat(1, pieces.iter().map(|piece| &piece[i])))
-            .collect()
+        let post = ClearPost { routes: Vec::new() };
+        Self { lanes: (0..lanes).map(|_| ClearLane).collect(), post, random: fastrand::Rng::with_seed(seed) }
     }
 }
 
-/// A lone column fits in the cache, so moving it bit by bit beats transposing it.
-fn permute_bits(from: &[u64], sources: &[u32], rows_a_task: usize) -> Column {
-    let bit = |source: &u32| from[*source as usize / 64] >> (source % 64) & 1;
-    let word =
-        |sources: &[u32]| sources.iter().enumerate().fold(0, |word, (i, source)| word | bit(source) << i);
-    let words = sources.par_chunks(64).with_min_len(rows_a_task / 64 + 1).map(word).collect();
-    Column::from_words(1, sources.len(), words)
+impl Post for ClearPost {
+    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
+        for (Parcel { route, table }, recipient) in parcels {
+            recipient(permute(&table, &self.routes[route.0 as usize]).into());
+        }
+        Ok(())
+    }
+}
+
+/// Moves the rows of a parcel, each of which is a byte.
+fn permute(parcel: &[Column], sources: &[u32]) -> Vec<Column> {
+    let mut rows = vec![0_u8; sources.len()];
+    rows.par_chunks_mut(TASK_ROWS).enumerate().for_each(|(task, rows)| {
+        to_rows(&Vec::from_iter(parcel.iter().map(|column| &column.words()[task * TASK_ROWS / 64..])), rows)
+    });
+    let mut moved = vec![0; sources.len()];
+    (moved.par_chunks_mut(TASK_ROWS), sources.par_chunks(TASK_ROWS)).into_par_iter().for_each(
+        |(moved, sources)| {
+            moved.iter_mut().zip(sources).for_each(|(row, &source)| *row = rows[source as usize]);
+        },
+    );
+    let mut table = vec![Column::zeros(1, sources.len()); parcel.len()];
+    to_planes(&moved, &mut Vec::from_iter(table.iter_mut().map(Column::words_mut)));
+    table
 }
 
 impl Lane for ClearLane {
@@ -82,14 +87,14 @@ impl Backend for Clear {
         1
     }
 
-    fn lanes(&mut self) -> Vec<&mut dyn Lane> {
-        self.lanes.iter_mut().map(|lane| lane as &mut dyn Lane).collect()
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
+        (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.post)
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
         let mut sources: Vec<u32> = (0..table.first().map_or(0, Column::len) as u32).collect();
         self.random.shuffle(&mut sources);
-        Ok(self.permute(&table, &sources))
+        Ok(table.chunks(PARCEL_COLUMNS).flat_map(|parcel| permute(parcel, &sources)).collect())
     }
 
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
@@ -101,19 +106,12 @@ impl Backend for Clear {
                 _ => return Err(Abort::new(NotAPermutation)),
             }
         }
-        self.routes.push(sources);
-        Ok(RouteId(self.routes.len() as u32 - 1))
+        self.post.routes.push(sources);
+        Ok(RouteId(self.post.routes.len() as u32 - 1))
     }
 
     fn forget(&mut self, route: RouteId) {
-        self.routes[route.0 as usize] = Vec::new();
-    }
-
-    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        Ok(parcels
-            .iter()
-            .map(|parcel| self.permute(&parcel.table, &self.routes[parcel.route.0 as usize]))
-            .collect())
+        self.post.routes[route.0 as usize] = Vec::new();
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

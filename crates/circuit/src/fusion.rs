@@ -53,6 +53,11 @@ impl Fused {
             }
             Gate::Unary(how, only) => Gate::Unary(how, self.register(only)),
             Gate::Mask(secret, public) => Gate::Mask(self.register(secret), self.register(public)),
+            Gate::Parcel { route, rows, columns } => Gate::Parcel {
+                route,
+                rows,
+                columns: columns.into_iter().map(|old| self.register(old)).collect(),
+            },
             Gate::Known(_) => gate,
         };
         Pending { rest: Some(self.emit(gate)), ..Pending::default() }

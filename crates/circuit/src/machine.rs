@@ -1,12 +1,18 @@
 //! Where a circuit meets its backend: all that moves data between lanes, or makes it public.
 
+use std::rc::{Rc, Weak};
+use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
 
-use crate::bits::State;
-use crate::program::Program;
-use crate::{Abort, Backend, Bits, Column, Int, Parcel, RouteId, Rows, Segments, Selection, Span, Tally};
+use crate::bits::{Node, State};
+use crate::post::{assemble, parcel_ranges};
+use crate::program::{Lost, Program};
+use crate::{Abort, Backend, Bits, Column, Int, RouteId, Rows, Segments, Selection, Span, Tally};
+
+/// After this many exchanges the gates so far are run, which bounds the size of a program.
+const MOST_PENDING_EXCHANGES: usize = 12;
 
 /// Runs circuits on a backend, and counts what they cost.
 ///
@@ -17,17 +23,18 @@ pub struct Machine<'a> {
     threads: Option<rayon::ThreadPool>,
     lanes: usize,
     tally: Tally,
-    /// What [`Machine::hurry`] has asked for.
-    hurried: Vec<Bits>,
+    /// What [`Machine::hurry`] has asked for. It is worth nothing once all else has let go of it.
+    hurried: Vec<Weak<Node>>,
+    pending_exchanges: usize,
 }
 
 /// A secret permutation of `len` rows, ready for use. Tables are padded with zeros to that length.
 #[derive(Clone, Debug)]
 pub struct Route {
-    id: RouteId,
-    len: usize,
+    pub(crate) id: RouteId,
+    pub(crate) len: usize,
     /// The rows that are kept on arrival.
-    arrival: Span,
+    pub(crate) arrival: Span,
 }
 
 impl<'a> Machine<'a> {
@@ -38,7 +45,14 @@ impl<'a> Machine<'a> {
             rayon::ThreadPoolBuilder::new().num_threads(lanes).thread_name(|i| format!("lane-{i}")).build()
         };
         let threads = (lanes > 1).then(pool).transpose().map_err(Abort::new)?;
-        Ok(Self { backend, threads, lanes, tally: Tally::default(), hurried: Vec::new() })
+        Ok(Self {
+            backend,
+            threads,
+            lanes,
+            tally: Tally::default(),
+            hurried: Vec::new(),
+            pending_exchanges: 0,
+        })
     }
 
     /// The number of pieces in every [`Span`].
@@ -53,32 +67,61 @@ impl<'a> Machine<'a> {
 
     /// Has these computed in the same layers as whatever is needed next, rather than after them.
     pub fn hurry(&mut self, bits: &[Bits]) {
-        self.hurried.extend_from_slice(bits);
+        self.hurried.extend(bits.iter().map(|bits| Rc::downgrade(&bits.0)));
     }
 
-    /// Runs all the gates that the targets depend on.
+    /// Runs all the gates that the targets depend on, and all exchanges so far.
     pub fn evaluate(&mut self, targets: &[Bits]) -> Result<(), Abort> {
-        let (program, nodes) = Program::compile(&[targets, &std::mem::take(&mut self.hurried)].concat());
+        let hurried = self.hurried.drain(..).filter_map(|node| node.upgrade().map(Bits));
+        let (program, nodes) = Program::compile(targets.iter().cloned().chain(hurried).collect());
+        self.pending_exchanges = 0;
         if nodes.is_empty() {
             return Ok(());
         }
-        self.tally.gates += program.and_gates;
-        self.tally.products += program.products;
-        self.tally.layers += program.layers;
-
-        let engines: Vec<_> = self.backend.lanes().into_iter().map(Mutex::new).collect();
-        let run =
-            |lane: usize| program.run(lane, *engines[lane].lock().expect("only its own thread locks a lane"));
-        let results = match &self.threads {
-            Some(threads) => threads.broadcast(|thread| run(thread.index())),
-            None => vec![run(0)],
-        };
-        let mut results =
-            results.into_iter().map(|lane| lane.map(Vec::into_iter)).collect::<Result<Vec<_>, _>>()?;
+        self.tally += program.cost;
+        let mut results: Vec<_> = self.run(&program)?.into_iter().map(Vec::into_iter).collect();
         for node in &nodes {
             node.0.state.replace(State::Known(results.iter_mut().filter_map(Iterator::next).collect()));
         }
         Ok(())
+    }
+
+    /// Each lane runs on its own thread, and this one posts a parcel when all have left their rows.
+    fn run(&mut self, program: &Program) -> Result<Vec<Vec<Column>>, Abort> {
+        let planes = self.backend.planes();
+        let (mut engines, post) = self.backend.engines();
+        let mut carry = |deposits: &mut dyn Iterator<Item = _>| match program.has_parcels() {
+            true => post.carry(&mut deposits.map(|deposits| assemble(planes, deposits))),
+            false => Ok(()),
+        };
+        let Some(threads) = &self.threads else {
+            let mut run = program.start(0, engines.remove(0));
+            carry(&mut run.by_ref().map(|deposit| vec![deposit]))?;
+            return Ok(vec![run.finish()?]);
+        };
+
+        let desk = |engine| {
+            let ((deposit, deposits), (report, result)) = (channel(), channel());
+            (Mutex::new(Some((engine, deposit, report))), (deposits, result))
+        };
+        let (desks, (deposits, results)): (Vec<_>, (Vec<Receiver<_>>, Vec<_>)) =
+            engines.into_iter().map(desk).unzip();
+        threads.in_place_scope(|scope| {
+            scope.spawn_broadcast(|_, thread| {
+                let desk = desks[thread.index()].lock().expect("only its own thread locks a desk").take();
+                let (engine, deposit, report) = desk.expect("each thread runs once");
+                let mut run = program.start(thread.index(), engine);
+                // If the post has failed, nobody takes a deposit, and the lane finds its parcel lost.
+                run.by_ref().for_each(|rows| drop(deposit.send(rows)));
+                drop(deposit);
+                drop(report.send(run.finish()));
+            });
+            carry(&mut std::iter::from_fn(move || deposits.iter().map(|lane| lane.recv().ok()).collect()))
+        })?;
+        let mut results: Vec<_> = results.into_iter().flatten().collect();
+        // A lost parcel is only the echo of another lane's failure.
+        results.sort_by_key(|lane| lane.as_ref().is_err_and(|abort| abort.cause::<Lost>().is_some()));
+        results.into_iter().collect()
     }
 
     /// Evaluates a table and hands it over in the backend's own form.
@@ -87,7 +130,7 @@ impl<'a> Machine<'a> {
         let planes = self.backend.planes();
         Ok(table
             .iter()
-            .map(|bits| Frozen { planes, span: bits.span().clone(), pieces: pieces(bits) })
+            .map(|bits| Frozen { planes, span: bits.span().clone(), pieces: bits.pieces() })
             .collect())
     }
 
@@ -125,25 +168,32 @@ impl<'a> Machine<'a> {
         Ok(Route { id: self.backend.route(columns)?, len, arrival: arrival.clone() })
     }
 
-    /// Frees a route.
-    pub fn forget(&mut self, route: Route) {
+    /// Frees a route, once all that was sent along it has arrived.
+    pub fn forget(&mut self, route: Route) -> Result<(), Abort> {
+        self.evaluate(&[])?;
         self.backend.forget(route.id);
+        Ok(())
     }
 
-    /// Moves each table along its route, all at the same time.
+    /// Moves each table along its route. Like a gate, this is only recorded, and happens later.
+    ///
+    /// A table travels in parcels of a few neighbouring columns. Each leaves as soon as its own
+    /// columns are ready, and the gates that do not need it go on meanwhile.
     pub fn exchange<const N: usize>(
         &mut self,
         tables: [(&Route, &[Bits]); N],
     ) -> Result<[Vec<Bits>; N], Abort> {
-        self.evaluate(&tables.map(|(_, table)| table).concat())?;
-        let mut parcels = Vec::new();
-        for (route, table) in tables.iter().filter(|(_, table)| !table.is_empty()) {
-            parcels.push(Parcel { route: route.id, table: self.flatten(table, route.len)? });
+        if self.pending_exchanges >= MOST_PENDING_EXCHANGES {
+            self.evaluate(&tables.map(|(_, table)| table).concat())?;
         }
-        self.tally.exchange(tables.iter().map(|(route, table)| route.len * table.len()).sum());
-        let mut arrived = self.backend.exchange(parcels)?.into_iter();
-        let mut receive = |table: &[Bits]| if table.is_empty() { None } else { arrived.next() };
-        Ok(tables.map(|(route, table)| split(receive(table).unwrap_or_default(), 0, &route.arrival)))
+        self.pending_exchanges += 1;
+        let arriving = tables.map(|(route, table)| {
+            let parcels = parcel_ranges(route.len, table.len());
+            parcels.flat_map(|columns| Bits::arriving(route, &table[columns])).collect::<Vec<_>>()
+        });
+        // So one program unpacks all of a parcel that is still wanted.
+        arriving.iter().for_each(|table| self.hurry(table));
+        Ok(arriving)
     }
 
     /// Moves numbers along a route.
@@ -157,7 +207,7 @@ impl<'a> Machine<'a> {
         self.evaluate(&[table, destination.bits()].concat())?;
         let route = self.route(destination, arrival)?;
         let [arrived] = self.exchange([(&route, table)])?;
-        self.forget(route);
+        self.forget(route)?;
         Ok(arrived)
     }
 
@@ -261,9 +311,7 @@ impl Frozen {
 
     /// In one piece, cut or padded with zeros to `len` bits.
     fn column(&self, len: usize) -> Column {
-        let padding = Column::zeros(1, len.saturating_sub(self.span.len()));
-        let whole = Column::concat(self.planes, self.pieces.iter().chain([&padding]));
-        if whole.len() == len { whole } else { whole.window(0, len) }
+        joined(self.planes, self.pieces.iter(), len)
     }
 
     /// As secret bits on `span`, whatever was known about them before. A circuit therefore goes on
@@ -282,21 +330,19 @@ impl Frozen {
 }
 
 /// How many columns of this length are worth waking another thread for.
-fn grain(len: usize) -> usize {
+pub(crate) fn grain(len: usize) -> usize {
     (1usize << 22).div_ceil(len.max(1))
 }
 
-fn pieces(bits: &Bits) -> Arc<[Column]> {
-    match &*bits.0.state.borrow() {
-        State::Known(pieces) => pieces.clone(),
-        State::Constant(value) => {
-            let piece = |&len: &usize| {
-                Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)])
-            };
-            bits.span().pieces().iter().map(piece).collect()
-        }
-        State::Unary(..) | State::Binary(..) => unreachable!("it was just evaluated"),
-    }
+/// Pieces end to end, cut or padded with zeros to `len` bits.
+pub(crate) fn joined<'a>(
+    planes: usize,
+    pieces: impl Iterator<Item = &'a Column> + Clone,
+    len: usize,
+) -> Column {
+    let padding = Column::zeros(1, len.saturating_sub(pieces.clone().map(Column::len).sum()));
+    let whole = Column::concat(planes, pieces.map(|piece| piece as &Column).chain([&padding]));
+    if whole.len() == len { whole } else { whole.window(0, len) }
 }
 
 fn cut(column: &Column, offset: isize, span: &Span) -> Arc<[Column]> {

@@ -1,15 +1,19 @@
 //! Turns the pending part of a graph of gates into layers, and runs them in one lane.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
 
 use gridlock_kernels::select;
 
 use crate::bits::{Binary, State, Unary};
 use crate::fusion::fuse;
-use crate::{Abort, Bits, Column, Lane, Product};
+use crate::post::Deposit;
+use crate::schedule::{Step, schedule};
+use crate::{Abort, Bits, Column, Lane, Product, RouteId, Span, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
 pub(crate) struct Program {
@@ -18,9 +22,7 @@ pub(crate) struct Program {
     /// How often each register is read. A result that outlives the program has one read more.
     reads: Vec<u32>,
     results: Vec<usize>,
-    pub and_gates: u64,
-    pub products: u64,
-    pub layers: u64,
+    pub cost: Tally,
 }
 
 pub(crate) enum Gate {
@@ -34,33 +36,31 @@ pub(crate) enum Gate {
         pairs: Vec<[usize; 2]>,
         len: usize,
     },
-}
-
-enum Step {
-    Linear(usize),
-    Layer(Vec<usize>),
+    /// Columns that travel together along a route of `rows` rows. Only [`Unary::Unpack`] reads it.
+    Parcel {
+        route: RouteId,
+        rows: usize,
+        columns: Vec<usize>,
+    },
 }
 
 impl Gate {
-    fn operands(&self) -> impl Iterator<Item = usize> {
-        let (few, pairs) = match *self {
+    pub fn operands(&self) -> impl Iterator<Item = usize> {
+        let (few, many) = match *self {
             Self::Known(_) => ([None, None], &[][..]),
             Self::Unary(_, only) => ([Some(only), None], &[][..]),
             Self::Xor(left, right) | Self::Mask(left, right) => ([Some(left), Some(right)], &[][..]),
-            Self::Sum { ref pairs, .. } => ([None, None], &pairs[..]),
+            Self::Sum { ref pairs, .. } => ([None, None], pairs.as_flattened()),
+            Self::Parcel { ref columns, .. } => ([None, None], &columns[..]),
         };
-        few.into_iter().flatten().chain(pairs.as_flattened().iter().copied())
-    }
-
-    fn is_and(&self) -> bool {
-        matches!(self, Self::Sum { .. })
+        few.into_iter().flatten().chain(many.iter().copied())
     }
 }
 
 impl Program {
-    /// Also returns the nodes whose values [`Program::run`] yields: the targets, and every other
-    /// node on the way that something outside the program still refers to.
-    pub fn compile(targets: &[Bits]) -> (Self, Vec<Bits>) {
+    /// Also returns the nodes whose values a [`Run`] yields: those on the way to the targets, the
+    /// targets included, that something outside the program still refers to.
+    pub fn compile(targets: Vec<Bits>) -> (Self, Vec<Bits>) {
         let (gates, nodes) = linearise(targets);
         let mut reads = count_reads(&gates, &[]);
 
@@ -76,37 +76,68 @@ impl Program {
         }
         let gates = fuse(gates, &reads, &mut results);
 
-        let (mut and_gates, mut products) = (0, 0);
+        let ((order, layers), reads) = (schedule(&gates), count_reads(&gates, &results));
+        let mut cost = Tally { layers: layers as u64, ..Tally::default() };
         for gate in &gates {
-            if let Gate::Sum { pairs, len } = gate {
-                and_gates += *len as u64;
-                products += (len * pairs.len()) as u64;
+            match gate {
+                Gate::Sum { pairs, len } => {
+                    cost.gates += *len as u64;
+                    cost.products += (len * pairs.len()) as u64;
+                }
+                Gate::Parcel { rows, columns, .. } => cost.exchanged_bits += (rows * columns.len()) as u64,
+                _ => {}
             }
         }
-        let (order, reads) = (schedule(&gates), count_reads(&gates, &results));
-        let layers = order.iter().filter(|step| matches!(step, Step::Layer(_))).count() as u64;
-        (Self { gates, order, reads, results, and_gates, products, layers }, kept)
+        (Self { gates, order, reads, results, cost }, kept)
     }
 
-    pub fn run(&self, lane: usize, engine: &mut dyn Lane) -> Result<Vec<Column>, Abort> {
-        let values = self.gates.iter().map(|_| None).collect();
-        let mut registers = Registers { gates: &self.gates, lane, values, reads: self.reads.clone() };
-        for step in &self.order {
-            match step {
-                Step::Linear(register) => registers.values[*register] = Some(registers.linear(*register)),
-                Step::Layer(layer) => {
-                    let sums: Vec<_> = layer.iter().map(|&register| registers.products(register)).collect();
-                    let products = engine.multiply(&sums.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
-                    for operand in layer.iter().flat_map(|&register| self.gates[register].operands()) {
-                        registers.release(operand);
-                    }
-                    for (&register, product) in layer.iter().zip(products) {
-                        registers.values[register] = Some(product);
-                    }
-                }
-            }
+    pub fn has_parcels(&self) -> bool {
+        self.order.iter().any(|step| matches!(step, Step::Depart(_)))
+    }
+
+    pub fn start<'a>(&'a self, lane: usize, engine: &'a mut dyn Lane) -> Run<'a> {
+        let (values, reads) = (self.gates.iter().map(|_| None).collect(), self.reads.clone());
+        let registers = Registers { gates: &self.gates, lane, values, reads, parcels: BTreeMap::new() };
+        Run { steps: self.order.iter(), results: &self.results, registers, engine, stop: None }
+    }
+}
+
+/// One lane on its way through a program. Each call of `next` takes it as far as its next parcel.
+pub(crate) struct Run<'a> {
+    steps: std::slice::Iter<'a, Step>,
+    results: &'a [usize],
+    registers: Registers<'a>,
+    engine: &'a mut dyn Lane,
+    stop: Option<Abort>,
+}
+
+/// A lane waited in vain. The cause is that the post or another lane has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("a parcel was lost")]
+pub(crate) struct Lost;
+
+impl Iterator for Run<'_> {
+    type Item = Deposit;
+
+    fn next(&mut self) -> Option<Deposit> {
+        while self.stop.is_none() {
+            self.stop = match *self.steps.next()? {
+                Step::Depart(register) => return Some(self.registers.depart(register)),
+                Step::Linear(register) => self.registers.run_linear(register).err(),
+                Step::Layer(ref layer) => self.registers.run_layer(layer, self.engine).err(),
+            };
         }
-        Ok(self.results.iter().map(|&register| registers.take(register)).collect())
+        None
+    }
+}
+
+impl Run<'_> {
+    /// Runs what is left, and returns the lane's piece of each result.
+    pub fn finish(mut self) -> Result<Vec<Column>, Abort> {
+        match (self.next(), self.stop) {
+            (None, None) => Ok(self.results.iter().map(|&register| self.registers.take(register)).collect()),
+            (_, stop) => Err(stop.unwrap_or_else(|| Abort::new(Lost))),
+        }
     }
 }
 
@@ -117,10 +148,10 @@ fn count_reads(gates: &[Gate], results: &[usize]) -> Vec<u32> {
 }
 
 /// Lists the nodes that the targets depend on, each after its operands.
-fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
+fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
     let (mut gates, mut nodes) = (Vec::new(), Vec::new());
     let mut stack: Vec<Bits> =
-        targets.iter().rev().filter(|bits| bits.as_constant().is_none()).cloned().collect();
+        targets.into_iter().rev().filter(|bits| bits.as_constant().is_none()).collect();
     while let Some(node) = stack.pop() {
         if node.0.register.get().is_some() {
             continue;
@@ -139,6 +170,8 @@ fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
                     Binary::And => Gate::Sum { pairs: vec![[left, right]], len: node.span().len() },
                 })
             }),
+            State::Parcel(route, columns) => (columns.iter().map(register).collect::<Result<_, _>>())
+                .map(|columns| Gate::Parcel { route: route.id, rows: route.len, columns }),
         };
         match gate {
             Ok(gate) => {
@@ -152,48 +185,64 @@ fn linearise(targets: &[Bits]) -> (Vec<Gate>, Vec<Bits>) {
     (gates, nodes)
 }
 
-/// AND gates run as early as they can, which gives the least depth. Linear gates run as late as they
-/// can, so that a value spread over many slots takes memory only while it is needed.
-fn schedule(gates: &[Gate]) -> Vec<Step> {
-    let mut depth = vec![0usize; gates.len()];
-    for (register, gate) in gates.iter().enumerate() {
-        depth[register] =
-            gate.operands().map(|operand| depth[operand]).max().unwrap_or(0) + usize::from(gate.is_and());
-    }
-    let layers = depth.iter().copied().max().unwrap_or(0);
-
-    // A gate's stage is the number of layers that run before it.
-    let mut stage = vec![layers; gates.len()];
-    for (register, gate) in gates.iter().enumerate().rev() {
-        if gate.is_and() {
-            stage[register] = depth[register] - 1;
-        }
-        gate.operands().for_each(|operand| stage[operand] = stage[operand].min(stage[register]));
-    }
-
-    let mut stages: Vec<(Vec<Step>, Vec<usize>)> = (0..=layers).map(|_| Default::default()).collect();
-    for (register, gate) in gates.iter().enumerate() {
-        let (linear, layer) = &mut stages[stage[register]];
-        match gate {
-            Gate::Known(_) => {}
-            _ if gate.is_and() => layer.push(register),
-            _ => linear.push(Step::Linear(register)),
-        }
-    }
-    let steps = |(linear, layer): (Vec<Step>, Vec<usize>)| {
-        linear.into_iter().chain((!layer.is_empty()).then_some(Step::Layer(layer)))
-    };
-    stages.into_iter().flat_map(steps).collect()
-}
-
 struct Registers<'a> {
     gates: &'a [Gate],
     lane: usize,
     values: Vec<Option<Column>>,
     reads: Vec<u32>,
+    /// By register, the parcels that have left and are not yet unpacked.
+    parcels: BTreeMap<usize, Expected>,
+}
+
+struct Expected {
+    arrival: Receiver<Arc<[Column]>>,
+    arrived: Option<Arc<[Column]>>,
 }
 
 impl Registers<'_> {
+    fn run_layer(&mut self, layer: &[usize], engine: &mut dyn Lane) -> Result<(), Abort> {
+        let sums: Vec<_> = layer.iter().map(|&register| self.products(register)).collect();
+        let sums = engine.multiply(&sums.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
+        for (&register, sum) in layer.iter().zip(sums) {
+            self.gates[register].operands().for_each(|operand| self.release(operand));
+            self.values[register] = Some(sum);
+        }
+        Ok(())
+    }
+
+    fn run_linear(&mut self, register: usize) -> Result<(), Abort> {
+        self.values[register] = Some(match self.gates[register] {
+            Gate::Unary(Unary::Unpack(column, ref span), parcel) => self.unpack(parcel, column, span)?,
+            _ => self.linear(register),
+        });
+        Ok(())
+    }
+
+    fn depart(&mut self, register: usize) -> Deposit {
+        let Gate::Parcel { route, rows, ref columns } = self.gates[register] else {
+            unreachable!("only parcels depart")
+        };
+        let (reply, arrival) = channel();
+        self.parcels.insert(register, Expected { arrival, arrived: None });
+        Deposit { route, rows, pieces: columns.iter().map(|&column| self.take(column)).collect(), reply }
+    }
+
+    /// Waits for a parcel if need be, and cuts this lane's rows out of one column.
+    fn unpack(&mut self, parcel: usize, column: usize, span: &Span) -> Result<Column, Abort> {
+        let Expected { arrival, arrived } = self.parcels.get_mut(&parcel).expect("it has left");
+        let table = match arrived {
+            Some(table) => table,
+            None => arrived.insert(arrival.recv().map_err(|_| Abort::new(Lost))?),
+        };
+        let rows = span.ranges().swap_remove(self.lane);
+        let piece = table[column].window(rows.start as isize, rows.len());
+        self.release(parcel);
+        if self.reads[parcel] == 0 {
+            self.parcels.remove(&parcel);
+        }
+        Ok(piece)
+    }
+
     fn read(&self, register: usize) -> &Column {
         match &self.gates[register] {
             Gate::Known(pieces) => &pieces[self.lane],
@@ -223,7 +272,9 @@ impl Registers<'_> {
     fn linear(&mut self, register: usize) -> Column {
         let (gates, lane) = (self.gates, self.lane);
         match gates[register] {
-            Gate::Known(_) | Gate::Sum { .. } => unreachable!("it is not scheduled as a linear gate"),
+            Gate::Known(_) | Gate::Sum { .. } | Gate::Parcel { .. } | Gate::Unary(Unary::Unpack(..), _) => {
+                unreachable!("it is no local computation")
+            }
             Gate::Xor(left, right) => self.xor(left, right),
             Gate::Mask(secret, public) => {
                 let mut value = self.take(secret);

@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 /// Round trips for a table to pass through a committee's ten hops, which take five one-way trips.
-const EXCHANGE_LAYERS: u64 = 3;
+pub(crate) const EXCHANGE_LAYERS: usize = 3;
 /// Round trips for the verification that comes before every opening.
 const OPEN_LAYERS: u64 = 40;
 /// Setting up a route also sends two 64-bit tags for each row, for the check of later exchanges.
@@ -23,6 +23,7 @@ pub struct Tally {
     /// Bits made public.
     pub opened_bits: u64,
     /// Sequential round trips: one for a layer of gates, 3 for an exchange and 40 for an opening.
+    /// Where gates and exchanges run side by side, this counts the longest path through them.
     pub layers: u64,
 }
 
@@ -32,9 +33,9 @@ impl Tally {
         self.gates + 2 * self.exchanged_bits + self.opened_bits
     }
 
-    pub(crate) fn exchange(&mut self, bits: usize) {
+    fn exchange(&mut self, bits: usize) {
         self.exchanged_bits += bits as u64;
-        self.layers += EXCHANGE_LAYERS;
+        self.layers += EXCHANGE_LAYERS as u64;
     }
 
     pub(crate) fn open(&mut self, bits: usize) {

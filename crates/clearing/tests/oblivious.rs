@@ -4,32 +4,60 @@
 mod common;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use common::*;
 use gridlock_book::{Book, Padding};
-use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Product, RouteId};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Post, Product, Recipient, RouteId};
 use gridlock_clearing::{Job, Mode, Run, rehearse};
 use gridlock_testbed::generate::{Kind, Recipe};
 
 const FIRMS: usize = 24;
 
+type Call = (&'static str, Vec<usize>);
+
 /// A clear backend with one lane that writes down every call and its lengths.
 struct Recorder {
-    clear: Clear,
-    calls: Vec<(&'static str, Vec<usize>)>,
+    lane: Tap,
+    post: Tap,
     opened: Vec<Vec<u64>>,
 }
 
+/// One engine. Both write to the same list.
+struct Tap {
+    clear: Clear,
+    calls: Arc<Mutex<Vec<Call>>>,
+}
+
 impl Recorder {
-    fn note<'a>(&mut self, call: &'static str, columns: impl IntoIterator<Item = &'a Column>) {
-        self.calls.push((call, columns.into_iter().map(Column::len).collect()));
+    fn new(seed: u64) -> Self {
+        let calls = Arc::default();
+        let tap = || Tap { clear: Clear::with_seed(1, seed), calls: Arc::clone(&calls) };
+        Self { lane: tap(), post: tap(), opened: Vec::new() }
     }
 }
 
-impl Lane for Recorder {
+impl Tap {
+    fn note(&self, call: &'static str, numbers: impl IntoIterator<Item = usize>) {
+        self.calls.lock().unwrap().push((call, numbers.into_iter().collect()));
+    }
+}
+
+impl Lane for Tap {
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
-        self.calls.push(("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]).collect()));
+        self.note("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]));
         self.clear.lanes()[0].multiply(gates)
+    }
+}
+
+impl Post for Tap {
+    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
+        for (parcel, recipient) in parcels {
+            self.note("along", [parcel.route.0 as usize]);
+            self.note("exchange", parcel.table.iter().map(Column::len));
+            recipient(self.clear.exchange(vec![parcel])?.remove(0).into());
+        }
+        Ok(())
     }
 }
 
@@ -37,33 +65,28 @@ impl Backend for Recorder {
     fn planes(&self) -> usize {
         1
     }
-    fn lanes(&mut self) -> Vec<&mut dyn Lane> {
-        vec![self]
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
+        (vec![&mut self.lane], &mut self.post)
     }
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        self.note("shuffle", &table);
-        self.clear.shuffle(table)
+        self.post.note("shuffle", table.iter().map(Column::len));
+        self.post.clear.shuffle(table)
     }
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        self.note("route", &destination);
-        self.clear.route(destination)
+        self.post.note("route", destination.iter().map(Column::len));
+        self.post.clear.route(destination)
     }
     fn forget(&mut self, route: RouteId) {
-        self.calls.push(("forget", vec![route.0 as usize]));
-    }
-    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        self.calls.push(("routes", parcels.iter().map(|parcel| parcel.route.0 as usize).collect()));
-        self.note("exchange", parcels.iter().flat_map(|parcel| &parcel.table));
-        self.clear.exchange(parcels)
+        self.post.note("forget", [route.0 as usize]);
     }
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        self.note("open", [column]);
+        self.post.note("open", [column.len()]);
         self.opened.push(column.words().to_vec());
-        self.clear.open(column)
+        self.post.clear.open(column)
     }
     fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.note("coin", []);
-        self.clear.coin()
+        self.post.note("coin", []);
+        self.post.clear.coin()
     }
 }
 
@@ -90,12 +113,12 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
 #[test]
 fn economies_of_one_shape_make_the_same_calls() {
     let record = |(job, input): &(Job, Vec<u8>)| {
-        let mut recorder = Recorder { clear: Clear::new(1), calls: Vec::new(), opened: Vec::new() };
+        let mut recorder = Recorder::new(0);
         let (mut run, mut steps) = (Run::start(job, Column::from_bytes(input)).unwrap(), Vec::new());
         while !run.is_done() {
             let phase = run.phase();
             run.step(&mut recorder).unwrap();
-            let calls = std::mem::take(&mut recorder.calls);
+            let calls = std::mem::take(&mut *recorder.lane.calls.lock().unwrap());
             // A level of the sort is gates and then one opening. Nothing else may open anything.
             match calls
                 .iter()
@@ -124,8 +147,7 @@ fn the_sorts_outcomes_are_those_of_a_random_order() {
     for (job, input) in [empty, twins, all_the_same] {
         let mut seen = BTreeMap::new();
         for seed in 0..720 {
-            let mut recorder =
-                Recorder { clear: Clear::with_seed(1, seed), calls: Vec::new(), opened: Vec::new() };
+            let mut recorder = Recorder::new(seed);
             let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
             while recorder.opened.is_empty() {
                 run.step(&mut recorder).unwrap();

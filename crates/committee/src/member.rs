@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{Abort, Backend, Column, Parcel, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, Post, RouteId};
 use gridlock_kernels::planes::xor;
 use gridlock_sharing::ServerId;
 
@@ -101,8 +101,8 @@ impl Backend for Member {
         PLANES
     }
 
-    fn lanes(&mut self) -> Vec<&mut dyn gridlock_circuit::Lane> {
-        self.lanes.iter_mut().map(|lane| lane as _).collect()
+    fn engines(&mut self) -> (Vec<&mut dyn gridlock_circuit::Lane>, &mut dyn Post) {
+        (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.exchanges)
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
@@ -117,10 +117,6 @@ impl Backend for Member {
 
     fn forget(&mut self, route: RouteId) {
         self.exchanges.forget(route);
-    }
-
-    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        Ok(self.exchanges.exchange(parcels)?)
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

@@ -11,7 +11,7 @@ use std::{error::Error, fs, path::PathBuf, time::Instant};
 
 use clap::Parser;
 use gridlock_charter::{decode, encode};
-use gridlock_circuit::{Abort, Backend, Column, Lane, Parcel, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, Lane, Post, RouteId};
 use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
 use gridlock_committee::{Member, PLANES, Tuning};
 
@@ -22,11 +22,11 @@ struct Args {
     /// Firms in the run.
     #[arg(long, default_value_t = 40_000)]
     firms: u64,
-    /// Measure the descent for this many exchanges.
-    #[arg(long, default_value_t = 9)]
+    /// Measure this many steps of the descent.
+    #[arg(long, default_value_t = 1)]
     descent: usize,
-    /// Measure the settlement for this many exchanges.
-    #[arg(long, default_value_t = 40)]
+    /// Measure this many steps of the settlement.
+    #[arg(long, default_value_t = 1)]
     settlement: usize,
     /// Lanes in each member. By default as many as a run would have.
     #[arg(long)]
@@ -46,15 +46,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let Some(me) = args.seat.take()? else { return Ok(()) };
     let job = job(args.firms);
     let mut trials = Vec::new();
-    for (part, exchanges) in [(Landmark::Descent, args.descent), (Landmark::Settlement, args.settlement)] {
-        if exchanges > 0 {
-            trials.push((part, exchanges, start(&args, &job, part)?));
+    for (part, steps) in [(Landmark::Descent, args.descent), (Landmark::Settlement, args.settlement)] {
+        if steps > 0 {
+            trials.push((part, steps, start(&args, &job, part)?));
         }
     }
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job)));
     args.seat.sit(me, tuning, |member, bytes_sent| {
-        for (part, exchanges, start) in trials {
-            let report = measure(resume(&job, start)?, Stopwatch::new(member, bytes_sent, exchanges))?;
+        for (part, steps, start) in trials {
+            let report = measure(resume(&job, start)?, steps, Stopwatch::new(member, bytes_sent))?;
             println!("{part:?}, server {me}: {report}");
         }
         Ok(())
@@ -90,30 +90,20 @@ fn resume(job: &Job, (cursor, parts): Checkpoint) -> Result<Run, gridlock_cleari
     Run::resume(job, &cursor, parts.into_iter().map(share).collect())
 }
 
-fn measure(mut run: Run, mut watch: Stopwatch) -> Result<String, Box<dyn Error>> {
+fn measure(mut run: Run, steps: usize, mut watch: Stopwatch) -> Result<String, Box<dyn Error>> {
     let layers_before = run.cost().layers();
-    loop {
-        match run.step(&mut watch) {
-            Err(gridlock_clearing::Error::Abort(abort)) if abort.cause::<Enough>().is_some() => break,
-            other => other?,
-        }
-    }
+    (0..steps).try_for_each(|_| run.step(&mut watch))?;
     let (all, began) = (watch.now() - watch.began, Instant::now());
     watch.member.open(&Column::zeros(PLANES, 1))?;
     for route in std::mem::take(&mut watch.routes) {
         watch.member.forget(route);
     }
-    let (exchanges, layers) = (watch.in_exchanges, run.cost().layers() - layers_before);
+    let (routes, layers) = (watch.began - watch.made, run.cost().layers() - layers_before);
     Ok(format!(
-        "{all}, {layers} layers with the routes'; gates {}; exchanges {exchanges}; then the check {:.2?}",
-        all - exchanges,
+        "{all}, {layers} layers with the routes'; routes {routes}; then the check {:.2?}",
         began.elapsed()
     ))
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("enough was measured")]
-struct Enough;
 
 #[derive(Clone, Copy, Default)]
 struct Reading {
@@ -140,21 +130,21 @@ impl std::fmt::Display for Reading {
     }
 }
 
-/// A member that is timed from its last route on, and gives up after some exchanges.
+/// A member that is timed from its last route on.
 struct Stopwatch<'a> {
     member: &'a mut Member,
     bytes_sent: &'a dyn Fn() -> u64,
     epoch: Instant,
+    /// Before the first route, and after the last.
+    made: Reading,
     began: Reading,
-    in_exchanges: Reading,
-    exchanges_left: usize,
     routes: Vec<RouteId>,
 }
 
 impl<'a> Stopwatch<'a> {
-    fn new(member: &'a mut Member, bytes_sent: &'a dyn Fn() -> u64, exchanges_left: usize) -> Self {
-        let (began, in_exchanges, routes) = Default::default();
-        Self { member, bytes_sent, epoch: Instant::now(), began, in_exchanges, exchanges_left, routes }
+    fn new(member: &'a mut Member, bytes_sent: &'a dyn Fn() -> u64) -> Self {
+        let (made, began, routes) = Default::default();
+        Self { member, bytes_sent, epoch: Instant::now(), made, began, routes }
     }
 
     fn now(&self) -> Reading {
@@ -165,20 +155,16 @@ impl<'a> Stopwatch<'a> {
 
 impl Backend for Stopwatch<'_> {
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+        // A coin is a barrier, so that all five start their watches together.
+        if self.routes.is_empty() {
+            self.member.coin()?;
+            self.made = self.now();
+        }
         let route = self.member.route(destination)?;
         self.routes.push(route);
-        // It is a barrier, so that all five start their watches together.
         self.member.coin()?;
-        (self.began, self.in_exchanges) = (self.now(), Reading::default());
+        self.began = self.now();
         Ok(route)
-    }
-
-    fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        self.exchanges_left = self.exchanges_left.checked_sub(1).ok_or_else(|| Abort::new(Enough))?;
-        let before = self.now();
-        let tables = self.member.exchange(parcels)?;
-        self.in_exchanges = self.in_exchanges - (before - self.now());
-        Ok(tables)
     }
 
     fn forget(&mut self, route: RouteId) {
@@ -190,8 +176,8 @@ impl Backend for Stopwatch<'_> {
         self.member.planes()
     }
 
-    fn lanes(&mut self) -> Vec<&mut dyn Lane> {
-        self.member.lanes()
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
+        self.member.engines()
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {

@@ -21,7 +21,7 @@ mod sheet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlock_circuit::{Column, Parcel, RouteId};
+use gridlock_circuit::{Abort, Column, Parcel, Post, Recipient, RouteId, Shipment};
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
@@ -29,7 +29,8 @@ use self::check::{Ends, Ledger, TAG_COLUMNS, Tags};
 use self::courier::Courier;
 use self::hops::Hops;
 use self::pads::Pads;
-use self::pipeline::{Load, carry};
+use self::pass::Pass;
+use self::pipeline::{Errand, carry};
 use crate::keys::Keys;
 use crate::party::Party;
 use crate::{Fault, PLANES};
@@ -103,18 +104,6 @@ impl Exchanges {
         }
     }
 
-    pub fn exchange(&mut self, parcels: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Fault> {
-        self.party().wire.check()?;
-        let (known, mut ledgers): (Vec<_>, Vec<_>) =
-            self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.ledger)).unzip();
-        let load = |Parcel { route, table }| {
-            let ledger =
-                known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
-            Load { hops: known[ledger].1, ledger, table, with_offsets: false }
-        };
-        carry(&mut self.couriers, parcels.into_iter().map(load).collect(), &mut ledgers)
-    }
-
     /// Checks every shuffle and exchange since the last call.
     pub fn verify(&mut self, party: &mut Party) -> Result<(), Fault> {
         let mut claims = std::mem::take(&mut self.claims);
@@ -158,6 +147,7 @@ impl Exchanges {
         Ok(ledger)
     }
 
+    /// `with_offsets` is for the 64 columns of the tags or the probe, to which every hop adds its own.
     fn carry_one(
         &mut self,
         hops: &Hops,
@@ -165,11 +155,34 @@ impl Exchanges {
         table: Vec<Column>,
         with_offsets: bool,
     ) -> Result<Vec<Column>, Fault> {
-        let load = Load { hops, ledger: 0, table, with_offsets };
-        Ok(carry(&mut self.couriers, vec![load], &mut [ledger])?.remove(0))
+        let mut errands = Vec::new();
+        let shipment = Shipment::new(table, |input, recipient| {
+            let pass = Pass { hops, input, offset_byte: with_offsets.then_some(errands.len()) };
+            errands.push(Errand { pass, ledger: 0, recipient });
+        });
+        carry(&mut self.couriers, errands.into_iter(), &mut [ledger])?;
+        Ok(shipment.arrived())
     }
 
     fn party(&mut self) -> &mut Party {
         &mut self.couriers[0].party
+    }
+}
+
+impl Post for Exchanges {
+    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
+        self.party().wire.check()?;
+        let (known, mut ledgers): (Vec<_>, Vec<_>) =
+            self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.ledger)).unzip();
+        let errand = |(Parcel { route, table }, recipient)| {
+            let ledger =
+                known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
+            Errand {
+                pass: Pass { hops: known[ledger].1, input: table, offset_byte: None },
+                ledger,
+                recipient,
+            }
+        };
+        Ok(carry(&mut self.couriers, parcels.map(errand), &mut ledgers)?)
     }
 }

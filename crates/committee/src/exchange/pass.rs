@@ -1,6 +1,8 @@
 //! A few columns on their way through the ten hops.
 
-use gridlock_circuit::Column;
+use std::sync::Arc;
+
+use gridlock_circuit::{Column, PARCEL_COLUMNS};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
@@ -15,9 +17,6 @@ use super::sheet::{Sheet, block_of, blocks_of, planes_mut};
 use crate::Fault;
 use crate::seating::{Seating, Trio, add_plane, add_weighted, planes};
 
-/// The most columns in a pass: a byte for each row.
-pub const PASS_COLUMNS: usize = 8;
-
 /// Some columns to be moved.
 pub struct Pass<'a> {
     pub hops: &'a Hops,
@@ -31,12 +30,15 @@ pub struct Trace {
     pub input: Vec<Column>,
     /// My XOR share on entering each hop that I took part in.
     pub entering: [Option<Sheet>; HOPS],
-    pub output: Vec<Column>,
+    pub output: Arc<[Column]>,
 }
 
 impl Pass<'_> {
     pub fn run(self, courier: &mut Courier, baton: &Baton) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
+        assert!(
+            (1..=PARCEL_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows)
+        );
         let (seating, pads) = (*courier.party.seating(), Pads::draw(&mut courier.party));
         let legs = path.legs(seating.me());
         let mut entering = [const { None }; HOPS];
@@ -70,7 +72,7 @@ impl Pass<'_> {
             add_to_shares(&mut output, seating.weight(last), &share);
         }
         courier.end_pass(width * rows.div_ceil(64))?;
-        Ok(Trace { input: self.input, entering, output })
+        Ok(Trace { input: self.input, entering, output: output.into() })
     }
 
     /// Permutes my share, and pads it for the change of holders that follows.
@@ -113,8 +115,8 @@ fn add_to_shares(table: &mut [Column], weight: Gf8, sheet: &Sheet) {
 /// Adds one byte of each row's offset to a block of eight planes.
 fn add_offsets(block: &mut [u64], mut offsets: Prg, byte: usize) {
     const STRIDE_WORDS: usize = 16;
-    let mut planes = planes_mut(block, PASS_COLUMNS);
-    let (mut rows, mut bits) = ([0; 64 * STRIDE_WORDS], [[0; STRIDE_WORDS]; PASS_COLUMNS]);
+    let mut planes = planes_mut(block, PARCEL_COLUMNS);
+    let (mut rows, mut bits) = ([0; 64 * STRIDE_WORDS], [[0; STRIDE_WORDS]; PARCEL_COLUMNS]);
     for start in (0..planes[0].len()).step_by(STRIDE_WORDS) {
         offsets.fill(&mut rows);
         rows.iter_mut().for_each(|row| *row >>= 8 * byte);

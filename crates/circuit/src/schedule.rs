@@ -1,0 +1,89 @@
+//! Decides in which layer each gate runs, and between which layers each parcel leaves.
+//!
+//! The order depends on the circuit alone, never on a clock, so it is the same in every lane of
+//! every member. It has the least depth possible. A lane that needs a parcel early just waits.
+
+use crate::program::Gate;
+use crate::tally::EXCHANGE_LAYERS;
+
+/// The links carry about this many bits of parcels, beside the gates, while a wide layer runs.
+const PARCEL_BITS_A_LAYER: usize = 5 << 20;
+
+pub(crate) enum Step {
+    Linear(usize),
+    Depart(usize),
+    Layer(Vec<usize>),
+}
+
+/// Also returns the length of the critical path, in layers.
+pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
+    let (deadlines, depth) = deadlines(gates);
+    let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
+    by_deadline.sort_by_key(|&register| deadlines[register]);
+
+    // Time is counted in layers. A gate runs as soon as it can. A parcel leaves as soon as it can,
+    // but if nothing needs it yet, it is expected only once those ahead of it have had the links.
+    let mut stages: Vec<(Vec<usize>, Vec<usize>)> = vec![Default::default(); depth];
+    let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
+    for register in by_deadline {
+        let gate = &gates[register];
+        let start = gate.operands().map(|operand| done[operand]).max().unwrap_or(0);
+        done[register] = start + layers(gate);
+        match gate {
+            Gate::Sum { .. } => stages[start].1.push(register),
+            Gate::Parcel { rows, columns, .. } => {
+                stages[start].0.push(register);
+                queued_until_bit = (start * PARCEL_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
+                let expected = queued_until_bit / PARCEL_BITS_A_LAYER + EXCHANGE_LAYERS;
+                done[register] = expected.min(deadlines[register]);
+            }
+            _ => {}
+        }
+    }
+    let steps = |(parcels, layer): (Vec<usize>, Vec<usize>)| {
+        parcels.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
+    };
+    (with_linear_gates(gates, stages.into_iter().flat_map(steps).collect()), depth)
+}
+
+fn layers(gate: &Gate) -> usize {
+    match gate {
+        Gate::Sum { .. } => 1,
+        Gate::Parcel { .. } => EXCHANGE_LAYERS,
+        _ => 0,
+    }
+}
+
+/// By when each gate must be done if the whole is to have the least depth, and that depth.
+fn deadlines(gates: &[Gate]) -> (Vec<usize>, usize) {
+    let mut after = vec![0; gates.len()];
+    for (register, gate) in gates.iter().enumerate().rev() {
+        let with_this = after[register] + layers(gate);
+        gate.operands().for_each(|operand| after[operand] = after[operand].max(with_this));
+    }
+    let depth = after.iter().copied().max().unwrap_or(0);
+    (after.into_iter().map(|after| depth - after).collect(), depth)
+}
+
+/// Linear gates run as late as they can, so that a value spread over many slots takes memory only
+/// while it is needed, and a lane waits for a parcel only when it has nothing else to do.
+fn with_linear_gates(gates: &[Gate], steps: Vec<Step>) -> Vec<Step> {
+    let mut before = vec![steps.len(); gates.len()];
+    for (index, step) in steps.iter().enumerate() {
+        match step {
+            Step::Linear(register) | Step::Depart(register) => before[*register] = index,
+            Step::Layer(layer) => layer.iter().for_each(|&register| before[register] = index),
+        }
+    }
+    for (register, gate) in gates.iter().enumerate().rev() {
+        gate.operands().for_each(|operand| before[operand] = before[operand].min(before[register]));
+    }
+    let mut groups: Vec<Vec<Step>> = (0..=steps.len()).map(|_| Vec::new()).collect();
+    for (register, gate) in gates.iter().enumerate() {
+        if layers(gate) == 0 && !matches!(gate, Gate::Known(_)) {
+            groups[before[register]].push(Step::Linear(register));
+        }
+    }
+    groups.iter_mut().zip(steps).for_each(|(group, step)| group.push(step));
+    groups.into_iter().flatten().collect()
+}

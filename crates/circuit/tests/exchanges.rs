@@ -1,0 +1,75 @@
+//! Exchanges are recorded like gates, and run beside them.
+
+use gridlock_circuit::{Abort, Bits, Clear, Column, Frozen, Int, Machine, Route, Span};
+
+const ROWS: usize = 200;
+
+/// Numbers that count as secret, so that gates on them take layers.
+fn secret(span: &Span, width: usize, value: impl Fn(usize) -> usize) -> Int {
+    let column: Column = (0..width * ROWS).map(|at| value(at % ROWS) >> (at / ROWS) & 1 == 1).collect();
+    Int::unsigned(&Frozen::split(&column, width).iter_mut().map(|bits| bits.thaw(span)).collect::<Vec<_>>())
+}
+
+/// Runs a circuit with a route that moves every row one further, and returns the layers after that.
+fn with_rotation(lanes: usize, circuit: impl Fn(&mut Machine, &Span, Route) -> Result<(), Abort>) -> u64 {
+    let mut backend = Clear::new(lanes);
+    let (mut machine, span) = (Machine::new(&mut backend).unwrap(), Span::even(lanes, ROWS));
+    let route = machine.route(&secret(&span, 8, |row| (row + 1) % ROWS), &span).unwrap();
+    let before = machine.tally().layers;
+    circuit(&mut machine, &span, route).unwrap();
+    machine.tally().layers - before
+}
+
+fn chain(start: &Bits, other: &Bits, layers: usize) -> Bits {
+    (0..layers).fold(start.clone(), |bits, _| !(bits & other))
+}
+
+#[test]
+fn layers_count_the_longest_path_through_gates_and_exchanges() {
+    for (beside, expected) in [(0, 2 + 3 + 1), (5, 2 + 3 + 1), (9, 9 + 1)] {
+        let layers = with_rotation(3, |machine, span, route| {
+            let x = secret(span, 2, |row| row);
+            let [arrived] = machine.exchange([(&route, &[chain(&x.bit(0), &x.bit(1), 2)])])?;
+            machine.evaluate(&[&arrived[0] & chain(&x.bit(1), &x.bit(0), beside)])
+        });
+        assert_eq!(layers, expected);
+    }
+}
+
+#[test]
+fn a_ripple_runs_on_through_an_exchange() {
+    let layers = with_rotation(1, |machine, span, route| {
+        let (x, y) = (secret(span, 31, |row| row), secret(span, 31, |row| 3 * row));
+        let sum = machine.send(&route, &(&x + &y))? + x;
+        machine.evaluate(sum.bits())
+    });
+    // The second adder is only a parcel and its journey behind the first.
+    assert!(layers <= 32 + 8 + 3, "{layers}");
+}
+
+#[test]
+fn many_exchanges_in_a_row_give_the_same_on_any_number_of_lanes() {
+    for lanes in [1, 2, 7] {
+        with_rotation(lanes, |machine, span, route| {
+            let (mut values, mut expected) = (secret(span, 11, |row| row), Vec::from_iter(0..ROWS));
+            for _ in 0..50 {
+                let [arrived, one] =
+                    machine.exchange([(&route, values.bits()), (&route, &[Bits::constant(span, true)])])?;
+                values =
+                    Int::unsigned(&values.add_with_carry(&Int::unsigned(&arrived), &one[0]).low_bits(11));
+                let before = |row: usize| expected[(row + ROWS - 1) % ROWS];
+                expected = (0..ROWS).map(|row| (expected[row] + before(row) + 1) % 2048).collect();
+            }
+            machine.forget(route)?;
+            let differ = Bits::differ(values.bits(), secret(span, 11, |row| expected[row]).bits());
+            assert_eq!(machine.open(&differ)?, [false; ROWS]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_long_chain_of_gates_that_never_ran_can_be_dropped() {
+    let x = secret(&Span::even(1, ROWS), 2, |row| row);
+    drop(chain(&x.bit(0), &x.bit(1), 200_000));
+}
