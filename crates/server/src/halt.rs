@@ -14,6 +14,9 @@ pub enum Halted {
     /// The log readmitted another process with this server's key.
     #[error("another process is running with this server's key; stop one of them")]
     Superseded,
+    /// A peer has seen this server further on than it is.
+    #[error("this server has been rolled back to an earlier state; start it again, and it will catch up")]
+    RolledBack,
     /// A task that must run for ever ended, which is a bug.
     #[error("the {0} task ended unexpectedly")]
     TaskEnded(&'static str),

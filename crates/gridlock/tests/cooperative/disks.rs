@@ -102,6 +102,46 @@ async fn all_seven_disks_fail_in_turn_and_books_and_statements_survive() {
     }
 }
 
+/// The copies are taken while the server runs, as a virtual machine's snapshot would be. All seven then
+/// lose power, so none remembers more than its disk does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_from_mid_life_is_noticed_and_any_part_of_one_is_mended() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy) = (&cooperative.cluster, triangle());
+    let [s1, s2, s3, s4, s5, s6, s7] = ServerId::ALL;
+    let restored = [(s1, ""), (s2, "votes"), (s3, "log"), (s4, "books"), (s5, "runs")];
+    let live = |(server, part): (ServerId, &str)| cooperative.server_dir(server).data_path().join(part);
+    let copy = |server: ServerId| cooperative.dir.path().join(format!("snapshot-{server}"));
+    cooperative.until_all_seven_serve().await;
+    for (server, part) in restored {
+        // A file may vanish under the copy, which a restore must bear as well.
+        Command::new("cp").arg("-R").args([live((server, part)), copy(server)]).status().unwrap();
+    }
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    cooperative.clear(RunId::FIRST).await;
+    for pair in restored.chunks(2) {
+        cluster.kill(&ServerId::ALL);
+        for &(server, part) in pair {
+            fs::remove_dir_all(live((server, part))).unwrap();
+            fs::rename(copy(server), live((server, part))).unwrap();
+        }
+        cooperative.restart_the_dead().await;
+    }
+    let last_words = cluster.last_words(1000);
+    assert_eq!(last_words.matches("this disk is empty or old").count(), 2, "{last_words}");
+
+    cluster.kill(&[s6, s7]);
+    crowd.send(&cooperative.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+    cluster.kill(&[s1, s2, s3, s4]);
+    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+        assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
+    });
+    fetch.await.unwrap();
+}
+
 /// A limit on the size of files makes writes fail as they do on a full disk.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

@@ -116,7 +116,7 @@ fn cares_to_hear(from: ServerId, message: &[u8]) -> bool {
 async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
     let patience_ms = match query {
         // Reports are never late, so that it counts as reachable and is asked for more.
-        Query::Log(log::Query::Report { .. }) => return false_report(peer, answer),
+        Query::Log(log::Query::Report) => return false_report(peer, answer),
         Query::Books { .. } if as_a(Lie::FalseReceipts).is_some() => return encode(&Vec::<()>::new()),
         Query::Books { .. } => 3000,
         Query::Log(log::Query::Blocks { .. }) => 5000,

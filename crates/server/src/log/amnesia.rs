@@ -1,38 +1,38 @@
 //! Whether this server may vote.
 //!
-//! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the
-//! log. So before anything about a view leaves a server, it writes that view to its disk: its *mark*.
-//! Peers keep the last signed vote that they saw from it. At every start it asks for those, and if it
-//! has no mark, or a vote lies beyond the mark, its disk is empty or old. The same goes if they know of
-//! a later start than it does: see `starts`. It then only follows the log until that has readmitted it.
+//! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the log.
+//! So its votes are in its `record` before they leave it, and the record's `stamps` are on its peers'
+//! disks. At every start it asks for those. If it has no record, or one is beyond its own, its disk is
+//! empty or old, and it only follows the log until that has readmitted it.
 //!
 //! That is enough. The readmission holds a fresh nonce, so the view that commits it had not ended when
 //! the server went down. All forgotten votes are for that view or earlier ones, and the server votes
-//! only in later ones.
+//! only in later ones. By the same argument, a peer that has lost a stamp and recovered shows a final
+//! block instead, which closes the view of that vote.
 
 use std::sync::Arc;
-
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use gridlock_charter::{QUORUM, ServerId, decode, encode};
+use gridlock_charter::{QUORUM, SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::patience::Patience;
+use super::record::Record;
 use super::snapshot::{self, Manifest};
-use super::starts::{SignedStart, Start};
+use super::stamps::{SignedStamp, Stamp};
 use super::{Finality, Log, Query, Standing, simplex};
+use crate::halt::Halted;
 use crate::peers;
 use crate::platform::Runtime;
-use crate::store::{Batch, Store, StoreError};
 
-const MARK_KEY: &[u8] = b"mark";
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_EVERY_WHILE_STARTING: Duration = Duration::from_millis(100);
-/// After four peers have reported, how long to wait for the other two.
-const LAST_REPORTS_GRACE: Duration = Duration::from_millis(300);
+/// Five reports include three honest ones even with two liars. But two peers may be dead, so after four
+/// the fifth gets only this long. No rule can do better: see `journal/amnesia.md`.
+const FIFTH_REPORT_GRACE: Duration = Duration::from_secs(3);
+const SIXTH_REPORT_GRACE: Duration = Duration::from_millis(300);
 /// How long to give the others to finish the views that we voted in.
 const JOURNAL_GRACE: Duration = Duration::from_secs(2);
 /// Lets the library's tasks end and close their files before new ones start.
@@ -43,24 +43,17 @@ const RESTART_PAUSE: Duration = Duration::from_millis(200);
 pub struct Report {
     /// The certificate of the newest final block that it knows.
     pub certificate: Option<Bytes>,
-    /// The last vote that it has seen from the asker.
-    pub your_vote: Option<Bytes>,
-    /// The asker's latest start that is on its disk.
-    pub your_start: Option<SignedStart>,
+    /// The asker's newest stamp that is on its disk.
+    pub your_stamp: Option<SignedStamp>,
     /// The snapshots that it can serve.
     pub snapshots: Vec<Manifest>,
-}
-
-/// Marks `store` as that of a server that has never voted. Only the founding may do this.
-pub fn found(store: &dyn Store) -> BoxFuture<'static, Result<(), StoreError>> {
-    store.write(Batch::put(MARK_KEY, encode(&0u64).into()))
 }
 
 impl Log {
     /// Asks `peer` for its report, for ever.
     pub(super) async fn probe(&self, peer: ServerId) {
         loop {
-            let query = peers::Query::Log(Query::Report { start: self.starts.lock()[self.me.index()] });
+            let query = peers::Query::Log(Query::Report);
             if let Some(mut report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
                 if let Some(certificate) = &report.certificate {
                     self.hear_certificate(certificate);
@@ -74,83 +67,80 @@ impl Log {
     }
 
     /// Answers [`Query::Report`].
-    pub(super) fn report_to(&self, peer: ServerId, start: Option<SignedStart>) -> Report {
-        if let Some(start) = start {
-            self.witness_start(peer, start);
-        }
+    pub(super) fn report_to(&self, peer: ServerId) -> Report {
         let certificate = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
-        let your_vote = self.witnessed.lock()[peer.index()].as_ref().map(|(_, vote)| vote.clone());
-        Report {
-            certificate,
-            your_vote,
-            your_start: self.stored_start(peer),
-            snapshots: self.snapshots.lock().clone(),
-        }
+        Report { certificate, your_stamp: self.stored_stamp(peer), snapshots: self.snapshots.lock().clone() }
     }
 
-    /// Votes, from the moment that it is safe.
-    pub(super) async fn vote(self: Arc<Self>, runtime: impl Runtime) {
-        self.reports.when(|reports| reports.iter().flatten().count() >= QUORUM - 1).await;
-        let all_six =
-            self.reports.when(|reports| reports.iter().flatten().count() == self.peers.all().count());
-        self.platform.within(LAST_REPORTS_GRACE, all_six).await;
-
-        let last = self.last_start();
-        if self.mark().is_none_or(|mark| mark < self.last_witnessed_view())
-            || last < self.last_witnessed_start()
-        {
-            tracing::warn!("this disk is empty or old: following the log until it readmits this server");
-            // Gone for good, in case we restart among peers that have not seen the vote.
-            self.halt.unless(self.store.write(Batch::remove([MARK_KEY.into()])).await).await;
-            self.standing.update(|standing| *standing = Standing::Following);
-            self.standing.when(|standing| *standing == Standing::Readmitted).await;
-            let tip = self.position.read().tip;
-            self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
-            self.register(Start { recovered_in_view: tip.view, count: 0 }).await;
-            self.raise_mark(tip.view).await;
-        } else {
-            self.standing.update(|standing| *standing = Standing::Voting);
-            self.register(Start { count: last.count + 1, ..last }).await;
+    /// Votes, from the moment that it is safe. `found` is the record that was on the disk.
+    pub(super) async fn vote(self: Arc<Self>, found: Option<Record>, runtime: impl Runtime) {
+        let reported = |count| self.reports.when(move |reports| reports.iter().flatten().count() >= count);
+        reported(QUORUM - 1).await;
+        if self.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
+            self.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
         }
-        self.may_vote.update(|may_vote| *may_vote = true);
+        let record = match found.filter(|record| !self.shows_beyond(&self.reports.read(), record.stamp)) {
+            Some(record) => {
+                self.standing.update(|standing| *standing = Standing::Voting);
+                record
+            }
+            None => self.recover(&runtime).await,
+        };
+        tokio::select! {
+            biased;
+            () = async {
+                self.have_witnessed(record.stamp).await;
+                futures::join!(self.keep_record(record), self.drive_library(&runtime));
+            } => {}
+            // A peer that was not heard in time knows better, or this process was itself rolled back.
+            () = self.reports.when(|reports| self.shows_beyond(reports, self.newest_stamp().next())) => {}
+        }
+        self.erase_record().await;
+        self.halt.because(Halted::RolledBack);
+    }
 
+    fn shows_beyond(&self, reports: &[Option<Report>; SERVERS], known: Stamp) -> bool {
+        let mut shown = reports.iter().flatten().filter_map(|report| report.your_stamp.as_ref());
+        shown.any(|signed| self.is_ours_and_beyond(signed, known))
+    }
+
+    /// Sits out until all views that this server can have voted in are over, and begins a new record.
+    async fn recover(&self, runtime: &impl Runtime) -> Record {
+        tracing::warn!("this disk is empty or old: following the log until it readmits this server");
+        self.erase_record().await;
+        self.standing.update(|standing| *standing = Standing::Following);
+        self.standing.when(|standing| *standing == Standing::Readmitted).await;
+        self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
+        let mut record = Record::default();
+        record.stamp.recovered_in_view = self.position.read().tip.view;
+        self.final_through(record.stamp.recovered_in_view).await;
+        record.floor = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
+        record
+    }
+
+    async fn drive_library(self: &Arc<Self>, runtime: &impl Runtime) {
+        self.may_vote.when(|may_vote| *may_vote).await;
         let mut patience = Patience::LEAST;
         loop {
-            let Some(mark) = self.mark() else {
-                return self.halt.because(StoreError::Damaged("the record of votes is gone".into()));
-            };
-            // The journal of our votes matters only in views that are still open. If the others can
-            // finish those without us, we need not trust it. If they cannot, as when all restart, we must.
-            if !simplex::has_journal(&runtime, &self.journal).await {
-                self.final_through(mark).await;
+            let last = self.last_open_view();
+            // The library's journal matters only in views that are still open. If the others can finish
+            // those without us, we need not read it. If they cannot, as when all restart, we must.
+            if !simplex::has_journal(runtime, &self.journal).await {
+                self.final_through(last).await;
             }
-            if self.platform.within(JOURNAL_GRACE, self.final_through(mark)).await.is_some() {
-                self.halt.unless(simplex::drop_journal(&runtime, &self.journal).await).await;
+            if self.platform.within(JOURNAL_GRACE, self.final_through(last)).await.is_some() {
+                self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
             }
-            match simplex::vote(&self, &runtime, mark, patience, self.better_patience(patience)).await {
+            match simplex::vote(self, runtime, patience, self.better_patience(patience)).await {
                 Some(better) => patience = better,
                 None => {
-                    tracing::error!("the journal of votes failed, and is dropped once the others move on")
+                    tracing::error!(
+                        "the journal of votes failed or is old, and is dropped once the others move on"
+                    )
                 }
             }
             self.platform.sleep(RESTART_PAUSE).await;
         }
-    }
-
-    fn mark(&self) -> Option<u64> {
-        decode(&self.store.get(MARK_KEY).ok()??).ok()
-    }
-
-    /// Returns once the disk says that this server may have spoken about `view`.
-    pub(super) async fn raise_mark(&self, view: u64) {
-        self.halt.unless(self.store.write(Batch::put(MARK_KEY, encode(&view).into())).await).await;
-    }
-
-    /// Only our own signature counts here, so no liar can make us sit out.
-    fn last_witnessed_view(&self) -> u64 {
-        let reports = self.reports.read();
-        let votes = reports.iter().flatten().filter_map(|report| report.your_vote.as_ref());
-        votes.filter_map(|vote| self.keys.view_of_own_vote(vote, &self.platform)).max().unwrap_or(0)
     }
 
     pub(super) async fn final_through(&self, view: u64) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridlock_charter::encode;
 
 use super::blocks::{Block, BlockId};
-use super::{FINALITY_KEY, Log, WITNESSED_KEY};
+use super::{FINALITY_KEY, Log};
 use crate::store::Batch;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -33,12 +33,8 @@ impl Log {
             for block in chain.into_iter().rev() {
                 self.apply(&block);
             }
-            let witnessed = encode(&*self.witnessed.lock());
-            let records = [(FINALITY_KEY, encode(&goal.certificate)), (WITNESSED_KEY, witnessed)];
             // Losing this write only means asking the peers again.
-            drop(
-                self.store.write(Batch(records.map(|(key, value)| (key.into(), Some(value.into()))).into())),
-            );
+            drop(self.store.write(Batch::put(FINALITY_KEY, encode(&goal.certificate).into())));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal};
+use commonware_consensus::simplex::types::{Certificate, Finalize, Notarize, Proposal};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest as Payload;
 use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::amnesia::Report;
 use super::blocks::BlockId;
 use super::entry::{Entry, Life};
-use super::simplex::{Certificate, Channel, Finalization, Vote};
+use super::simplex::{Channel, Finalization, Vote};
 use super::snapshot::Manifest;
 use super::{Gossip, Log};
 
@@ -68,7 +68,7 @@ impl Log {
         ))
     }
 
-    /// That certificate, somebody else's vote and start, and two snapshots of nothing. Both liars list the same.
+    /// That certificate, somebody else's stamp, and two snapshots of nothing. Both liars list the same.
     pub fn false_report(&self, peer: ServerId) -> Vec<u8> {
         let mut position = *self.position.read();
         let snapshot = |view| {
@@ -81,7 +81,7 @@ impl Log {
         encode(&Report {
             certificate: self.false_finality().map(|it| it.encode()),
             snapshots,
-            ..self.report_to(other, None)
+            ..self.report_to(other)
         })
     }
 

@@ -1,9 +1,9 @@
 //! The log: one order of signed entries on which all honest servers agree, whatever two others do.
 //!
 //! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
-//! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `amnesia`
-//! and `starts` decide when a server that has just started may vote, and `patience` how long it waits for
-//! a leader. Nothing here knows what entries mean.
+//! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `record`,
+//! `stamps` and `amnesia` keep a server from contradicting its votes, whatever happens to its disk, and
+//! `patience` says how long it waits for a leader. Nothing here knows what entries mean.
 
 mod amnesia;
 mod blocks;
@@ -13,9 +13,10 @@ mod follow;
 pub mod lies;
 mod patience;
 mod queue;
+mod record;
 mod simplex;
 mod snapshot;
-mod starts;
+mod stamps;
 
 use std::sync::Arc;
 
@@ -23,17 +24,19 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join, join_all};
 use gridlock_charter::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::amnesia::found;
+#[cfg(test)]
+pub use self::amnesia::Report;
 pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::BlockId;
 pub use self::entry::MAX_PAYLOAD_BYTES;
 use self::entry::{Cursors, Entry};
 pub use self::queue::Ticket;
+pub use self::record::found;
 use self::simplex::Channel;
 use crate::halt::Halt;
 use crate::peers::Peers;
@@ -42,7 +45,6 @@ use crate::store::{Store, StoreError};
 use crate::watched::Watched;
 
 const FINALITY_KEY: &[u8] = b"finality";
-const WITNESSED_KEY: &[u8] = b"witnessed";
 
 /// What the log drives. It must be deterministic, and take any payload without failing.
 pub trait Machine: Send + Sync {
@@ -65,16 +67,17 @@ pub enum Gossip {
     Entry(Entry),
     /// The sender's proposal.
     Block(Bytes),
+    /// The sender's newest stamp, to be synced.
+    Stamp(stamps::SignedStamp),
+    /// The receiver's stamp is on the sender's disk.
+    Witnessed(stamps::Stamp),
 }
 
 /// What servers ask each other about the log.
 #[derive(Serialize, Deserialize)]
 pub enum Query {
     /// How far are you, and how far was I?
-    Report {
-        /// The asker's present start, to be kept.
-        start: Option<starts::SignedStart>,
-    },
+    Report,
     /// A block and those before it.
     Blocks {
         /// The first to send.
@@ -168,11 +171,13 @@ pub struct Log {
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
     reports: Watched<[Option<amnesia::Report>; SERVERS]>,
-    starts: Mutex<starts::Starts>,
+    /// The record that was on the disk, until voting begins.
+    found: Mutex<Option<record::Record>>,
+    draft: Watched<record::Draft>,
+    witnesses: Watched<stamps::Witnesses>,
+    to_witness: [Watched<Option<stamps::SignedStamp>>; SERVERS],
     /// Whether all checks at the start are over.
     may_vote: Watched<bool>,
-    /// Each peer's last vote, and its view.
-    witnessed: Mutex<[Option<(u64, Bytes)>; SERVERS]>,
 }
 
 #[cfg(test)]
@@ -180,7 +185,13 @@ impl Gossip {
     /// The view and the bytes of the vote that this is, if it is one.
     pub fn vote(self) -> Option<(u64, Bytes)> {
         let Self::Consensus(Channel::Votes, vote) = self else { return None };
-        Some((simplex::view_of(Channel::Votes, &vote)?, vote))
+        Some((simplex::ballot_of(&vote)?.0, vote))
+    }
+
+    /// What a peer answers once it has synced this, if it is a stamp.
+    pub fn acknowledgement(&self) -> Option<Self> {
+        let Self::Stamp(signed) = self else { return None };
+        Some(Self::Witnessed(signed.stamp))
     }
 }
 
@@ -191,7 +202,8 @@ impl Log {
             parts;
         // Damage is best found now, while the store can still be swapped for an empty one.
         store.keys(&[])?.iter().try_for_each(|key| store.get(key).map(drop))?;
-        let witnessed = store.get(WITNESSED_KEY)?.and_then(|bytes| decode(&bytes).ok());
+        let found = record::Record::read(&*store)?;
+        let floor = found.as_ref().and_then(|record| record.floor.clone());
         let log = Self {
             keys: simplex::Keys::new(&charter, &key),
             standing: Watched::new(Standing::Checking),
@@ -210,9 +222,11 @@ impl Log {
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),
             reports: Watched::default(),
-            starts: Mutex::default(),
+            found: Mutex::new(found),
+            draft: Watched::default(),
+            witnesses: Watched::default(),
+            to_witness: Default::default(),
             may_vote: Watched::default(),
-            witnessed: Mutex::new(witnessed.unwrap_or_default()),
             charter,
             me,
             key,
@@ -225,9 +239,8 @@ impl Log {
             snapshot_every_bytes,
         };
         log.load_snapshot()?;
-        if let Some(certificate) = log.store.get(FINALITY_KEY)?.and_then(|bytes| decode(&bytes).ok()) {
-            log.hear_certificate(&certificate);
-        }
+        let applied = log.store.get(FINALITY_KEY)?.and_then(|bytes| decode(&bytes).ok());
+        floor.iter().chain(&applied).for_each(|certificate| log.hear_certificate(certificate));
         Ok(Arc::new(log))
     }
 
@@ -235,7 +248,8 @@ impl Log {
     pub fn tasks(self: &Arc<Self>, runtime: impl Runtime) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
         let (prober, author) = (self.clone(), self.clone());
         let probe = async move {
-            join_all(prober.peers.all().map(|peer| prober.probe(peer))).await;
+            let attend = |peer| join(prober.probe(peer), prober.witness(peer));
+            join_all(prober.peers.all().map(attend)).await;
         };
         let send = async move {
             author.standing.when(|standing| *standing != Standing::Checking).await;
@@ -252,7 +266,7 @@ impl Log {
             ("probe", probe.boxed()),
             ("follow", self.clone().follow().boxed()),
             ("send", send.boxed()),
-            ("vote", self.clone().vote(runtime).boxed()),
+            ("vote", self.clone().vote(self.found.lock().take(), runtime).boxed()),
         ]
     }
 
@@ -276,17 +290,9 @@ impl Log {
     /// Takes a peer's message.
     pub fn hear(&self, from: ServerId, gossip: Gossip) {
         match gossip {
-            Gossip::Consensus(channel, message) => {
-                if channel == Channel::Votes
-                    && let Some(view) = simplex::view_of(channel, &message)
-                {
-                    let last = &mut self.witnessed.lock()[from.index()];
-                    if last.as_ref().is_none_or(|(last_view, _)| view > *last_view) {
-                        *last = Some((view, message.clone()));
-                    }
-                }
-                self.deliver(from, channel, message);
-            }
+            Gossip::Consensus(channel, message) => self.deliver(from, channel, message),
+            Gossip::Stamp(signed) => self.hear_stamp(from, signed),
+            Gossip::Witnessed(stamp) => self.hear_witness(from, stamp),
             Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
                 self.mempool.update(|mempool| mempool.insert(entry));
             }
@@ -298,7 +304,7 @@ impl Log {
     /// Answers a peer.
     pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
         match query {
-            Query::Report { start } => encode(&self.report_to(from, start)),
+            Query::Report => encode(&self.report_to(from)),
             Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
             Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
         }

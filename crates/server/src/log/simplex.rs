@@ -34,6 +34,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::blocks::BlockId;
 use super::patience::Patience;
+use super::record::Ballot;
 use super::{Finality, Gossip, Log};
 use crate::platform::{Platform, Runtime};
 use crate::store::StoreError;
@@ -45,7 +46,6 @@ const MAX_MESSAGE_BYTES: usize = 16 << 10;
 const MUTE: Duration = Duration::from_secs(5);
 
 pub(super) type Vote = types::Vote<Scheme, Payload>;
-pub(super) type Certificate = types::Certificate<Scheme, Payload>;
 pub(super) type Finalization = types::Finalization<Scheme, Payload>;
 type Context = types::Context<Payload, PublicKey>;
 
@@ -78,18 +78,6 @@ impl Keys {
         Self { scheme: scheme.expect("the key is an operator's"), servers }
     }
 
-    /// The view of a vote that this server really signed.
-    pub fn view_of_own_vote(&self, vote: &Bytes, platform: &Platform) -> Option<u64> {
-        let vote = Vote::decode(vote.clone()).ok()?;
-        let rng = &mut ChaCha20Rng::from_seed(platform.random());
-        let (signer, is_signed) = match &vote {
-            Vote::Notarize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
-            Vote::Nullify(vote) => (vote.signer(), vote.verify::<_, Payload>(rng, &self.scheme, &Sequential)),
-            Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
-        };
-        (is_signed && self.scheme.me().is_some_and(|me| me.index() == signer)).then(|| vote.view().get())
-    }
-
     /// What a certificate makes final, if that is after `above_view` and five have signed.
     pub fn finality(&self, certificate: &Bytes, above_view: u64, platform: &Platform) -> Option<Finality> {
         let finalization = Finalization::decode_cfg(certificate.clone(), &SERVERS).ok()?;
@@ -108,13 +96,18 @@ fn block_id(view: u64, payload: Payload) -> BlockId {
     BlockId { view, digest: Digest(payload.0) }
 }
 
-/// The view that a vote or a certificate is about. Nothing is verified.
-pub fn view_of(channel: Channel, message: &Bytes) -> Option<u64> {
-    match channel {
-        Channel::Votes => Some(Vote::decode(message.clone()).ok()?.view().get()),
-        Channel::Certificates => Some(Certificate::decode_cfg(message.clone(), &SERVERS).ok()?.view().get()),
-        Channel::Backfill => None,
-    }
+/// The view of an encoded vote, and what it says. Nothing is verified.
+pub fn ballot_of(vote: &Bytes) -> Option<(u64, Ballot)> {
+    Some(ballot(&Vote::decode(vote.clone()).ok()?))
+}
+
+fn ballot(vote: &Vote) -> (u64, Ballot) {
+    let ballot = match vote {
+        Vote::Notarize(vote) => Ballot::For(Digest(vote.proposal.payload.0)),
+        Vote::Finalize(vote) => Ballot::Final(Digest(vote.proposal.payload.0)),
+        Vote::Nullify(_) => Ballot::Skip,
+    };
+    (vote.view().get(), ballot)
 }
 
 /// Whether there is a journal of this server's votes.
@@ -130,15 +123,18 @@ pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), S
     }
 }
 
-/// Votes in the views after the newest final block, until `stop` resolves. `None` if the library gives up.
+/// Votes in the views after the newest final block, until `stop` resolves. `None` if the library gives up,
+/// or contradicts the record.
 pub async fn vote<T>(
     log: &Arc<Log>,
     runtime: &impl Runtime,
-    mark: u64,
     patience: Patience,
     stop: impl Future<Output = T>,
 ) -> Option<T> {
     let newest = log.finality.read().clone();
+    newest.iter().for_each(|newest| log.close_views(newest));
+    log.reopen_record();
+    let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
         None => Floor::Genesis(Payload(Log::genesis(&log.charter).digest.0)),
@@ -149,7 +145,7 @@ pub async fn vote<T>(
         blocker: Callbacks(log.clone()),
         automaton: Callbacks(log.clone()),
         relay: Callbacks(log.clone()),
-        reporter: Callbacks(log.clone()),
+        reporter: Reports { log: log.clone(), queue: outgoing.clone() },
         track_historical_votes: false,
         strategy: Sequential,
         partition: log.journal.clone(),
@@ -168,7 +164,6 @@ pub async fn vote<T>(
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,
     };
-    let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let mut inboxes = Vec::new();
     let [votes, certificates, backfill] =
         [Channel::Votes, Channel::Certificates, Channel::Backfill].map(|channel| {
@@ -185,7 +180,7 @@ pub async fn vote<T>(
     let stopped = tokio::select! {
         biased;
         _ = &mut engine => return None,
-        () = send_behind_mark(log, to_send, mark) => None,
+        () = let_out(log, to_send) => None,
         stopped = stop => Some(stopped),
     };
     engine.abort();
@@ -193,18 +188,28 @@ pub async fn vote<T>(
     stopped
 }
 
-/// Lets nothing out about a view until the mark on disk has reached it. See [`super::amnesia`].
-async fn send_behind_mark(
-    log: &Log,
-    mut to_send: mpsc::Receiver<(Channel, Vec<ServerId>, Bytes)>,
-    mut mark: u64,
-) {
-    while let Some((channel, to, message)) = to_send.recv().await {
-        if let Some(view) = view_of(channel, &message).filter(|&view| view > mark) {
-            log.raise_mark(view).await;
-            mark = view;
+/// What the library says or concludes. Any of it may hold a vote of ours.
+enum Output {
+    Message(Channel, Vec<ServerId>, Bytes),
+    Final(Finality),
+}
+
+/// Lets the library's output out once all votes that it had signed by then are on record. Returns if one
+/// of them contradicts the record.
+async fn let_out(log: &Log, mut queue: mpsc::Receiver<Output>) {
+    let mut outputs = Vec::new();
+    while queue.recv_many(&mut outputs, QUEUE.get()).await > 0 && log.on_record().await.is_ok() {
+        for output in outputs.drain(..) {
+            match output {
+                Output::Message(channel, to, message) => {
+                    log.peers.tell(to, &Gossip::Consensus(channel, message))
+                }
+                Output::Final(finality) => {
+                    log.close_views(&finality);
+                    log.learn(finality);
+                }
+            }
         }
-        log.peers.tell(to, &Gossip::Consensus(channel, message));
     }
 }
 
@@ -304,12 +309,31 @@ impl Relay for Callbacks {
     }
 }
 
-impl Reporter for Callbacks {
+#[derive(Clone)]
+struct Reports {
+    log: Arc<Log>,
+    queue: mpsc::Sender<Output>,
+}
+
+impl Reporter for Reports {
     type Activity = Activity<Scheme, Payload>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        if let Activity::Finalization(finalization) = activity {
-            self.0.learn(finality(&finalization));
+        let (signer, vote) = match activity {
+            Activity::Notarize(vote) => (vote.signer(), Vote::Notarize(vote)),
+            Activity::Nullify(vote) => (vote.signer(), Vote::Nullify(vote)),
+            Activity::Finalize(vote) => (vote.signer(), Vote::Finalize(vote)),
+            Activity::Finalization(finalization) => {
+                // If the queue is full, a peer's report will tell.
+                let _ = self.queue.try_send(Output::Final(finality(&finalization)));
+                return Feedback::Ok;
+            }
+            _ => return Feedback::Ok,
+        };
+        // The journal may hold votes of ours that never reached the record.
+        if self.log.keys.scheme.me().is_some_and(|me| me.index() == signer) {
+            let (view, ballot) = ballot(&vote);
+            self.log.note(view, ballot);
         }
         Feedback::Ok
     }
@@ -338,7 +362,7 @@ impl Blocker for Callbacks {
 struct Outgoing {
     log: Arc<Log>,
     channel: Channel,
-    queue: mpsc::Sender<(Channel, Vec<ServerId>, Bytes)>,
+    queue: mpsc::Sender<Output>,
     to: Vec<ServerId>,
 }
 
@@ -365,7 +389,12 @@ impl CheckedSender for Outgoing {
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let message = Bytes::copy_from_slice(message.into().coalesce().as_ref());
-        match self.queue.try_send((self.channel, self.to, message)) {
+        if self.channel == Channel::Votes
+            && let Some((view, ballot)) = ballot_of(&message)
+        {
+            self.log.note(view, ballot);
+        }
+        match self.queue.try_send(Output::Message(self.channel, self.to, message)) {
             Ok(()) => Unreliable::new(Feedback::Ok),
             Err(_) => Unreliable::rejected(),
         }

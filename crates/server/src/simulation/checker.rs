@@ -24,6 +24,7 @@ pub struct Checker(Mutex<Record>);
 #[derive(Default)]
 struct Record {
     votes: BTreeMap<(ServerId, u64, u8), Bytes>,
+    equivocations: BTreeSet<(ServerId, u64)>,
     ledgers: BTreeMap<u64, Digest>,
     sent: BTreeMap<BookId, SealedBook>,
     /// By any honest server's receipt.
@@ -39,6 +40,24 @@ impl Checker {
         assert!(*first == vote, "server {server} voted for two blocks in view {view}");
         let both = [NULLIFY, FINALIZE].iter().all(|&kind| votes.contains_key(&(server, view, kind)));
         assert!(!both, "server {server} voted both to skip and to finalise view {view}");
+    }
+
+    /// Liars may. It is counted, since liars who never get to lie would test nothing.
+    pub fn saw_liars_vote(&self, server: ServerId, view: u64, vote: Bytes) {
+        let mut record = self.0.lock();
+        if *record.votes.entry((server, view, vote[0])).or_insert(vote.clone()) != vote {
+            record.equivocations.insert((server, view));
+        }
+    }
+
+    /// In how many views a liar has voted for two blocks.
+    pub fn equivocations(&self) -> usize {
+        self.0.lock().equivocations.len()
+    }
+
+    /// How many different votes `server` has sent.
+    pub fn votes_of(&self, server: ServerId) -> usize {
+        self.0.lock().votes.keys().filter(|(voter, ..)| *voter == server).count()
     }
 
     /// No server is sent a seed that it must not hold.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use gridlock_charter::ServerId;
 
-use super::world::{Image, Weather, World};
+use super::world::{Image, Part, Weather, World};
 
 #[derive(Default)]
 pub struct Faults {
@@ -20,8 +20,7 @@ impl Faults {
         let dice = &world.dice;
         let honest: Vec<_> = world.honest().collect();
         let victim = dice.pick(&honest);
-        self.forgetful.retain(|&server| !world.api(server).is_some_and(|api| api.node.books.is_complete()));
-        let may_forget = self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() < 2;
+        let may_forget = self.may_forget(world, victim);
 
         let fault = dice.below(16);
         tracing::info!(fault, %victim, may_forget, "striking");
@@ -60,6 +59,33 @@ impl Faults {
             _ => heal(world),
         }
         dice.pause(0..3_000).await;
+    }
+
+    /// Puts back a snapshot that was taken while the server ran, or a part of one. It may be moments old,
+    /// and the others may lose power too, so that the log cannot move on without this server.
+    pub async fn roll_back(&mut self, world: &Arc<World>) {
+        let (dice, honest) = (&world.dice, world.honest().collect::<Vec<_>>());
+        let (victim, part) = (dice.pick(&honest), dice.pick(&Part::EACH));
+        let snapshot = world.back_up(victim).await;
+        let oldest_ms = dice.pick(&[100, 600, 4_000]);
+        dice.pause(0..oldest_ms).await;
+        if dice.one_in(3) {
+            self.strike(world).await;
+        }
+        if self.may_forget(world, victim) {
+            tracing::info!(?part, %victim, "rolling back");
+            self.forgetful.insert(victim);
+            let stopped = if dice.one_in(2) { honest } else { vec![victim] };
+            self.stop(world, &stopped).await;
+            world.restore(victim, self.backups[&victim].clone().with(part, snapshot)).await;
+            stopped.into_iter().for_each(|server| world.start(server));
+        }
+        dice.pause(0..3_000).await;
+    }
+
+    fn may_forget(&mut self, world: &World, victim: ServerId) -> bool {
+        self.forgetful.retain(|&server| !world.api(server).is_some_and(|api| api.node.books.is_complete()));
+        self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() < 2
     }
 
     /// Cuts the power of `servers` at one moment, and keeps a copy of their disks.

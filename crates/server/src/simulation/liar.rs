@@ -3,18 +3,25 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlock_charter::{EarlyClose, Enrolment, ScheduleMode, decode};
+use gridlock_charter::{EarlyClose, Enrolment, ScheduleMode, decode, encode};
 
 use super::Dice;
 use super::world::World;
 use crate::fixtures;
 use crate::ledger::{Motion, Summary};
-use crate::log::Gossip;
+use crate::log::{self, Gossip};
 use crate::node::Node;
+use crate::peers::Query;
 
 /// The garbler: bad votes, bad blocks, bad snapshots, bad books and bad seeds.
 pub fn maybe_garble(dice: &Dice, message: Bytes) -> Bytes {
     if dice.one_in(8) { dice.garble(&message) } else { message }
+}
+
+/// The accomplice of an old disk: it has never seen a stamp.
+pub fn hide_stamp(query: &[u8], answer: Bytes) -> Bytes {
+    let Ok(Query::Log(log::Query::Report)) = decode(query) else { return answer };
+    encode(&log::Report { your_stamp: None, ..decode(&answer).unwrap() }).into()
 }
 
 /// The censor: as a leader it has heard of no entry from an odd-numbered server.

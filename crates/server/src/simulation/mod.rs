@@ -32,6 +32,8 @@ use crate::platform::Platform;
 /// Twenty seconds before a midnight, which is the charter's cutoff.
 const START: Duration = Duration::from_secs(20_000 * 86_400 - 20);
 const STRIKES: usize = 24;
+/// They come after the strikes, so as not to use up the servers that those may make forget.
+const ROLLBACKS: usize = 4;
 /// In simulated time, so it says nothing of the machine that runs the test.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
 const LIMITS: Limits = Limits {
@@ -83,6 +85,9 @@ fn storm(seed: u64) -> String {
             for _ in 0..STRIKES {
                 faults.strike(world).await;
             }
+            for _ in 0..ROLLBACKS {
+                faults.roll_back(world).await;
+            }
         };
         tokio::select! {
             biased;
@@ -114,7 +119,7 @@ async fn settle(world: &Arc<World>) {
     .await;
     world.checker.check_rosters(LIMITS.book_expiry_runs);
     let (books, runs) = world.checker.tally();
-    tracing::info!(books, runs, "settled");
+    tracing::info!(books, runs, equivocations = world.checker.equivocations(), "settled");
 }
 
 async fn until(world: &World, what: &str, holds: impl Fn() -> bool) {

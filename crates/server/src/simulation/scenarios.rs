@@ -9,7 +9,7 @@ use gridlock_charter::{
     Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
 };
 
-use super::world::{Image, World};
+use super::world::{Image, Part, World};
 use super::{clients, settle, simulate, storm, until, within_limit};
 use crate::fixtures;
 
@@ -135,8 +135,60 @@ fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved()
             world.shut_down();
             world.dice.pause(50..60).await;
         }
-        assert!(!world.disks(victim)[0].lock().records.contains_key(&b"mark"[..]), "it trusts its disk");
+        assert!(!world.disks(victim)[0].lock().records.contains_key(&b"record"[..]), "it trusts its disk");
         settle(world).await;
+    });
+}
+
+/// Takes a snapshot of `victim` as it runs, and cuts all honest servers' power a vote or two later.
+async fn roll_back_a_moment(world: &Arc<World>, victim: ServerId, part: Part) {
+    world.dice.pause(0..1_000).await;
+    let (snapshot, votes) = (world.back_up(victim).await, world.checker.votes_of(victim));
+    // The next vote may be on the disk already.
+    let goal = votes + 1 + world.dice.below(2) as usize;
+    while world.checker.votes_of(victim) < goal {
+        world.dice.pause(1..2).await;
+    }
+    world.honest().for_each(|server| world.crash(server));
+    world.dice.pause(50..60).await;
+    world.restore(victim, world.back_up(victim).await.with(part, snapshot)).await;
+}
+
+/// Three faults, which is more than the log itself bears. The checker sees every vote that leaves a server.
+#[test]
+fn a_server_rolled_back_in_mid_life_never_votes_twice_although_two_liars_cover_for_it() {
+    for (seed, part) in (0..8).zip([Part::All, Part::Journal, Part::Log, Part::All].into_iter().cycle()) {
+        simulate(seed * 5, 2, async |world| {
+            let honest: Vec<_> = world.honest().collect();
+            world.start_all();
+            serving(world, &honest).await;
+            roll_back_a_moment(world, honest[0], part).await;
+            world.start_all();
+            world.dice.pause(8_000..8_100).await;
+        });
+    }
+}
+
+#[test]
+fn five_servers_come_back_from_a_power_cut_without_the_other_two() {
+    simulate(11, 0, async |world| {
+        let five = &ServerId::ALL[2..];
+        start_with_books(world).await;
+        for _ in 0..4 {
+            world.dice.pause(0..1_000).await;
+            world.shut_down();
+            world.dice.pause(50..60).await;
+            five.iter().for_each(|&server| world.start(server));
+            serving(world, five).await;
+        }
+    });
+}
+
+#[test]
+fn twins_do_get_to_vote_for_two_blocks() {
+    simulate(12, 1, async |world| {
+        world.start_all();
+        until(world, "an equivocation", || world.checker.equivocations() > 0).await;
     });
 }
 
@@ -153,7 +205,7 @@ fn a_recovery_survives_a_crash_at_the_moment_that_it_is_announced() {
             while !world.api(server).is_some_and(|api| api.node.books.is_complete()) {
                 world.dice.pause(1..2).await;
             }
-            assert!(world.disks(server)[0].lock().records.contains_key(&b"mark"[..]));
+            assert!(world.disks(server)[0].lock().records.contains_key(&b"record"[..]));
         }
     });
 }

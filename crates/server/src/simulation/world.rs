@@ -5,10 +5,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
-use commonware_runtime::{Blob, Handle, ReadOptions, Spawner, Storage, Supervisor, WriteOptions};
+use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOptions};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_charter::{Charter, Request, Response, SERVERS, ServerId, Session, decode};
+use gridlock_charter::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -61,6 +61,33 @@ struct Machine {
 pub struct Image {
     platters: [Platter; 2],
     journal: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+/// What an operator may restore by itself.
+#[derive(Clone, Copy, Debug)]
+pub enum Part {
+    All,
+    Journal,
+    Log,
+    Books,
+}
+
+impl Part {
+    pub const EACH: [Self; 4] = [Self::All, Self::Journal, Self::Log, Self::Books];
+}
+
+impl Image {
+    /// This image, with `part` of an older one.
+    pub fn with(mut self, part: Part, old: Self) -> Self {
+        let [log, books] = old.platters.clone();
+        match part {
+            Part::All => self = old,
+            Part::Journal => self.journal = old.journal,
+            Part::Log => self.platters[0] = log,
+            Part::Books => self.platters[1] = books,
+        }
+        self
+    }
 }
 
 impl World {
@@ -166,15 +193,12 @@ impl World {
         machine.process.take().inspect(|process| process.abort());
     }
 
-    /// Copies the disks of a server that is down.
+    /// Copies the disks of a server, which may be running.
     pub async fn back_up(&self, server: ServerId) -> Image {
         let partition = format!("votes-{}", server.index());
-        let mut journal = Vec::new();
-        for name in self.context.scan(&partition).await.unwrap_or_default() {
-            let (blob, size) = self.context.open(&partition, &name).await.unwrap();
-            let bytes = blob.read_at(0, size as usize, ReadOptions::default()).await.unwrap();
-            journal.push((name, bytes.coalesce().as_ref().to_vec()));
-        }
+        let names = self.context.scan(&partition).await.unwrap_or_default();
+        let copy = |name: Vec<u8>| self.context.logical_blob(&partition, &name).map(|bytes| (name, bytes));
+        let journal = names.into_iter().filter_map(copy).collect();
         Image { platters: self.disks(server).map(|disk| disk.lock().clone()), journal }
     }
 
@@ -233,6 +257,14 @@ impl Transport for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
         if world.liars.contains(&from) {
+            // A liar needs no witnesses. With them, its twins would expose each other and fall silent.
+            if let Some(answer) = decode::<Gossip>(&message).unwrap().acknowledgement() {
+                let api = world.machines[place].lock().api.clone();
+                return api.into_iter().for_each(|api| api.node.hear(to, &encode(&answer)));
+            }
+            if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
+                world.checker.saw_liars_vote(from, view, vote);
+            }
             message = liar::maybe_garble(&world.dice, message);
         } else if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
             world.checker.saw_vote(from, view, vote);
@@ -254,9 +286,11 @@ impl Transport for Wires {
         async move {
             let world = world?;
             if world.travel(from, to).await {
-                let mut answer = Bytes::from(world.receiver(place, from, to)?.answer(from, &query));
+                // Both twins may ask anybody, or they would not hear from enough peers to vote.
+                let peer = world.receiver(place, from, to).or_else(|| Some(world.api(to)?.node))?;
+                let mut answer = Bytes::from(peer.answer(from, &query));
                 if world.liars.contains(&to) {
-                    answer = liar::maybe_garble(&world.dice, answer);
+                    answer = liar::maybe_garble(&world.dice, liar::hide_stamp(&query, answer));
                 }
                 world.checker.saw_answer(from, &query, &answer);
                 if world.travel(to, from).await {
