@@ -24,6 +24,8 @@ pub enum Request {
     Enrol(Endorsed<Enrolment>),
     /// Five operators close a run early. Answered by [`Response::Closed`] once it is closed.
     Close(Endorsed<EarlyClose>),
+    /// Five operators give up the run in progress. Answered by [`Response::Abandoned`] once the log has it.
+    Abandon(Endorsed<Abandonment>),
 }
 
 impl Request {
@@ -67,6 +69,8 @@ pub enum Response {
     Statement(Box<StatementBundle>),
     /// See [`Question::Audit`].
     Audit(Box<AuditShare>),
+    /// See [`Request::Abandon`].
+    Abandoned,
 }
 
 impl Response {
@@ -91,6 +95,17 @@ pub struct EarlyClose {
 
 impl Signable for EarlyClose {
     const NAMESPACE: &'static str = "gridlock v1 early close";
+}
+
+/// An operator's wish that a run be given up for good. Its books stay, for the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Abandonment {
+    /// The run in progress.
+    pub run: RunId,
+}
+
+impl Signable for Abandonment {
+    const NAMESPACE: &'static str = "gridlock v1 abandonment";
 }
 
 /// What only one party may ask.
@@ -249,6 +264,12 @@ pub enum Refusal {
     /// The open run has no room for a book of this size.
     #[error("the run is full: send a smaller book, account for the latest run, or tell the operators")]
     RunFull,
+    /// The run will never be published.
+    #[error("the operators abandoned that run: nothing was set off, and its books stay for the next")]
+    Abandoned,
+    /// The run cannot be abandoned, since it has not begun or its result is fixed.
+    #[error("only the run in progress can be abandoned, and only until its result is fixed")]
+    CannotAbandon,
 }
 
 impl Refusal {

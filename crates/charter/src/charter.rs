@@ -89,7 +89,8 @@ impl Default for Limits {
             book_expiry_runs: 30,
             statement_retention_runs: 35,
             max_book_slots: 1 << 23,
-            max_run_slots: 1 << 27,
+            // Thirty million invoices, with the most padding that 400,000 books get by default.
+            max_run_slots: 72_000_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
         }

@@ -28,6 +28,8 @@ pub struct Status {
     pub next_cutoff: Option<Cutoff>,
     /// The latest run whose statements it hands out.
     pub published: Option<RunId>,
+    /// The latest run that the operators gave up.
+    pub abandoned: Option<RunId>,
     /// The run in progress, or else the last one.
     pub run: Option<RunStatus>,
     /// The most memory that its process has used.

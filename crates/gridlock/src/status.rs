@@ -106,6 +106,9 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     if let Some(run) = &status.run {
         lines.extend(describe_run(run, status.published >= Some(run.run)));
     }
+    if let Some(run) = status.abandoned.filter(|&run| Some(run) > status.published) {
+        lines.push(format!("Run {run} was abandoned by the operators. Its books stay for the next."));
+    }
     if let Some(open) = status.open_run {
         let closes =
             status.next_cutoff.map_or("when five operators ask".into(), |cutoff| format!("at {}", cutoff.at));
@@ -118,7 +121,7 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
 fn agree(one: &Status, other: &Status) -> bool {
     fn decided(status: &Status) -> impl PartialEq {
         let run = status.run.as_ref().map(|run| (run.run, &run.committee, &run.strikes, run.segments_redone));
-        (status.open_run, status.next_cutoff, status.published, run)
+        (status.open_run, status.next_cutoff, status.published, status.abandoned, run)
     }
     decided(one) == decided(other)
 }

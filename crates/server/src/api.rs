@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Account, AuditShare, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM, Question, Refusal, Request,
-    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
+    Abandonment, Account, AuditShare, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM, Question,
+    Refusal, Request, Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion,
+    StatementBundle, Status,
 };
 
 use crate::ledger::{Ledger, Motion};
@@ -45,7 +46,10 @@ impl Api {
     /// Answers a request that came over the connection `session`. The future must be polled to its end.
     pub async fn handle(&self, session: Session, request: Request) -> Response {
         let mut answer = self.try_handle(session, &request).await;
-        if let Err(Refusal::UnknownFirm | Refusal::Unauthorised | Refusal::NotPublished) = answer {
+        if let Err(
+            Refusal::UnknownFirm | Refusal::Unauthorised | Refusal::NotPublished | Refusal::CannotAbandon,
+        ) = answer
+        {
             // The caller may have heard from other servers what we are about to apply.
             self.node.core.platform.sleep(LAG).await;
             answer = self.try_handle(session, &request).await;
@@ -61,6 +65,7 @@ impl Api {
             Request::Ask(question) => self.ask(session, question).await,
             Request::Enrol(batch) => self.enrol(batch).await,
             Request::Close(request) => self.close(request).await,
+            Request::Abandon(request) => self.abandon(request).await,
         }
     }
 
@@ -150,6 +155,21 @@ impl Api {
         Ok(Response::Closed)
     }
 
+    async fn abandon(&self, request: &Endorsed<Abandonment>) -> Result<Response, Refusal> {
+        let (core, ledger) = (&self.node.core, &self.node.core.replica.ledger);
+        let run = request.verify(&core.charter, QUORUM)?.run;
+        if ledger.read().runs().may_abandon(run) {
+            core.submit(&Motion::Abandon(request.clone())).ok_or(Refusal::Busy)?;
+            let decided = ledger.when(|ledger| !ledger.runs().may_abandon(run));
+            core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
+        }
+        if ledger.read().abandoned().contains(&run) {
+            Ok(Response::Abandoned)
+        } else {
+            Err(Refusal::CannotAbandon)
+        }
+    }
+
     /// What this server says of itself. None of it is secret.
     pub fn status(&self) -> Status {
         let (core, books) = (&self.node.core, &self.node.books);
@@ -178,6 +198,7 @@ impl Api {
             open_run: Some(ledger.open_run()),
             next_cutoff: ledger.calendar().next(),
             published: ledger.published(),
+            abandoned: ledger.abandoned().last().copied(),
             run,
             peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
         }
@@ -187,6 +208,7 @@ impl Api {
 fn check_published(ledger: &Ledger, run: RunId) -> Result<(), Refusal> {
     match ledger.runs().published().contains_key(&run) {
         true => Ok(()),
+        false if ledger.abandoned().contains(&run) => Err(Refusal::Abandoned),
         false if Some(run) > ledger.published() => Err(Refusal::NotPublished),
         false => Err(Refusal::NotKept),
     }

@@ -2,8 +2,8 @@
 
 use gridlock_book::{Book, Padding};
 use gridlock_charter::{
-    Charter, Digest, EarlyClose, Endorsed, Enrolment, FirmId, Limits, Member, Operator, Publication, RunId,
-    Schedule, ScheduleMode, SecretKey, ServerId, Signable, Terms,
+    Abandonment, Charter, Digest, EarlyClose, Endorsed, Enrolment, FirmId, Limits, Member, Operator,
+    Publication, RunId, Schedule, ScheduleMode, SecretKey, ServerId, Signable, Terms,
 };
 use gridlock_firm::{Draft, Owner, SealedBook};
 use gridlock_runner::{BlobRef, Outcome, Vote};
@@ -37,6 +37,10 @@ pub fn enrolment(charter: &Charter, members: Vec<Member>) -> Endorsed<Enrolment>
 
 pub fn early_close(charter: &Charter, run: RunId) -> Endorsed<EarlyClose> {
     endorsed(charter, EarlyClose { run, mode: ScheduleMode::Fixed }, &ServerId::ALL[..5])
+}
+
+pub fn abandonment(charter: &Charter, run: RunId) -> Endorsed<Abandonment> {
+    endorsed(charter, Abandonment { run }, &ServerId::ALL[2..])
 }
 
 /// Firm number `firm` under its key of `generation`.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridlock_charter::{
-    AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, QUORUM, Question, Request, Response, RunId,
-    SecretKey, ServerId, Status,
+    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, QUORUM, Question, Request, Response,
+    RunId, SecretKey, ServerId, Status,
 };
 use tokio::task::JoinSet;
 
@@ -38,12 +38,25 @@ impl Client {
     /// Closes a run early, and returns once five servers say that it is closed.
     pub async fn close(&self, wish: &Endorsed<EarlyClose>) -> Result<(), Error> {
         wish.verify(self.charter(), QUORUM)?;
-        let wish = wish.clone();
-        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Close(wish.clone()));
-        let mut closed = 0;
-        while closed < QUORUM {
+        self.have_confirmed(Request::Close(wish.clone()), |response| matches!(response, Response::Closed))
+            .await
+    }
+
+    /// Gives up the run in progress, and returns once five servers say that it is abandoned.
+    pub async fn abandon(&self, wish: &Endorsed<Abandonment>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        self.have_confirmed(Request::Abandon(wish.clone()), |response| {
+            matches!(response, Response::Abandoned)
+        })
+        .await
+    }
+
+    async fn have_confirmed(&self, request: Request, confirms: fn(&Response) -> bool) -> Result<(), Error> {
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| request.clone());
+        let mut confirmed = 0;
+        while confirmed < QUORUM {
             match poll.next().await? {
-                (_, Response::Closed) => closed += 1,
+                (_, response) if confirms(&response) => confirmed += 1,
                 (server, _) => poll.reject(server, Invalid::Mismatch.into()),
             }
         }

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use gridlock_charter::{Charter, EarlyClose, Endorsed, RunId, ScheduleMode, SecretKey, WITNESSES};
+use gridlock_charter::{
+    Abandonment, Charter, EarlyClose, Endorsed, RunId, ScheduleMode, SecretKey, WITNESSES,
+};
 use gridlock_clearing::Audit;
 use gridlock_firm::Client;
 use serde_json::{Value, json};
@@ -34,6 +36,8 @@ enum Command {
     ReplaceKey(roll::ReplaceKey),
     /// Propose to close the open run now.
     Close(Close),
+    /// Propose to give up the run in progress, for good. Its books stay for the next.
+    Abandon(Abandon),
     /// Sign a proposal. The signature that completes it also submits it.
     Sign(proposal::Sign),
     /// Make the auditor's key, and print its public half.
@@ -72,6 +76,15 @@ struct Close {
 }
 
 #[derive(clap::Args)]
+struct Abandon {
+    /// The run in progress.
+    #[arg(long, value_name = "N")]
+    run: u64,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
 struct AuditArgs {
     #[command(flatten)]
     charter: CharterFile,
@@ -97,6 +110,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             Command::Enrol(args) => roll::enrol(args).await,
             Command::ReplaceKey(args) => roll::replace_key(args).await,
             Command::Close(args) => close(args).await,
+            Command::Abandon(args) => abandon(args).await,
             Command::Sign(args) => proposal::sign(args).await,
             Command::AuditorKey { out } => founding::auditor_key(&out),
             Command::Audit(args) => audit(args).await,
@@ -118,6 +132,11 @@ async fn close(args: Close) -> anyhow::Result<Report> {
     };
     let mode = if args.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
     args.signing.begin(&charter, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
+}
+
+async fn abandon(Abandon { run, signing }: Abandon) -> anyhow::Result<Report> {
+    let wish = Endorsed::new(Abandonment { run: RunId(run) });
+    signing.begin(&signing.charter.load()?, Proposal::Abandon(wish)).await
 }
 
 /// The third highest that any server names, which two liars cannot raise.

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_charter::{
-    Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, ScheduleMode, SecretKey, VERSION,
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, ScheduleMode, SecretKey,
+    VERSION,
 };
 use gridlock_firm::Client;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,7 @@ pub struct Sign {
 pub enum Proposal {
     Enrol(Vec<Endorsed<Enrolment>>),
     Close(Endorsed<EarlyClose>),
+    Abandon(Endorsed<Abandonment>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +112,7 @@ impl Proposal {
         match self {
             Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
             Self::Close(wish) => wish.endorse(charter, key),
+            Self::Abandon(wish) => wish.endorse(charter, key),
         }
     }
 
@@ -123,12 +126,14 @@ impl Proposal {
                 .iter()
                 .try_fold(0, |most, batch| Ok(missing(batch.check(charter).map(drop))?.max(most))),
             Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+            Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
         }
     }
 
     async fn submit(&self, client: &Client) -> anyhow::Result<()> {
         let batches = match self {
             Self::Close(wish) => return Ok(client.close(wish).await?),
+            Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
             Self::Enrol(batches) => batches,
         };
         let enrol = async |batch: &Endorsed<Enrolment>| {
@@ -154,6 +159,9 @@ impl Proposal {
                 let how =
                     if mode == ScheduleMode::Fixed { "on the fixed schedule" } else { "until it is optimal" };
                 format!("Close run {run} now, and compute it {how}.")
+            }
+            Self::Abandon(wish) => {
+                format!("ABANDON run {} for good. It sets nothing off, and its books stay.", wish.message.run)
             }
             Self::Enrol(batches) => {
                 let members = batches.iter().flat_map(|batch| &batch.message.members);

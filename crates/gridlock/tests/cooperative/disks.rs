@@ -13,7 +13,7 @@ use gridlock_testbed::{Books, Crowd, Economy, Row, Watch};
 
 use crate::{Cooperative, PATIENCE};
 
-fn triangle() -> Economy {
+pub fn triangle() -> Economy {
     Economy::numbered(vec![Row::new(0, 1, 50), Row::new(1, 2, 60), Row::new(2, 0, 70)])
 }
 
@@ -31,13 +31,13 @@ impl Cooperative {
         assert!(Watch::start(&self.client).until(SERVERS, |it| it.health == Health::Serving, PATIENCE).await);
     }
 
-    async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
+    pub async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
         let members = crowd.members(self.client.charter()).unwrap();
         self.cluster.operators().enrol(&self.client, &members).await.unwrap();
         crowd.send(&self.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
     }
 
-    async fn clear(&self, run: RunId) {
+    pub async fn clear(&self, run: RunId) {
         self.cluster.operators().close(&self.client, run, ScheduleMode::Fixed).await.unwrap();
         self.until_published(run).await;
     }

@@ -1,5 +1,6 @@
 //! The whole service, as seven real processes. Economies are tiny, since a run's time is its round trips.
 
+mod abandoning;
 mod commands;
 mod cutoff;
 mod demo;

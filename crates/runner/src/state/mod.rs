@@ -159,6 +159,17 @@ impl RunState {
         Some(entry.run)
     }
 
+    /// Whether `run` is in progress, and its result not yet fixed. After that the seeds of the release pad
+    /// are on their way, and liars could show firms a result that was never published.
+    pub fn may_abandon(&self, run: RunId) -> bool {
+        self.active.as_ref().is_some_and(|it| it.run == run && !matches!(it.stage, Stage::Releasing(_)))
+    }
+
+    /// Gives up `run` if it may be, and says whether it was. Servers then erase its checkpoints.
+    pub fn abandon(&mut self, run: RunId) -> bool {
+        self.may_abandon(run) && self.active.take().is_some()
+    }
+
     /// Ends a published run's retention. Servers then erase its files.
     pub fn forget(&mut self, run: RunId) {
         self.published.remove(&run);

@@ -1,5 +1,7 @@
 //! One firm's page in the ledger: its key, its books, and which runs each of them is for.
 
+use std::collections::BTreeSet;
+
 use gridlock_book::{FirmTag, Shape};
 use gridlock_charter::{BookHeader, BookId, Member, QUORUM, RunId, ServerId};
 use gridlock_runner::Servers;
@@ -99,28 +101,45 @@ impl Firm {
     }
 
     /// The earlier runs whose setoffs `book` does not show, oldest first, with the book in each.
-    pub fn missed_by(&self, book: &Admitted) -> impl Iterator<Item = (RunId, &Admitted)> {
+    pub fn missed_by(
+        &self,
+        book: &Admitted,
+        abandoned: &BTreeSet<RunId>,
+    ) -> impl Iterator<Item = (RunId, &Admitted)> {
         let runs = RunId::after(book.summary.accounts_for).0..book.first_run.0;
         let earlier =
             self.books.iter().flat_map(|old| (old.first_run.0..=old.last_run.0).map(move |run| (run, old)));
-        earlier.filter(move |(run, _)| runs.contains(run)).map(|(run, old)| (RunId(run), old))
+        earlier
+            .filter(move |(run, _)| runs.contains(run) && !abandoned.contains(&RunId(*run)))
+            .map(|(run, old)| (RunId(run), old))
     }
 
     /// The slots that `book` would bring into the `open` run if it were admitted now.
-    pub(super) fn slots_of_new(&self, summary: Summary, open: RunId) -> u64 {
+    pub(super) fn slots_of_new(&self, summary: Summary, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
         let book = Admitted { summary, first_run: open, last_run: open };
         // To catch up, the circuit lays the whole book beside each of the old ones.
         let slots = summary.shape.slots();
-        let catch_up = self.missed_by(&book).map(|(_, old)| slots + old.summary.shape.slots());
+        let catch_up = self.missed_by(&book, abandoned).map(|(_, old)| slots + old.summary.shape.slots());
         slots.max(catch_up.sum()) as u64
     }
 
     /// The slots that it brings into the `open` run, those of missed runs included.
-    pub(super) fn slots_in(&self, open: RunId) -> u64 {
-        self.book_in(open).map_or(0, |book| match book.first_run == open {
-            true => self.slots_of_new(book.summary, open),
+    pub(super) fn slots_in(&self, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
+        let is_new = |book: &Admitted| (book.first_run.0..open.0).all(|run| abandoned.contains(&RunId(run)));
+        self.book_in(open).map_or(0, |book| match is_new(book) {
+            true => self.slots_of_new(book.summary, open, abandoned),
             false => book.summary.shape.slots() as u64,
         })
+    }
+
+    /// Lets its book in an abandoned run stand for one run more, unless its successor has that one.
+    pub(super) fn make_up_for(&mut self, abandoned: RunId) {
+        let Some(next) = self.book_in(abandoned).map(|book| book.last_run.next()) else { return };
+        if self.book_in(next).is_none()
+            && let Some(book) = self.books.iter_mut().find(|book| book.last_run.next() == next)
+        {
+            book.last_run = next;
+        }
     }
 
     /// The last run before `run` in which it had a book.

@@ -7,12 +7,12 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Admission, BookHeader, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Refusal, RunId,
-    ScheduleMode, ServerId,
+    Abandonment, Admission, BookHeader, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
+    Refusal, RunId, ScheduleMode, ServerId,
 };
 use gridlock_runner::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub enum Motion {
     Clock(i64),
     /// My part in the run in progress.
     Run(RunEntry),
+    /// Five operators have signed this.
+    Abandon(Endorsed<Abandonment>),
 }
 
 /// What an entry may have changed.
@@ -62,13 +64,24 @@ pub struct Ledger {
     slots_in_open: u64,
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, ScheduleMode>,
+    /// The runs that the operators gave up. They set nothing off, so no book has missed them.
+    abandoned: BTreeSet<RunId>,
     runs: RunState,
 }
 
 impl Default for Ledger {
     fn default() -> Self {
-        let (firms, calendar, closed, runs) = Default::default();
-        Self { firms, calendar, open: RunId::FIRST, books_in_open: 0, slots_in_open: 0, closed, runs }
+        let (firms, calendar, closed, abandoned, runs) = Default::default();
+        Self {
+            firms,
+            calendar,
+            open: RunId::FIRST,
+            books_in_open: 0,
+            slots_in_open: 0,
+            closed,
+            abandoned,
+            runs,
+        }
     }
 }
 
@@ -103,6 +116,16 @@ impl Ledger {
                 }
                 None => Changed::Runs,
             },
+            Motion::Abandon(request) => {
+                let run = request.message.run;
+                if request.verify(charter, QUORUM).is_ok() && self.runs.abandon(run) {
+                    self.abandoned.insert(run);
+                    self.firms.values_mut().for_each(|firm| firm.make_up_for(run));
+                    self.count_open_run();
+                    self.begin_next_run();
+                }
+                Changed::Runs
+            }
         }
     }
 
@@ -176,6 +199,11 @@ impl Ledger {
         self.runs.published().keys().next_back().copied()
     }
 
+    /// The runs that the operators gave up.
+    pub fn abandoned(&self) -> &BTreeSet<RunId> {
+        &self.abandoned
+    }
+
     /// The run in progress, and the published ones.
     pub fn runs(&self) -> &RunState {
         &self.runs
@@ -190,7 +218,8 @@ impl Ledger {
     /// fill it up to `max_slots`, first come, first served. As much again is kept for books within an
     /// equal share, so that a greedy few cannot shut out the rest.
     fn has_room(&self, max_slots: u64, firm: &Firm, book: Summary) -> bool {
-        let (old, new) = (firm.slots_in(self.open), firm.slots_of_new(book, self.open));
+        let old = firm.slots_in(self.open, &self.abandoned);
+        let new = firm.slots_of_new(book, self.open, &self.abandoned);
         let is_modest = new <= old.max(max_slots / self.firms.len() as u64);
         self.slots_in_open - old + new <= if is_modest { 2 * max_slots } else { max_slots }
     }
@@ -205,9 +234,9 @@ impl Ledger {
             return None;
         }
         self.books_in_open += u64::from(firm.book_in(self.open).is_none());
-        self.slots_in_open -= firm.slots_in(self.open);
+        self.slots_in_open -= firm.slots_in(self.open, &self.abandoned);
         firm.admit(book, self.open, charter.limits().book_expiry_runs);
-        self.slots_in_open += firm.slots_in(self.open);
+        self.slots_in_open += firm.slots_in(self.open, &self.abandoned);
         Some(book.firm)
     }
 
@@ -228,15 +257,19 @@ impl Ledger {
     fn close(&mut self, mode: ScheduleMode) {
         self.closed.insert(self.open, mode);
         self.open = self.open.next();
+        self.count_open_run();
+        self.begin_next_run();
+    }
+
+    fn count_open_run(&mut self) {
         self.books_in_open =
             self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
-        self.slots_in_open = self.firms.values().map(|firm| firm.slots_in(self.open)).sum();
-        self.begin_next_run();
+        self.slots_in_open = self.firms.values().map(|firm| firm.slots_in(self.open, &self.abandoned)).sum();
     }
 
     /// Each run starts from the statements of the one before, so they take turns.
     fn begin_next_run(&mut self) {
-        let next = RunId::after(self.published());
+        let next = RunId::after(self.published().max(self.abandoned.last().copied()));
         if next < self.open {
             self.runs.begin(next);
         }
@@ -248,7 +281,7 @@ impl Ledger {
             RunId(published.next().0.saturating_sub(charter.limits().statement_retention_runs.into()));
         let first_missed = self.firms.values().flat_map(|firm| {
             let waiting = firm.books.iter().filter(|book| book.first_run > published);
-            waiting.filter_map(|book| Some(firm.missed_by(book).next()?.0))
+            waiting.filter_map(|book| Some(firm.missed_by(book, &self.abandoned).next()?.0))
         });
         let oldest_kept = first_missed.fold(retained, RunId::min);
         let kept = self.closed.split_off(&oldest_kept);

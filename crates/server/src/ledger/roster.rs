@@ -17,12 +17,13 @@ impl Ledger {
         };
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
-            let (history, earlier) = if book.first_run < run {
-                (History::Standing, vec![RunId(run.0 - 1)])
-            } else {
-                let (earlier, missed) =
-                    firm.missed_by(book).map(|(run, old)| (run, old.summary.shape)).unzip();
-                (History::New { missed }, earlier)
+            let (history, earlier) = match self.published().filter(|&last| book.first_run <= last) {
+                Some(last) => (History::Standing, vec![last]),
+                None => {
+                    let missed = firm.missed_by(book, &self.abandoned);
+                    let (earlier, missed) = missed.map(|(run, old)| (run, old.summary.shape)).unzip();
+                    (History::New { missed }, earlier)
+                }
             };
             Some((
                 Participant { tag, shape: book.summary.shape, history },

@@ -83,6 +83,11 @@ impl Desk {
         firms.map(|(firm, sources)| (firm.history == History::Standing, runs(&sources.earlier))).collect()
     }
 
+    fn abandon(&mut self, run: u64) -> bool {
+        self.say(&ALL[..1], Motion::Abandon(fixtures::abandonment(&self.charter, RunId(run))));
+        self.ledger.abandoned().contains(&RunId(run))
+    }
+
     fn night(&mut self) -> Vec<(bool, Vec<u64>)> {
         self.close();
         self.publish()
@@ -189,6 +194,43 @@ fn a_stale_book_is_cleared_net_of_what_it_missed_which_is_kept_that_long() {
     assert_eq!(desk.publish(), [(false, vec![1, 2, 3])]);
     assert_eq!(desk.kept_runs(), [3, 4]);
     assert_eq!(desk.save(0, 3, 1), Err(Refusal::TooFarBehind { run: RunId(2) }));
+}
+
+#[test]
+fn an_abandoned_run_is_missed_by_no_book_and_uses_up_none_of_its_runs() {
+    let mut desk = Desk::new();
+    desk.save(0, 1, 0).unwrap();
+    desk.close();
+    desk.close();
+    assert!(!desk.abandon(2) && desk.abandon(1));
+    assert_eq!(desk.publish(), [(false, vec![])]);
+    desk.close();
+    assert!(desk.abandon(3));
+    assert_eq!(desk.night(), [(true, vec![2])]);
+    desk.close();
+    assert!(desk.abandon(5));
+    assert_eq!(desk.ledger.books_in_open_run(), 1);
+    assert_eq!(desk.save(0, 2, 2), Ok(Some(6)));
+    desk.close();
+    assert!(desk.abandon(6));
+    assert_eq!(desk.night(), [(false, vec![4])]);
+}
+
+#[test]
+fn it_takes_five_operators_to_abandon_a_run_and_a_result_that_is_not_yet_fixed() {
+    let mut desk = Desk::new();
+    assert!(!desk.abandon(1));
+    desk.close();
+    desk.say(
+        &ALL,
+        Motion::Abandon(fixtures::endorsed(&desk.charter, Abandonment { run: RunId(1) }, &ALL[..4])),
+    );
+    for vote in [Vote::Ready { nonce: [0; 32] }, Vote::Finish(fixtures::outcome(RunId(1), Digest([0; 32])))] {
+        desk.say(&ALL, Motion::Run(desk.ledger.runs().active().unwrap().entry(vote)));
+    }
+    assert!(!desk.abandon(1));
+    desk.publish();
+    assert!(!desk.abandon(1));
 }
 
 #[test]
