@@ -47,6 +47,10 @@ enum Command {
         /// The server's directory.
         #[arg(long)]
         dir: PathBuf,
+        /// Vote without waiting to be readmitted. Only for ONE server, when three have lost their disks:
+        /// read docs/replace-a-dead-disk.md first.
+        #[arg(long)]
+        vote_at_once: bool,
     },
 }
 
@@ -77,9 +81,12 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             }
             match gridlock_server::run(&ServerDir::new(dir))? {}
         }
-        Command::Recover { dir } => {
+        Command::Recover { dir, vote_at_once } => {
             let dir = ServerDir::new(dir);
             dir.recover()?;
+            if vote_at_once {
+                dir.waive_readmission()?;
+            }
             if json {
                 println!("{}", json!({ "data": dir.data_path() }));
             } else {

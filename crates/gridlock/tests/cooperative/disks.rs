@@ -142,6 +142,28 @@ async fn a_snapshot_from_mid_life_is_noticed_and_any_part_of_one_is_mended() {
     fetch.await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn after_three_disks_are_lost_at_once_the_guide_brings_all_back() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy, lost) = (&cooperative.cluster, triangle(), &ServerId::ALL[..3]);
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    // A server that has started anew serves only with every book on its disk.
+    cluster.kill(&ServerId::ALL);
+    cooperative.restart_the_dead().await;
+
+    cluster.kill(lost);
+    lost.iter().for_each(|&server| cluster.wipe(server).unwrap());
+    crate::gridlock(&cluster.server_dir(lost[0]), "server recover --dir . --vote-at-once");
+    cooperative.restart_the_dead().await;
+    cooperative.clear(RunId::FIRST).await;
+    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+        assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
+    });
+    fetch.await.unwrap();
+}
+
 /// A limit on the size of files makes writes fail as they do on a full disk.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use gridlock_charter::{QUORUM, SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,9 @@ use super::{Finality, Log, Query, Standing, simplex};
 use crate::halt::Halted;
 use crate::peers;
 use crate::platform::Runtime;
+use crate::store::{Batch, Store, StoreError};
 
+const WAIVER_KEY: &[u8] = b"waiver";
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_EVERY_WHILE_STARTING: Duration = Duration::from_millis(100);
@@ -38,6 +41,8 @@ const JOURNAL_GRACE: Duration = Duration::from_secs(2);
 /// Lets the library's tasks end and close their files before new ones start.
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
+type Reports = [Option<Report>; SERVERS];
+
 /// A peer's answer to [`Query::Report`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
@@ -47,6 +52,12 @@ pub struct Report {
     pub your_stamp: Option<SignedStamp>,
     /// The snapshots that it can serve.
     pub snapshots: Vec<Manifest>,
+}
+
+/// Lets the server of this empty `store` vote at its next start, although it has forgotten its votes. That
+/// makes it one of the two faulty servers, and is for when three disks are lost and nobody can be readmitted.
+pub fn waive_readmission(store: &dyn Store) -> BoxFuture<'static, Result<(), StoreError>> {
+    store.write(Batch::put(WAIVER_KEY, Bytes::new()))
 }
 
 impl Log {
@@ -84,6 +95,9 @@ impl Log {
                 self.standing.update(|standing| *standing = Standing::Voting);
                 record
             }
+            None if self.store.get(WAIVER_KEY).is_ok_and(|waiver| waiver.is_some()) => {
+                self.use_waiver().await
+            }
             None => self.recover(&runtime).await,
         };
         tokio::select! {
@@ -99,9 +113,13 @@ impl Log {
         self.halt.because(Halted::RolledBack);
     }
 
-    fn shows_beyond(&self, reports: &[Option<Report>; SERVERS], known: Stamp) -> bool {
-        let mut shown = reports.iter().flatten().filter_map(|report| report.your_stamp.as_ref());
-        shown.any(|signed| self.is_ours_and_beyond(signed, known))
+    fn shows_beyond(&self, reports: &Reports, known: Stamp) -> bool {
+        self.stamps_beyond(reports, known).next().is_some()
+    }
+
+    fn stamps_beyond(&self, reports: &Reports, known: Stamp) -> impl Iterator<Item = Stamp> {
+        let shown = reports.iter().flatten().filter_map(|report| report.your_stamp);
+        shown.filter(move |signed| self.is_ours_and_beyond(signed, known)).map(|signed| signed.stamp)
     }
 
     /// Sits out until all views that this server can have voted in are over, and begins a new record.
@@ -115,6 +133,17 @@ impl Log {
         record.stamp.recovered_in_view = self.position.read().tip.view;
         self.final_through(record.stamp.recovered_in_view).await;
         record.floor = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
+        record
+    }
+
+    /// Begins a new record beyond all that the peers know, once.
+    async fn use_waiver(&self) -> Record {
+        tracing::warn!("voting without a record, on the operator's word");
+        self.halt.unless(self.store.write(Batch::remove([WAIVER_KEY.into()])).await).await;
+        self.standing.update(|standing| *standing = Standing::Voting);
+        let mut record = Record::default();
+        let newest = self.stamps_beyond(&self.reports.read(), record.stamp).max();
+        record.stamp = newest.unwrap_or_default().next();
         record
     }
 

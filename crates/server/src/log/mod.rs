@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(test)]
 pub use self::amnesia::Report;
+pub use self::amnesia::waive_readmission;
 pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::BlockId;
 pub use self::entry::MAX_PAYLOAD_BYTES;

@@ -113,6 +113,14 @@ impl ServerDir {
             .try_for_each(|part| self.set_aside(part))
     }
 
+    /// After [`Self::recover`], lets the server vote at its next start without waiting to be readmitted.
+    /// This is for one server only, when three have lost their disks.
+    pub fn waive_readmission(&self) -> Result<(), ServerError> {
+        let _lock = self.lock()?;
+        let store = FjallStore::open(&self.data(Data::Log))?;
+        Ok(futures::executor::block_on(log::waive_readmission(&store))?)
+    }
+
     /// The server's secret key.
     pub fn key(&self) -> Result<SecretKey, ServerError> {
         SecretKey::load(&self.key_path()).map_err(|source| ServerError::Key { path: self.key_path(), source })

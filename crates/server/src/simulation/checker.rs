@@ -42,6 +42,11 @@ impl Checker {
         assert!(!both, "server {server} voted both to skip and to finalise view {view}");
     }
 
+    /// Forgets how `server` has voted so far, as it has.
+    pub fn excuse_votes_of(&self, server: ServerId) {
+        self.0.lock().votes.retain(|(voter, ..), _| *voter != server);
+    }
+
     /// Liars may. It is counted, since liars who never get to lie would test nothing.
     pub fn saw_liars_vote(&self, server: ServerId, view: u64, vote: Bytes) {
         let mut record = self.0.lock();

@@ -9,9 +9,10 @@ use gridlock_charter::{
     Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
 };
 
+use super::disk::Mounted;
 use super::world::{Image, Part, World};
 use super::{clients, settle, simulate, storm, until, within_limit};
-use crate::fixtures;
+use crate::{fixtures, log};
 
 /// The seeds whose storms fail.
 fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
@@ -181,6 +182,31 @@ fn five_servers_come_back_from_a_power_cut_without_the_other_two() {
             five.iter().for_each(|&server| world.start(server));
             serving(world, five).await;
         }
+    });
+}
+
+#[test]
+fn three_lost_disks_stop_the_log_until_one_operator_waives_readmission() {
+    simulate(13, 0, async |world| {
+        let (lost, kept) = ServerId::ALL.split_at(3);
+        start_with_books(world).await;
+        until(world, "the repairs", || world.honest().all(|it| world.disks(it)[1].lock().records.len() == 6))
+            .await;
+        lost.iter().for_each(|&server| world.crash(server));
+        world.dice.pause(1_000..1_100).await;
+        let height = || world.api(kept[0]).unwrap().status().log_height;
+        for &server in lost {
+            world.restore(server, Image::default()).await;
+            world.start(server);
+        }
+        let stalled_at = height();
+        world.dice.pause(20_000..21_000).await;
+        assert_eq!(height(), stalled_at);
+
+        world.crash(lost[0]);
+        world.checker.excuse_votes_of(lost[0]);
+        log::waive_readmission(&*Mounted::new(&world.disks(lost[0])[0], &world.dice.0)).await.unwrap();
+        settle(world).await;
     });
 }
 
