@@ -154,6 +154,11 @@ impl Bits {
         }
     }
 
+    /// The XOR of some vectors. If they are products that nothing else uses, it is one gate.
+    pub fn parity_of(span: &Span, vectors: impl IntoIterator<Item = Self>) -> Self {
+        vectors.into_iter().fold(Self::constant(span, false), |parity, bits| parity ^ bits)
+    }
+
     /// Where two tables differ in any column.
     pub fn differ(left: &[Self], right: &[Self]) -> Self {
         assert_eq!(left.len(), right.len());

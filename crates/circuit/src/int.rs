@@ -163,6 +163,12 @@ impl Int {
         (self - other).is_negative()
     }
 
+    /// [`Int::is_below`] in a logarithmic number of layers, for about three times the gates.
+    pub fn shallow_is_below(&self, other: &Self) -> Bits {
+        let complement = Self::from_fn(!self.max..=!self.min, |i| !self.bit(i));
+        !other.shallow_add(&complement).is_negative()
+    }
+
     /// The smaller of the two.
     pub fn min(&self, other: &Self) -> Self {
         Self::choose(&self.is_below(other), self, other)

@@ -18,6 +18,7 @@
 
 mod backend;
 mod bits;
+mod blocks;
 mod clear;
 mod column;
 mod compaction;
@@ -35,6 +36,7 @@ mod tally;
 
 pub use backend::{Abort, Backend, Lane, Product, RouteId};
 pub use bits::Bits;
+pub use blocks::{Blocks, Marks};
 pub use clear::Clear;
 pub use column::Column;
 pub use compaction::Compaction;

@@ -93,6 +93,11 @@ impl Segments {
         select(&self.lengths, |len| len, keep)
     }
 
+    /// The segments that have more than `len` positions.
+    pub(crate) fn longer_than(&self, len: usize) -> Selection {
+        select(&self.lengths, |_| 1, |_, own| own > len)
+    }
+
     /// Moves bits by `distance` places within their segments.
     pub fn shift(&self, distance: usize) -> Shift {
         Shift { early: self.select(|i, len| i + distance < len), late: self.select(|i, _| i >= distance) }

@@ -35,6 +35,19 @@ impl Int {
         })
     }
 
+    /// For a number that is not negative, vector `k` is `condition` where it is `k`, and zero elsewhere.
+    pub fn one_hot(&self, condition: &Bits) -> Vec<Bits> {
+        let most = *self.range().end() as usize;
+        let refine = |cases: Vec<Bits>, (i, bit): (usize, &Bits)| {
+            let halves = cases.into_iter().enumerate().flat_map(|(prefix, case)| {
+                let high = ((2 * prefix + 1) << i <= most).then(|| &case & bit);
+                [Some(high.as_ref().map_or(case.clone(), |high| &case ^ high)), high]
+            });
+            halves.flatten().collect()
+        };
+        self.bits().iter().enumerate().rfold(vec![condition.clone()], refine)
+    }
+
     /// The number of bits in a number that is not negative.
     pub fn bit_length(&self) -> Self {
         Self::reading(self.shallow_thermometer().bits())

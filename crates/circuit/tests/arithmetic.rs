@@ -1,6 +1,6 @@
 //! Every operation against its plain meaning, on any number of lanes.
 
-use gridlock_circuit::{Bits, Clear, Compaction, Int, Machine, Segments, Span};
+use gridlock_circuit::{Bits, Blocks, Clear, Compaction, Int, Machine, Segments, Span};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -138,4 +138,40 @@ fn a_sum_of_products_is_one_gate() {
     let sum = !((x.bit(0) & x.bit(1)) ^ x.bit(6)) ^ (x.bit(2) & x.bit(3)) ^ (x.bit(4) & x.bit(7));
     assert_eq!(machine.open(&sum).unwrap(), [false]);
     assert_eq!((machine.tally().gates, machine.tally().products), (1, 3));
+}
+
+proptest! {
+    #[test]
+    fn blocks(firms in vec(vec(-9..=9i64, 1..70), 1..6), size in 1..9usize) {
+        let mut backend = Clear::new(1);
+        let machine = &mut Machine::new(&mut backend).unwrap();
+        let segments = Segments::new(vec![firms.iter().map(Vec::len).collect()]);
+        let (blocks, x) = (Blocks::new(&segments, size), secret(machine, segments.inner(), 9, &firms.concat()));
+        let (split, eight) = (blocks.split(&x), Int::constant(x.span(), 8));
+        let marks = blocks.first_in_each(&!x.shallow_is_below(&eight));
+        let marks = marks.when(&blocks.first_block(&marks.blocks()));
+
+        let (mut firsts, mut rest) = (Vec::new(), firms.clone());
+        for firm in &mut rest {
+            firsts.push(firm.iter_mut().find(|x| **x >= 8).map_or(0, std::mem::take));
+        }
+        let picked = marks.pick(&split);
+        let left = blocks.join(&marks.flip(&split, &picked));
+        for (values, expected) in [(blocks.by_segment().xor(&picked), firsts), (left, rest.concat())] {
+            assert_eq!(reveal(machine, &values), expected);
+        }
+    }
+
+    #[test]
+    fn one_hot(values in vec(0..=18i64, 1..40)) {
+        let mut backend = Clear::new(1);
+        let machine = &mut Machine::new(&mut backend).unwrap();
+        let x = secret(machine, &Span::even(1, values.len()), 18, &values);
+        let cases = x.one_hot(&!x.bit(1));
+        assert_eq!(cases.len(), 19);
+        for (case, bits) in (0..).zip(&cases) {
+            let expected = values.iter().map(|&value| value == case && value & 2 == 0);
+            assert_eq!(machine.open(bits).unwrap(), Vec::from_iter(expected));
+        }
+    }
 }

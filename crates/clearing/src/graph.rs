@@ -1,13 +1,17 @@
 //! The hidden graph: a firm is a public segment of accounts, and only an account's mate is secret.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Route, Segments, Span};
+use gridlock_circuit::{Abort, Bits, Blocks, Int, Machine, Route, Segments, Span};
 
 use crate::layout::{Layout, Sides, opposite};
+
+/// The accounts in a block.
+const BLOCK: usize = 8;
 
 pub struct Graph {
     pub firms: Span,
     accounts: Sides<Segments>,
+    blocks: Sides<Blocks>,
     capacity: Sides<Int>,
     to_mates: Sides<Route>,
     /// Each account's [`codes`].
@@ -24,9 +28,11 @@ impl Graph {
         let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
         let to_mates = Sides([route(Payable)?, route(Receivable)?]);
         let codes = Sides::from_fn(|side| codes(capacity[side].span(), side as u64));
+        let accounts = Sides::from_fn(|side| layout.accounts(side));
         Ok(Self {
             firms: layout.firms.clone(),
-            accounts: Sides::from_fn(|side| layout.accounts(side)),
+            blocks: Sides::from_fn(|side| Blocks::new(&accounts[side], BLOCK)),
+            accounts,
             capacity,
             to_mates,
             codes,
@@ -38,6 +44,11 @@ impl Graph {
         &self.accounts[side]
     }
 
+    /// The same, in short blocks.
+    pub fn blocks(&self, side: Side) -> &Blocks {
+        &self.blocks[side]
+    }
+
     /// Each account's confirmed sum, which is the same at its mate.
     pub fn capacity(&self, side: Side) -> &Int {
         &self.capacity[side]
@@ -46,11 +57,6 @@ impl Graph {
     /// The most accounts that a firm has on one side.
     pub fn most_accounts(&self) -> usize {
         self.accounts[Payable].longest().max(self.accounts[Receivable].longest())
-    }
-
-    /// The bits, sign included, of a firm's imbalance when its flows have `width` bits.
-    pub fn sum_bits(&self, width: usize) -> usize {
-        width + self.most_accounts().next_power_of_two().ilog2() as usize + 1
     }
 
     /// Sends a table from each side to the other, and returns what arrives on each.
@@ -115,12 +121,9 @@ impl Graph {
         )
     }
 
-    /// Keeps only each firm's first set bit, payables first. Also returns [`Graph::any`].
-    pub fn first(&self, bits: impl Fn(Side) -> Bits) -> (Sides<Bits>, Bits) {
-        let (payables, found) =
-            self.accounts[Payable].first(&Bits::constant(&self.firms, false), &bits(Payable));
-        let (receivables, found_later) = self.accounts[Receivable].first(&found, &bits(Receivable));
-        (Sides([payables, receivables]), found | found_later)
+    /// Each firm's number from whichever side has one that is not zero. This is free.
+    pub fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
+        firms(Payable).merge(&firms(Receivable))
     }
 
     /// What each firm's payables carry beyond its receivables.

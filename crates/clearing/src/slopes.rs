@@ -9,6 +9,7 @@ use gridlock_circuit::{Abort, Bits, Int, Machine};
 
 use crate::graph::Graph;
 use crate::layout::Sides;
+use crate::vault::Vault;
 
 /// Which kind of imbalance goes looking for the other kind.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,4 +83,24 @@ impl<'a> Slopes<'a> {
         }
         Ok(arrived)
     }
+
+    pub fn load(vault: &mut Vault, graph: &'a Graph) -> Self {
+        let mut get = |name, side| vault.get(name, graph.accounts(side).inner());
+        let has_room = Sides::from_fn(|side| get(HAS_ROOM[side], side).bit(0));
+        Self { graph, has_room, slack: Sides::from_fn(|side| get(SLACK[side], side)) }
+    }
+
+    pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
+        let has_room = Sides::from_fn(|side| Int::from(&self.has_room[side]));
+        let parts =
+            Side::BOTH.map(|side| [(HAS_ROOM[side], &has_room[side]), (SLACK[side], &self.slack[side])]);
+        vault.put(machine, parts.as_flattened())
+    }
+
+    pub fn retire(vault: &mut Vault) {
+        HAS_ROOM.0.into_iter().chain(SLACK.0).for_each(|name| vault.remove(name));
+    }
 }
+
+const HAS_ROOM: Sides<&str> = Sides(["slopes: payables with room", "slopes: receivables with room"]);
+const SLACK: Sides<&str> = Sides(["slopes: payables' slacks", "slopes: receivables' slacks"]);

@@ -49,7 +49,7 @@ pub enum Stage {
     Survey,
     Descend { pass: usize },
     Round,
-    Settle { phase: usize },
+    Settle { phase: usize, part: usize },
     Fallback,
     Certify { blocks: u32 },
     Refine { blocks: u32, phase: usize },
@@ -88,7 +88,7 @@ impl Stage {
             Self::CutChains | Self::Tighten | Self::Survey => 0.2,
             Self::Descend { pass } => between(0.22, 0.6, *pass as f64 / schedule.passes() as f64),
             Self::Round => 0.6,
-            Self::Settle { phase } => {
+            Self::Settle { phase, .. } => {
                 between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases))
             }
             Self::Fallback => 0.93,
@@ -130,7 +130,7 @@ impl Step<'_, '_> {
             Stage::Survey => self.survey(graph),
             Stage::Descend { pass } => self.descend(graph, pass),
             Stage::Round => self.round(graph),
-            Stage::Settle { phase } => self.settle(graph, phase),
+            Stage::Settle { phase, part } => self.settle(graph, phase, part),
             Stage::Fallback => self.fallback(graph),
             Stage::Certify { blocks } => self.certify(graph, blocks),
             Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
@@ -232,30 +232,24 @@ impl Step<'_, '_> {
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let descent = Descent::load(self.machine, self.vault, graph);
         let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        Settlement::start(
-            self.machine,
-            self.vault,
-            graph,
-            &mainland,
-            &descent,
-            self.schedule.settlement_bits,
-        )?
-        .store(self.machine, self.vault)?;
+        Settlement::new(self.machine, self.vault, graph).start(&descent, &mainland)?;
         Descent::retire(self.vault);
-        Ok(Stage::Settle { phase: 0 })
+        Ok(Stage::Settle { phase: 0, part: 0 })
     }
 
-    fn settle(&mut self, graph: &Graph, phase: usize) -> Result<Stage, Abort> {
-        let (mut settlement, phases) = (Settlement::load(self.vault, graph), &self.schedule.phases);
-        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        settlement.phase(self.machine, graph, &mainland, &phases[phase], Direction::of_phase(phase))?;
-        settlement.store(self.machine, self.vault)?;
-        Ok(if phase + 1 < phases.len() { Stage::Settle { phase: phase + 1 } } else { Stage::Fallback })
+    fn settle(&mut self, graph: &Graph, phase: usize, part: usize) -> Result<Stage, Abort> {
+        let (mainland, phases) = (self.vault.get(MAINLAND, &graph.firms).bit(0), &self.schedule.phases);
+        let mut settlement = Settlement::new(self.machine, self.vault, graph);
+        Ok(match settlement.advance(&phases[phase], Direction::of_phase(phase), part, &mainland)? {
+            Some(part) => Stage::Settle { phase, part },
+            None if phase + 1 < phases.len() => Stage::Settle { phase: phase + 1, part: 0 },
+            None => Stage::Fallback,
+        })
     }
 
     /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
     fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let flow = Settlement::load(self.vault, graph).finish(self.machine, self.vault);
+        let flow = Settlement::new(self.machine, self.vault, graph).finish();
         let (best, fell_back) =
             islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
         let bulk = self.vault.take(BULK, flow.span());

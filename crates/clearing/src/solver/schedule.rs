@@ -34,8 +34,7 @@ pub struct Schedule {
     pub longest_chain: usize,
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
-    /// The width of the settlement's window.
-    pub settlement_bits: usize,
+    /// An even number of them.
     pub phases: Vec<Phase>,
     pub flood_passes: usize,
     pub certificate_passes: usize,
@@ -50,8 +49,8 @@ const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
 /// Runs of like phases: how many, their weight, first labels and rounds.
 type Phases = &'static [[usize; 4]];
 const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
-const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [2, 0, 24, 12]];
-const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [4, 0, 32, 14]];
+const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
+const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [6, 0, 32, 14]];
 /// Ordinary economies balance within 70 rounds. The rest is for long, thin ones, like a ring of towns.
 const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
 
@@ -66,11 +65,11 @@ impl Schedule {
     }
 
     pub fn for_firms(firms: usize) -> Self {
-        let (passes, first_to_lean, settlement_bits, phases) = match firms {
-            0..=16 => (26, 6, 20, TINY),
-            17..=512 => (16, 6, 20, SMALL),
-            513..=8192 => (22, 6, 20, MEDIUM),
-            _ => (26, 8, 19, FULL),
+        let (passes, first_to_lean, phases) = match firms {
+            0..=16 => (26, 6, TINY),
+            17..=512 => (16, 6, SMALL),
+            513..=8192 => (22, 6, MEDIUM),
+            _ => (26, 8, FULL),
         };
         let epoch = |(j, step_bits): (usize, usize)| Epoch {
             height: 6 - 2 * j as i128,
@@ -87,7 +86,6 @@ impl Schedule {
             longest_chain: firms.min(32),
             tightenings: 4,
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
-            settlement_bits,
             phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),

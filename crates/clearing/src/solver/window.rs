@@ -26,11 +26,6 @@ impl Window {
         Self { position: position.within(range), top }
     }
 
-    /// The width that it was opened with.
-    pub fn width(&self) -> usize {
-        self.top.bits().len() - 1
-    }
-
     /// Moves by `request + carry`, as far as there is room. Returns where it is now at the top.
     pub fn nudge(&mut self, request: &Int, carry: &Bits) -> Bits {
         let wanted = self.position.add_with_carry(request, carry);

@@ -1,0 +1,132 @@
+//! One round: each firm with an excess moves it along its first downhill arc.
+//!
+//! Few arcs carry anything in a round, so the arcs handle single bits, and the firms do the sums.
+//!
+//! 1. A firm *offers* along one arc. Of the offers to a block of its arcs, a firm *accepts* the first.
+//! 2. Meanwhile it reads that arc's room, and works out the amount.
+//! 3. It sends the amount along all its arcs, which takes no gates. Only an accepted one is read.
+//!
+//! What an arc carries gives its mate no room until the next phase.
+
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Machine, Marks};
+
+use super::AMOUNT_BITS;
+use crate::graph::Graph;
+use crate::layout::Sides;
+use crate::slopes::Slopes;
+
+/// How often in a round the firms that have nowhere to push are lifted.
+pub const LIFTS: usize = 2;
+
+pub struct Pusher<'a> {
+    graph: &'a Graph,
+    slopes: Slopes<'a>,
+    rooms: Rooms<'a>,
+    excess: Int,
+}
+
+impl<'a> Pusher<'a> {
+    pub fn new(graph: &'a Graph, slopes: Slopes<'a>, rooms: &Sides<Int>, excess: Int) -> Self {
+        Self { graph, slopes, rooms: Rooms::new(graph, rooms), excess }
+    }
+
+    pub fn round(&mut self, machine: &mut Machine) -> Result<(), Abort> {
+        let (graph, excess) = (self.graph, &self.excess);
+        let (chosen, can_drain) = first_downhill(graph, &self.slopes, &excess.is_positive());
+        let room = self.rooms.read(&chosen);
+        let offers = Sides::from_fn(|side| vec![graph.blocks(side).marked(&chosen[side])]);
+        let offers = self.slopes.lift_carrying(machine, &!(excess.is_negative() | can_drain), offers)?;
+        let accepted = Sides::from_fn(|side| graph.blocks(side).first_in_each(&offers[side][0]));
+
+        // A firm that made no offer gets some amount too, which nobody reads.
+        let fits = excess.shallow_is_below(&room);
+        let amount = Int::choose(&fits, excess, &room).within(room.range()).saturate(AMOUNT_BITS);
+        let fills = !fits & !(&room >> AMOUNT_BITS).is_nonzero();
+
+        let stuck = !graph.likely_any(&excess.is_negative(), |side| self.slopes.downhill(side));
+        let replies = Sides::from_fn(|side| {
+            let acceptance = graph.blocks(side).marked(&accepted[side]);
+            [&[acceptance], graph.accounts(side).spread(&amount).bits()].concat()
+        });
+        let replies = self.slopes.lift_carrying(machine, &stuck, replies)?;
+
+        let used = Sides::from_fn(|side| replies[side][0].clone());
+        let [payables, receivables] = Side::BOTH.map(|side| {
+            let blocks = graph.blocks(side);
+            blocks.by_segment().sum(&accepted[side].pick(&blocks.split(&Int::unsigned(&replies[side][1..]))))
+        });
+        let was_accepted = graph.lone(|side| graph.accounts(side).xor(&Int::from(&used[side]))).bit(0);
+        self.excess = (excess - amount.when(&was_accepted) + payables + receivables).within(excess.range());
+        for side in Side::BOTH {
+            let filled = &used[side] & graph.accounts(side).spread_bits(&fills);
+            self.slopes.has_room[side] = &self.slopes.has_room[side] ^ filled;
+        }
+        self.rooms.write(&used, &room, &(&room - amount).within(room.range()));
+        Ok(())
+    }
+
+    /// The slopes, the rooms that are left, and the excesses.
+    pub fn finish(self) -> (Slopes<'a>, Sides<Int>, Int) {
+        (self.slopes, self.rooms.finish(), self.excess)
+    }
+}
+
+/// Marks the first downhill arc of each of some firms, payables first. Also says which firms have one.
+fn first_downhill(graph: &Graph, slopes: &Slopes, firms: &Bits) -> (Sides<Marks>, Bits) {
+    let marks = Sides::from_fn(|side| graph.blocks(side).first_in_each(&slopes.downhill(side)));
+    let block = Sides::from_fn(|side| graph.blocks(side).first_block(&marks[side].blocks()));
+    let found = Sides::from_fn(|side| graph.blocks(side).by_segment().xor(&Int::from(&block[side])).bit(0));
+    let wanted = Sides([firms.clone(), firms & !&found[Payable]]);
+    let chosen = Sides::from_fn(|side| {
+        marks[side].when(&(&block[side] & graph.blocks(side).by_segment().spread_bits(&wanted[side])))
+    });
+    (chosen, &found[Payable] | &found[Receivable])
+}
+
+/// The arcs' rooms, of which each firm reads one and writes one in a round.
+///
+/// A write costs a gate for every bit of every arc, but any number of them together cost the same.
+/// So they wait until the end, and a read looks through those that are waiting.
+struct Rooms<'a> {
+    graph: &'a Graph,
+    /// By place in the block.
+    at_first: Sides<Vec<Int>>,
+    /// Which arc each firm wrote, and the bits that it flipped.
+    writes: Vec<(Sides<Marks>, Int)>,
+}
+
+impl<'a> Rooms<'a> {
+    fn new(graph: &'a Graph, rooms: &Sides<Int>) -> Self {
+        Self {
+            graph,
+            at_first: Sides::from_fn(|side| graph.blocks(side).split(&rooms[side])),
+            writes: Vec::new(),
+        }
+    }
+
+    fn read(&self, arcs: &Sides<Marks>) -> Int {
+        let pick = |values: &Sides<Vec<Int>>| {
+            self.graph.lone(|side| self.graph.blocks(side).by_segment().xor(&arcs[side].pick(&values[side])))
+        };
+        self.writes.iter().fold(pick(&self.at_first), |room, (written, flips)| {
+            let is_same_arc = pick(&Sides::from_fn(|side| written[side].places())).bit(0);
+            room.merge(&flips.when(&is_same_arc))
+        })
+    }
+
+    fn write(&mut self, arcs: &Sides<Bits>, old: &Int, new: &Int) {
+        let arcs = Sides::from_fn(|side| Marks::new(self.graph.blocks(side), &arcs[side]));
+        self.writes.push((arcs, old.merge(new)));
+    }
+
+    fn finish(self) -> Sides<Int> {
+        Sides::from_fn(|side| {
+            let blocks = self.graph.blocks(side);
+            let write = |rooms: Vec<Int>, (arcs, flips): &(Sides<Marks>, Int)| {
+                arcs[side].flip(&rooms, &blocks.by_segment().spread(flips))
+            };
+            blocks.join(&self.writes.iter().fold(self.at_first[side].clone(), write))
+        })
+    }
+}
