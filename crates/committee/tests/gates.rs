@@ -3,16 +3,24 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
 use gridlock_committee::testing::{Fate, Harness, Message, Secret};
-use gridlock_committee::{Committee, Fault, Member, PLANES, Step, Tuning};
+use gridlock_committee::{Committee, Fault, MAX_UNREAD_BYTES, Member, PLANES, Step, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 
 /// Small enough that short tests go through kings, chunks and many batches.
 fn small(lanes: usize) -> Harness {
     let mut harness = Harness::new(lanes);
-    harness.tuning = Tuning { batch_words: 1024, direct_words: 16, chunk_words: 100, ..harness.tuning };
+    harness.tuning = Tuning {
+        batch_words: 1024,
+        one_trip_words: 16,
+        direct_words: 16,
+        term_layers: 3,
+        chunk_words: 100,
+        ..harness.tuning
+    };
     harness
 }
 
@@ -142,6 +150,22 @@ fn a_very_wide_layer_stays_within_what_a_transport_must_buffer() {
     assert!(all_zero && opened == and(&bits(1, len), &bits(2, len)));
 }
 
+/// Outsiders wait for no layer. Only the checker holds them back, and that must be soon enough.
+#[test]
+fn outsiders_stay_within_what_a_transport_must_buffer() {
+    let (mut harness, slow) = (Harness::new(1), Harness::new(1).committee.members()[2]);
+    harness.tuning.term_layers = usize::MAX;
+    let zeros = Column::zeros(PLANES, 64 * harness.tuning.one_trip_words);
+    let layers = MAX_UNREAD_BYTES / (8 * zeros.plane_words()) + 2;
+    harness.run_honestly(|me, member| {
+        if me == slow {
+            thread::sleep(Duration::from_secs(1));
+        }
+        (0..layers).try_for_each(|_| member.lanes()[0].and(&[(&zeros, &zeros)]).map(drop))?;
+        member.open(&Column::zeros(PLANES, 1))
+    });
+}
+
 #[test]
 fn the_committee_can_change_at_every_checkpoint() {
     for len in [77, 5003] {
@@ -245,7 +269,8 @@ fn steps_and_lengths_do_not_depend_on_the_secrets() {
 
 #[test]
 fn a_verified_gate_costs_each_server_under_one_and_a_quarter_bits() {
-    let ((harness, log), words, layers) = (recorded(Harness::new(20)), 1 << 15, 40);
+    let ((mut harness, log), words, layers) = (recorded(Harness::new(20)), 1 << 15, 40);
+    harness.tuning.term_layers = layers / Committee::SIZE;
     harness.run_honestly(|_, member| {
         scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 64 * words)), layers)?;
         member.open(&Column::zeros(PLANES, 1))

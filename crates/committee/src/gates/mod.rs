@@ -22,7 +22,7 @@ use self::batch::Batch;
 use self::checker::Checker;
 use self::claim::BlindClaim;
 use self::tray::{Gates, Tray};
-use crate::party::{Audience, Party};
+use crate::party::{Audience, Party, Rota};
 use crate::seating::planes;
 use crate::{Fault, PLANES, Step, Tuning};
 
@@ -31,6 +31,7 @@ const WINDOW_WORDS: usize = 1 << 19;
 
 pub(crate) struct Lane {
     party: Party,
+    rota: Rota,
     checker: Checker,
     batch: Batch,
     /// What does not yet fill a tile of the batch, by the number of products in a gate.
@@ -73,19 +74,21 @@ impl gridlock_circuit::Lane for Lane {
         for window in windows(gates) {
             self.evaluate(gates, &window, &mut sums)?;
         }
+        self.rota.end_layer();
         let column = |(gate, words): (&&[Product], _)| Column::from_words(PLANES, gate[0].0.len(), words);
         Ok(gates.iter().zip(sums).map(column).collect())
     }
 }
 
 impl Lane {
-    pub fn new(party: Party, checking: Party, tuning: Tuning) -> Self {
+    pub fn new(number: usize, party: Party, checking: Party, tuning: Tuning) -> Self {
         let batch = || Batch::new(tuning.batch_words, party.seating().product_form());
         Self {
             checker: Checker::spawn(checking, batch()),
             batch: batch(),
             trays: BTreeMap::new(),
             party,
+            rota: Rota::new(number, tuning.term_layers),
             scratch: Default::default(),
         }
     }
@@ -112,7 +115,7 @@ impl Lane {
         }
         self.party.reshare_into(
             Step::And,
-            Audience::Trio,
+            Audience::Trio(self.rota.circle()),
             xor_share,
             shares.each_mut().map(|plane| &mut **plane),
         )?;

@@ -70,7 +70,7 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
         harness
     });
     // So that wide layers and openings, which go through kings, are seen as well.
-    second.tuning.direct_words = 128;
+    (second.tuning.one_trip_words, second.tuning.direct_words) = (128, 128);
 
     let books = world.deposit("books", &Column::from_bytes(&input));
     let shuffled = world.attempt(&first, |seat| {
@@ -114,10 +114,11 @@ fn before_the_last_step(world: &mut World, job: &Job, input: &[u8]) -> Checkpoin
     }
 }
 
-/// Squares a column of zeros or of ones, once through each king, and seals the products.
+/// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.
 pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
     let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
     (harness.committee, harness.tuning.workers, harness.tuning.batch_words) = (committee, 1, 512);
+    harness.tuning.term_layers = 1;
     let input = world.deposit("input", &(0..1024).map(|_| ones).collect());
     world.attempt(&harness, |seat| {
         let input = seat.unseal(&input);

@@ -4,21 +4,20 @@
 //! with the same lengths. It has a channel, keystreams and a transcript of its own, so parties
 //! never wait for each other and never use the same mask.
 
-use std::ops::Range;
+mod rota;
+mod sum;
 
 use gridlock_circuit::Column;
-use gridlock_kernels::planes::xor;
 use gridlock_sharing::{Gf8, Label, Prg};
 
+pub(crate) use self::rota::Rota;
+pub(crate) use self::sum::Audience;
 use crate::fault::Alarm;
 use crate::keys::Keys;
 use crate::seating::{Seat, Seating, Trio, add_plane, add_weighted, planes, planes_mut};
-use crate::{Channel, Committee, Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, PLANES, Step, Tag, Tuning};
+use crate::{Channel, Committee, Fault, MAX_MESSAGE_BYTES, PLANES, Step, Tag, Tuning};
 
 const MESSAGE_WORDS: usize = MAX_MESSAGE_BYTES / 8;
-/// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
-/// next window may follow before it has read them.
-const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
 /// Keystreams are applied this much at a time, which stays in the L1 cache.
 const STRIDE_WORDS: usize = 512;
 
@@ -70,32 +69,6 @@ impl Wire {
     }
 }
 
-/// Who is told the sum of an XOR sharing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Audience {
-    /// The king and the next two members. That is enough to correct a sharing, but the other two
-    /// cannot tell when it has happened, so transcripts must be compared before any coin tests it.
-    Trio,
-    /// All five.
-    Everyone,
-}
-
-/// Part of a sum, and the member who adds it up.
-struct Chunk {
-    words: Range<usize>,
-    king: Seat,
-}
-
-impl Chunk {
-    fn trio(&self) -> Trio {
-        Trio::new([self.king, self.king.after(1), self.king.after(2)])
-    }
-
-    fn reaches(&self, audience: Audience, seat: Seat) -> bool {
-        audience == Audience::Everyone || self.trio().contains(seat)
-    }
-}
-
 pub(crate) struct Party {
     pub wire: Wire,
     tuning: Tuning,
@@ -107,7 +80,7 @@ pub(crate) struct Party {
     trio_transcripts: Vec<blake3::Hasher>,
     /// Whether all five were told anything since the last comparison.
     owes_comparison: bool,
-    next_king: Seat,
+    next_king: usize,
     inbox: Vec<u64>,
 }
 
@@ -125,7 +98,7 @@ impl Party {
             transcript: blake3::Hasher::new(),
             trio_transcripts: vec![blake3::Hasher::new(); Trio::COUNT],
             owes_comparison: false,
-            next_king: Seat::ALL[index % Committee::SIZE],
+            next_king: index,
             inbox: Vec::new(),
         }
     }
@@ -181,17 +154,19 @@ impl Party {
             self.fill_random(shares.each_mut().map(|plane| &mut plane[range.clone()]));
             seating.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
         }
-        for chunk in self.sum(step, audience, xor_share)? {
-            let weight = if audience == Audience::Trio { seating.weight(chunk.trio()) } else { Gf8::ONE };
-            add_weighted(&mut shares, chunk.words.start, weight, &xor_share[chunk.words]);
-        }
+        self.sum(step, audience, xor_share)?;
+        let weight = match audience {
+            Audience::Trio(circle) => seating.weight(circle.trio()),
+            Audience::Everyone => Gf8::ONE,
+        };
+        add_weighted(&mut shares, 0, weight, xor_share);
         Ok(())
     }
 
     /// Replaces an XOR share with the sum of all five. The last to speak can make that sum
     /// whatever it likes, so it proves nothing until it has been checked.
     pub fn announce(&mut self, step: Step, xor_share: &mut [u64]) -> Result<(), Fault> {
-        self.sum(step, Audience::Everyone, xor_share).map(drop)
+        self.sum(step, Audience::Everyone, xor_share)
     }
 
     /// Opens a short sharing. Three honest shares fix the polynomial, so the result is right or
@@ -331,110 +306,6 @@ impl Party {
                 }
             }
         }
-    }
-
-    /// Adds a fresh sharing of zero, so that the honest parts of a sum show nothing but their total.
-    fn add_zero(&mut self, xor_share: &mut [u64]) {
-        let mut pad = [0; STRIDE_WORDS];
-        for part in xor_share.chunks_mut(STRIDE_WORDS) {
-            for prg in self.pair_pads.iter_mut().flatten() {
-                prg.fill(&mut pad[..part.len()]);
-                xor(part, &pad);
-            }
-        }
-    }
-
-    /// Adds up an XOR sharing. Returns the chunks of `words` that now hold the sum.
-    fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<Vec<Chunk>, Fault> {
-        self.owes_comparison |= audience == Audience::Everyone;
-        let mut chunks = Vec::new();
-        if words.len() <= self.tuning.direct_words {
-            chunks = self.deal(0..words.len(), words.len().max(1));
-            chunks.iter().try_for_each(|chunk| self.sum_directly(step, audience, chunk, words))?;
-        } else {
-            for start in (0..words.len()).step_by(WINDOW_WORDS) {
-                let window = self.deal(start..words.len().min(start + WINDOW_WORDS), self.tuning.chunk_words);
-                self.sum_through_kings(step, audience, &window, words)?;
-                chunks.extend(window);
-            }
-        }
-        chunks.retain(|chunk| chunk.reaches(audience, self.me()));
-        for chunk in &chunks {
-            let transcript = match audience {
-                Audience::Trio => &mut self.trio_transcripts[chunk.trio().index()],
-                Audience::Everyone => &mut self.transcript,
-            };
-            transcript.update(bytemuck::cast_slice(&words[chunk.words.clone()]));
-        }
-        Ok(chunks)
-    }
-
-    /// Cuts a range into equal chunks, and gives each to the next king.
-    fn deal(&mut self, words: Range<usize>, at_most: usize) -> Vec<Chunk> {
-        let count = words.len().div_ceil(at_most);
-        let cut = |chunk: usize| words.start + words.len() * chunk / count;
-        let first = self.next_king;
-        self.next_king = first.after(count);
-        (0..count)
-            .map(|chunk| Chunk { words: cut(chunk)..cut(chunk + 1), king: first.after(chunk) })
-            .collect()
-    }
-
-    /// Everyone sends its part to the whole audience: half a round trip.
-    fn sum_directly(
-        &mut self,
-        step: Step,
-        audience: Audience,
-        chunk: &Chunk,
-        words: &mut [u64],
-    ) -> Result<(), Fault> {
-        self.add_zero(words);
-        for peer in self.me().others().filter(|&peer| chunk.reaches(audience, peer)) {
-            self.wire.send(peer, step, words)?;
-        }
-        if chunk.reaches(audience, self.me()) {
-            self.collect(step, words)?;
-        }
-        Ok(())
-    }
-
-    /// Everyone sends its part to the king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
-    fn sum_through_kings(
-        &mut self,
-        step: Step,
-        audience: Audience,
-        chunks: &[Chunk],
-        words: &mut [u64],
-    ) -> Result<(), Fault> {
-        let (me, answer) = (self.me(), Tag { step, from_king: true });
-        for chunk in chunks {
-            let part = &mut words[chunk.words.clone()];
-            self.add_zero(part);
-            if chunk.king != me {
-                self.wire.send(chunk.king, step, part)?;
-            }
-        }
-        for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
-            let part = &mut words[chunk.words.clone()];
-            self.collect(step, part)?;
-            for peer in me.others().filter(|&peer| chunk.reaches(audience, peer)) {
-                self.wire.send(peer, answer, part)?;
-            }
-        }
-        for chunk in chunks.iter().filter(|chunk| chunk.king != me && chunk.reaches(audience, me)) {
-            self.wire.recv(chunk.king, answer, &mut words[chunk.words.clone()])?;
-        }
-        Ok(())
-    }
-
-    /// Adds the other four parts to mine.
-    fn collect(&mut self, step: Step, part: &mut [u64]) -> Result<(), Fault> {
-        self.inbox.resize(part.len(), 0);
-        for peer in self.me().others() {
-            self.wire.recv(peer, step, &mut self.inbox)?;
-            xor(part, &self.inbox);
-        }
-        Ok(())
     }
 }
 

@@ -1,0 +1,153 @@
+//! Adding up an XOR sharing, which is nearly all that a gate sends.
+
+use std::ops::Range;
+
+use gridlock_kernels::planes::xor;
+
+use super::rota::Circle;
+use super::{Party, STRIDE_WORDS};
+use crate::seating::Seat;
+use crate::{Fault, MAX_UNREAD_BYTES, Step, Tag};
+
+/// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
+/// next window may follow before it has read them. A lane's windows are smaller still.
+const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
+
+/// Who is told the sum of an XOR sharing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// Three members. That is enough to correct a sharing, but the other two cannot tell when it
+    /// has happened, so transcripts must be compared before any coin tests it.
+    Trio(Circle),
+    /// All five.
+    Everyone,
+}
+
+impl Audience {
+    fn seats(&self) -> &[Seat] {
+        match self {
+            Self::Trio(circle) => circle.insiders(),
+            Self::Everyone => &Seat::ALL,
+        }
+    }
+}
+
+/// Part of a sum, and the member who adds it up.
+struct Chunk {
+    words: Range<usize>,
+    king: Seat,
+}
+
+impl Party {
+    /// Adds up an XOR sharing. If I am in the audience, `words` then holds the sum.
+    pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+        self.owes_comparison |= audience == Audience::Everyone;
+        match audience {
+            Audience::Trio(circle) if words.len() <= self.tuning.one_trip_words => {
+                self.sum_within_trio(step, circle, words)?;
+            }
+            Audience::Everyone if words.len() <= self.tuning.direct_words => {
+                self.add_zero(words);
+                self.swap_parts(step, audience, words)?;
+            }
+            _ => words
+                .chunks_mut(WINDOW_WORDS)
+                .try_for_each(|window| self.sum_through_kings(step, audience, window))?,
+        }
+        match audience {
+            Audience::Trio(circle) if circle.trio().contains(self.me()) => self.record(circle.trio(), words),
+            Audience::Trio(_) => {}
+            Audience::Everyone => drop(self.transcript.update(bytemuck::cast_slice(words))),
+        }
+        Ok(())
+    }
+
+    /// Each outsider leaves its part with a proxy, and the three swap theirs. That is one trip if
+    /// the outsiders are ahead.
+    fn sum_within_trio(&mut self, step: Step, circle: Circle, words: &mut [u64]) -> Result<(), Fault> {
+        self.add_zero(words);
+        for (outsider, proxy) in circle.proxies() {
+            if self.me() == outsider {
+                return self.wire.send(proxy, step, words);
+            }
+            if self.me() == proxy {
+                self.collect(step, [outsider], words)?;
+            }
+        }
+        self.swap_parts(step, Audience::Trio(circle), words)
+    }
+
+    /// Everyone in the audience sends its part to all the rest of it.
+    fn swap_parts(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+        let me = self.me();
+        let peers = || me.others().filter(|peer| audience.seats().contains(peer));
+        peers().try_for_each(|peer| self.wire.send(peer, step, words))?;
+        self.collect(step, peers(), words)
+    }
+
+    /// Everyone sends its part to a king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
+    fn sum_through_kings(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+        let (me, answer) = (self.me(), Tag { step, from_king: true });
+        let chunks = self.deal(words.len(), audience.seats());
+        for chunk in &chunks {
+            let part = &mut words[chunk.words.clone()];
+            self.add_zero(part);
+            if chunk.king != me {
+                self.wire.send(chunk.king, step, part)?;
+            }
+        }
+        if !audience.seats().contains(&me) {
+            return Ok(());
+        }
+        for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
+            let part = &mut words[chunk.words.clone()];
+            self.collect(step, me.others(), part)?;
+            for peer in me.others().filter(|peer| audience.seats().contains(peer)) {
+                self.wire.send(peer, answer, part)?;
+            }
+        }
+        for chunk in chunks.iter().filter(|chunk| chunk.king != me) {
+            self.wire.recv(chunk.king, answer, &mut words[chunk.words.clone()])?;
+        }
+        Ok(())
+    }
+
+    /// Cuts `words` words into equal chunks, and gives each to the next of the kings.
+    fn deal(&mut self, words: usize, kings: &[Seat]) -> Vec<Chunk> {
+        let (count, first) = (words.div_ceil(self.tuning.chunk_words), self.next_king);
+        let cut = |chunk: usize| words * chunk / count;
+        self.next_king += count;
+        (0..count)
+            .map(|chunk| Chunk {
+                words: cut(chunk)..cut(chunk + 1),
+                king: kings[(first + chunk) % kings.len()],
+            })
+            .collect()
+    }
+
+    /// Adds the parts of `peers` to mine.
+    fn collect(
+        &mut self,
+        step: Step,
+        peers: impl IntoIterator<Item = Seat>,
+        part: &mut [u64],
+    ) -> Result<(), Fault> {
+        self.inbox.resize(part.len(), 0);
+        for peer in peers {
+            self.wire.recv(peer, step, &mut self.inbox)?;
+            xor(part, &self.inbox);
+        }
+        Ok(())
+    }
+
+    /// Adds a fresh sharing of zero, so that the honest parts of a sum show nothing but their total.
+    fn add_zero(&mut self, xor_share: &mut [u64]) {
+        let mut pad = [0; STRIDE_WORDS];
+        for part in xor_share.chunks_mut(STRIDE_WORDS) {
+            for prg in self.pair_pads.iter_mut().flatten() {
+                prg.fill(&mut pad[..part.len()]);
+                xor(part, &pad);
+            }
+        }
+    }
+}
