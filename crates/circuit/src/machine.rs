@@ -37,6 +37,13 @@ pub struct Route {
     pub(crate) arrival: Span,
 }
 
+impl Route {
+    /// The same route, keeping other rows on arrival.
+    pub fn arriving_on(self, arrival: &Span) -> Self {
+        Self { arrival: arrival.clone(), ..self }
+    }
+}
+
 impl<'a> Machine<'a> {
     /// Starts the lanes' threads.
     pub fn new(backend: &'a mut dyn Backend) -> Result<Self, Abort> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use gridlock_kernels::select::Mask;
+use gridlock_kernels::select::{Mask, compress};
 use rayon::prelude::*;
 
 use crate::Column;
@@ -82,6 +82,14 @@ impl Selection {
         let ones = |mask: &Column| mask.words().iter().map(|word| word.count_ones() as usize).sum();
         let (whole, chosen) = (Span::new(mask.iter().map(Column::len)), Span::new(mask.iter().map(ones)));
         Self { mask: mask.into(), whole, chosen }
+    }
+
+    /// The same positions, as a selection from those of a wider one.
+    pub(crate) fn among(&self, wider: &Self) -> Self {
+        let lane = |(lane, mask): (usize, &Column)| {
+            Column::from_words(1, wider.chosen.pieces()[lane], compress(&[mask.words()], wider.mask(lane)))
+        };
+        Self::from_masks(self.mask.iter().enumerate().map(lane).collect())
     }
 
     /// One lane's mask, as the kernels take it.

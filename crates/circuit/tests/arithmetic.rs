@@ -51,7 +51,7 @@ proptest! {
     }
 
     #[test]
-    fn segments(lanes in vec(vec(vec(-50..=50i64, 1..90), 0..5), 1..4)) {
+    fn segments(lanes in vec(vec(vec(-50..=50i64, 1..90), 0..5), 1..4), threshold in -50..=50i64) {
         let mut backend = Clear::new(lanes.len());
         let machine = &mut Machine::new(&mut backend).unwrap();
         let segments = Segments::new(lanes.iter().map(|lane| lane.iter().map(Vec::len).collect()).collect());
@@ -69,11 +69,13 @@ proptest! {
         let spread: Vec<i64> = groups.iter().zip(wanted).flat_map(|(group, x)| vec![x; group.len()]).collect();
         assert_eq!(reveal(machine, &segments.spread(&first)), spread);
 
-        let compaction = Compaction::new(&segments, &x.is_positive());
+        let ends = x.is_below(&Int::constant(x.span(), threshold.into())) | Bits::marking(&segments.select(|i, len| i + 1 == len));
+        let compaction = Compaction::new(&segments, &ends);
         let front = compaction.gather(&x);
-        let positives_first = |group: &Vec<i64>| group.iter().copied().filter(|&x| x > 0).chain([0; 90]).take(group.len()).collect::<Vec<_>>();
-        assert_eq!(reveal(machine, &front), groups.iter().flat_map(positives_first).collect::<Vec<_>>());
-        assert_eq!(reveal(machine, &compaction.scatter(&front)), reveal(machine, &x.positive_part()));
+        let runs = |group: &Vec<i64>| group.split_inclusive(|&x| x < threshold).map(|run| vec![run[run.len() - 1]; run.len()]).collect::<Vec<_>>();
+        let lasts_first = |group: &Vec<i64>| runs(group).iter().map(|run| run[0]).chain([0; 90]).take(group.len()).collect::<Vec<_>>();
+        assert_eq!(reveal(machine, &front.when(compaction.front())), groups.iter().flat_map(lasts_first).collect::<Vec<_>>());
+        assert_eq!(reveal(machine, &compaction.spread(&front)), groups.iter().flat_map(runs).flatten().collect::<Vec<_>>());
 
         let (total, prefixes) = (machine.total(&x).unwrap(), machine.prefix_sums(&x).unwrap());
         assert_eq!(reveal(machine, &total), vec![all.iter().sum::<i64>(); lanes.len()]);

@@ -3,80 +3,97 @@
 //! All that one firm owes another is cleared as one sum, so the solver works on accounts, of which
 //! there are far fewer. Where one account ends and the next begins is secret.
 
-use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Bits, Compaction, Int};
+use gridlock_book::Side::{self, Receivable};
+use gridlock_circuit::{Bits, Compaction, Int, Segments, Selection};
 
-use crate::join::Link;
-use crate::layout::{Layout, Sides};
-use crate::meeting::Twins;
+use crate::layout::Layout;
 
-/// Each slot's account, numbered through all books on its side.
+/// For each receivable, the number of its account among those of all books.
 pub fn numbers(layout: &Layout, ends_account: &Bits) -> Int {
-    let (mut counts, mut firsts) = (Sides([0; 2]), Vec::new());
-    for (shape, side) in layout.sides() {
-        firsts.push(counts[side]);
-        counts[side] += shape.accounts_on(side) as i64;
+    let (mut count, mut firsts) = (0, Vec::new());
+    for (shape, _) in layout.sides().filter(|&(_, side)| side == Receivable) {
+        firsts.push(count);
+        count += shape.accounts_on(Receivable) as i64;
     }
-    let range = 0..=i128::from(counts[Payable].max(counts[Receivable]) - 1);
-    let first = Int::public(layout.slots.outer(), range.clone(), |side| firsts[side]);
-    layout.slots.prefix_sums(&first, &Int::from(ends_account)).0.within(range)
+    let (range, ends) = (0..=i128::from(count - 1), ends_account.compress(&layout.on_side[Receivable]));
+    let first = Int::public(&layout.firms, range.clone(), |firm| firsts[firm]);
+    layout.slots_on(Receivable).prefix_sums(&first, &Int::from(&ends)).0.within(range)
 }
 
-/// Each account's confirmed sum, and its link to the counterparty's account.
-pub fn merge(
-    layout: &Layout,
-    ends_account: &Bits,
-    confirmed: &Int,
-    twins: &Twins,
-) -> (Sides<Int>, Sides<Link>) {
-    let (slots, compaction) = (&layout.slots, Compaction::new(&layout.slots, ends_account));
-    let zero = Int::constant(slots.outer(), 0);
-    let (before, sums) = slots.prefix_sums(&zero, confirmed);
-    let running = compaction.gather(&(before + confirmed).within(sums.range()));
-
-    // The latest word on the account: a confirmed slot's link, or no link at the account's start.
-    let speaks = &twins.found | slots.shift(1).later(ends_account);
-    let word =
-        Int::unsigned(&[std::slice::from_ref(&twins.found), &twins.payload].concat()).when(&twins.found);
-    let word = Int::unsigned(&[&[speaks], word.bits()].concat());
-    let latest = |earlier: &Int, later: &Int| Int::choose(&later.bit(0), later, earlier);
-    let links = compaction.gather(&(&latest(&slots.scan(&zero, &word, latest), &word) >> 1));
-
-    let fronts = Sides::from_fn(|side| layout.fronts(side));
-    let links = Sides::from_fn(|side| {
-        let link = links.compress(&fronts[side]);
-        Link { found: link.bit(0), mate: &link >> 1 }
-    });
-    let capacity = Sides::from_fn(|side| {
-        let (running, previous) = (running.compress(&fronts[side]), layout.accounts(side).shift(1));
-        (&running - running.moved(|bit| previous.later(bit))).within(running.range()).when(&links[side].found)
-    });
-    (capacity, links)
+/// How the slots on one side of all books fall into accounts.
+pub struct Grouping {
+    slots: Segments,
+    accounts: Segments,
+    /// As many slots at the front of each book as it has accounts.
+    fronts: Selection,
+    ends_account: Bits,
+    compaction: Compaction,
 }
 
-/// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
-/// firms list the same invoices in the same order, so both arrive at the same setoffs.
-pub fn distribute(
-    layout: &Layout,
-    ends_account: &Bits,
-    confirmed: &Int,
-    capacity: &Sides<Int>,
-    flow: &Sides<Int>,
-) -> Int {
-    // A slot is set off as far as the running sum of its side stays below its account's waterline.
-    let changes = Sides::from_fn(|side: Side| {
-        let accounts = layout.accounts(side);
-        let (before, sums) = accounts.prefix_sums(&Int::constant(accounts.outer(), 0), &capacity[side]);
-        let waterline = (before + &flow[side]).within(sums.range()).when(&flow[side].is_nonzero());
-        let (next, fronts) = (accounts.shift(1), layout.fronts(side));
-        waterline.merge(&waterline.moved(|bit| next.earlier(bit))).expand(&fronts)
-    });
-    // Each account's last slot gets the XOR of its waterline and the next. So the XOR of all from a
-    // slot onward is that slot's waterline, and the XOR of all before it differs by that of all.
-    let slots = &layout.slots;
-    let changes = Compaction::new(slots, ends_account).scatter(&changes[Payable].merge(&changes[Receivable]));
-    let waterline = slots.scan(&slots.xor(&changes), &changes, Int::merge);
+impl Grouping {
+    /// `ends_account` covers the slots of both sides. Everything else here covers those of one.
+    pub fn new(layout: &Layout, side: Side, ends_account: &Bits) -> Self {
+        let (slots, ends_account) = (layout.slots_on(side), ends_account.compress(&layout.on_side[side]));
+        let compaction = Compaction::new(&slots, &ends_account);
+        Self { slots, accounts: layout.accounts(side), fronts: layout.fronts(side), ends_account, compaction }
+    }
 
-    let before = slots.prefix_sums(&Int::constant(slots.outer(), 0), confirmed).0;
-    (waterline - before).positive_part().min(confirmed)
+    /// Each account's sum, which is zero if the book does not use the account.
+    pub fn sum(&self, amounts: &Int) -> Int {
+        // The sum up to a slot is the sum before the next, or the whole for the last.
+        let (before, sums) = self.slots.prefix_sums(&Int::constant(self.slots.outer(), 0), amounts);
+        let (next, lasts) = (self.slots.shift(1), self.slots.select(|place, len| place + 1 == len));
+        let running = self.at_ends(&before.moved(|bit| next.earlier(bit)).merge(&sums.expand(&lasts)));
+        (&running - self.previous(&running)).within(sums.range()).when(&self.is_used())
+    }
+
+    /// Each account's first marked slot, and whether each account has one.
+    pub fn first(&self, marked: &Bits) -> (Bits, Bits) {
+        // The latest word counts: a marked slot says that one was seen, and an account's end takes it back.
+        let word = Int::unsigned(&[marked | &self.ends_account, marked & !&self.ends_account]);
+        let latest = |earlier: &Int, later: &Int| Int::choose(&later.bit(0), later, earlier);
+        let seen = self.slots.scan(&Int::constant(self.slots.outer(), 0), &word, latest).bit(1);
+        let first = marked & !&seen;
+        let has_one = self.at_ends(&Int::from(&(&first ^ seen))).bit(0) & self.is_used();
+        (first, has_one)
+    }
+
+    /// The bitwise XOR of each account that is used. It picks out a lone value that is not zero.
+    pub fn xor(&self, values: &Int) -> Int {
+        let before = self.slots.scan(&Int::constant(self.slots.outer(), 0), values, Int::merge);
+        let running = self.at_ends(&before.merge(values));
+        running.merge(&self.previous(&running))
+    }
+
+    /// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
+    /// firms list the same invoices in the same order, so both arrive at the same setoffs.
+    pub fn distribute(&self, confirmed: &Int, capacity: &Int, flow: &Int) -> Int {
+        // A slot is set off as far as the running sum of its side stays below its account's waterline.
+        let zero = Int::constant(self.slots.outer(), 0);
+        let earlier_accounts = self.accounts.prefix_sums(&zero, capacity).0;
+        let before = self.slots.prefix_sums(&zero, confirmed).0;
+        let waterline = (earlier_accounts + flow).within(before.range());
+        let depth = self.compaction.spread(&waterline.expand(&self.fronts)) - before;
+
+        // It is under water if the next slot of its account is reached too.
+        let is_reached = !depth.is_negative();
+        let is_whole = self.slots.shift(1).earlier(&is_reached) & !&self.ends_account;
+        let is_part = is_reached ^ &is_whole;
+        confirmed.when(&is_whole).merge(&depth.within(confirmed.range()).when(&is_part))
+    }
+
+    /// For each account, the value at its last slot.
+    fn at_ends(&self, values: &Int) -> Int {
+        self.compaction.gather(values).compress(&self.fronts)
+    }
+
+    /// For each account, the value of the one before it in its book, or zero.
+    fn previous(&self, values: &Int) -> Int {
+        let shift = self.accounts.shift(1);
+        values.moved(|bit| shift.later(bit))
+    }
+
+    fn is_used(&self) -> Bits {
+        self.compaction.front().compress(&self.fronts)
+    }
 }

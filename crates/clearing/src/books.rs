@@ -64,16 +64,18 @@ impl<'a> Reader<'a> {
         Self::new(input, layout, places(job).map(|places| places[0]).collect())
     }
 
-    /// The statement's setoff if the book has one, and otherwise zero.
+    /// The statement's setoff. Where a book has no statement, it means nothing.
     pub fn setoff(&self) -> Int {
-        let books = &self.books;
-        self.amount(1).when(&Bits::marking(&self.layout.select(|book, _, _| books[book].statement.is_some())))
+        self.amount(1)
     }
 
     /// What is open after the book's own last run.
     pub fn open(&self) -> Int {
-        let amount = self.amount(0);
-        (&amount - self.setoff()).within(amount.range())
+        let (amount, books) = (self.amount(0), &self.books);
+        let standing = self.layout.select(|book, _, _| books[book].statement.is_some());
+        let before = amount.compress(&standing);
+        let after = (&before - self.setoff().compress(&standing)).within(amount.range());
+        amount.merge(&before.merge(&after).expand(&standing))
     }
 
     pub fn names(&self) -> Names {

@@ -69,10 +69,10 @@ impl CatchUp {
         twins: &Twins,
         mut open: Int,
     ) -> Result<Int, Abort> {
-        let mut start = 0;
+        let (mut start, found) = (0, Int::unsigned(&twins.payload).when(&twins.found));
         for turn in 0..self.turns {
             let slots = layout.select(|firm, _, _| turn < job.firms[firm].missed().len());
-            let setoff = Int::unsigned(&machine.regroup(&twins.payload, start, slots.chosen())?);
+            let setoff = Int::unsigned(&machine.regroup(found.bits(), start, slots.chosen())?);
             open = (open - setoff.expand(&slots)).positive_part();
             start += slots.chosen().len() as isize;
         }

@@ -3,7 +3,7 @@
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Blocks, Int, Machine, Route, Segments, Span};
 
-use crate::layout::{Layout, Sides, opposite};
+use crate::layout::{Layout, Sides};
 
 /// The accounts in a block.
 const BLOCK: usize = 8;
@@ -19,14 +19,17 @@ pub struct Graph {
 }
 
 impl Graph {
+    /// `mates` takes each payable to its mate, on a span that is long enough for either side.
     pub fn new(
         machine: &mut Machine,
         layout: &Layout,
         capacity: Sides<Int>,
-        mates: &Sides<Int>,
+        mates: &Int,
     ) -> Result<Self, Abort> {
-        let mut route = |side: Side| machine.route(&mates[side], capacity[opposite(side)].span());
-        let to_mates = Sides([route(Payable)?, route(Receivable)?]);
+        let forth = machine.route(mates, mates.span())?;
+        let origins = machine.send(&forth, &Int::positions(mates.span()))?;
+        let back = machine.route(&origins, capacity[Payable].span())?;
+        let to_mates = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
         let codes = Sides::from_fn(|side| codes(capacity[side].span(), side as u64));
         let accounts = Sides::from_fn(|side| layout.accounts(side));
         Ok(Self {

@@ -8,7 +8,7 @@ use crate::layout::{Layout, Sides};
 use crate::meeting::Records;
 
 /// One record for each slot. A payable and a receivable are twins if they name the same debtor,
-/// creditor, reference and amount. Each tells the other its account's number.
+/// creditor, reference and amount. The receivable tells the payable its `account`.
 pub fn records(layout: &Layout, names: Names, open: &Int, account: &Int) -> Records {
     let Names { owner, is_receivable, counterparty, reference, spoiler, .. } = names;
     let firm = |if_receivable: &[Bits], if_payable: &[Bits]| -> Vec<Bits> {
@@ -20,36 +20,27 @@ pub fn records(layout: &Layout, names: Names, open: &Int, account: &Int) -> Reco
     Records {
         key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler].concat(),
         terms: [open.bits(), &[self_billed.expand(&layout.on_side[Payable])]].concat(),
-        payload: account.bits().to_vec(),
+        payload: account.expand(&layout.on_side[Receivable]).bits().to_vec(),
         party: is_receivable,
     }
 }
 
-/// An account, as far as its invoices have shown.
-pub struct Link {
-    /// Whether any of them is confirmed.
-    pub found: Bits,
-    /// If so, the number of the counterparty's account.
-    pub mate: Int,
-}
-
-/// For each account of each side, its mate's place on the other side.
+/// For each payable account, its mate's place among the receivable ones. Where it is linked, that is
+/// what `links` says.
 ///
 /// Both sides are padded to one length, and the accounts without a link are paired off in order, so
 /// that the result is a permutation whatever the books hold.
-pub fn mates(machine: &mut Machine, links: &Sides<Link>) -> Result<Sides<Int>, Abort> {
-    let span = mate_span(machine.lanes(), Sides::from_fn(|side| links[side].found.span()));
+pub fn mates(machine: &mut Machine, is_linked: &Sides<Bits>, links: &Int) -> Result<Int, Abort> {
+    let span = mate_span(machine.lanes(), Sides::from_fn(|side| is_linked[side].span()));
     let places = Int::positions(&span);
-    let twin = places.with_bits(&machine.regroup(links[Payable].mate.bits(), 0, &span)?);
-    let mut padded = |side| machine.regroup(std::slice::from_ref(&links[side].found), 0, &span);
-    let found: Sides<Bits> = Sides([padded(Payable)?.remove(0), padded(Receivable)?.remove(0)]);
+    let links = Int::unsigned(&machine.regroup(links.bits(), 0, &span)?).within(places.range());
+    let mut padded = |side| machine.regroup(std::slice::from_ref(&is_linked[side]), 0, &span);
+    let is_linked: Sides<Bits> = Sides([padded(Payable)?.remove(0), padded(Receivable)?.remove(0)]);
 
-    let payables = lonely_first(machine, &found[Payable])?;
-    let receivables = lonely_first(machine, &found[Receivable])?;
+    let payables = lonely_first(machine, &is_linked[Payable])?;
+    let receivables = lonely_first(machine, &is_linked[Receivable])?;
     let stand_in = places.with_bits(&machine.scatter(receivables.bits(), &payables, &span)?);
-    let forth = Int::choose(&found[Payable], &twin, &stand_in);
-    let back = places.with_bits(&machine.scatter(places.bits(), &forth, &span)?);
-    Ok(Sides([forth, back]))
+    Ok(Int::choose(&is_linked[Payable], &links, &stand_in))
 }
 
 /// Long enough for either side.

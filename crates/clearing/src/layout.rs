@@ -80,9 +80,10 @@ impl Layout {
         segments(&self.shapes, &self.firms, |shape| [shape.accounts_on(side)])
     }
 
-    /// As many slots at the front of one side of each book as it has accounts there.
-    pub fn fronts(&self, wanted: Side) -> Selection {
-        self.select(|book, side, place| side == wanted && place < self.shapes[book].accounts_on(side))
+    /// Among the slots of one side, as many at the front of each book as it has accounts there.
+    pub fn fronts(&self, side: Side) -> Selection {
+        let front = move |&shape: &Shape| (0..shape.slots_on(side)).map(move |i| i < shape.accounts_on(side));
+        Selection::from_lanes(&self.firms, |books| self.shapes[books].iter().flat_map(front))
     }
 
     /// The slots of one side, by firm.

@@ -1,9 +1,11 @@
 //! Records find their twins, and nobody learns which have one.
 //!
-//! The records are shuffled and sorted by key, so that twins become neighbours. Then each takes its
-//! twin's payload back to where it came from.
+//! The records are shuffled and sorted by key, so that twins become neighbours. Then each goes back
+//! to where it came from, those of the first party with their twin's payload.
 
-use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span, width_of};
+use std::ops::Range;
+
+use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Selection, Span, width_of};
 use serde::{Deserialize, Serialize};
 
 use crate::sort::Sort;
@@ -33,7 +35,7 @@ pub struct Records {
 /// What each record learns.
 pub struct Twins {
     pub found: Bits,
-    /// The twin's payload, or its own if it has none.
+    /// For a record of the first party that has a twin, the twin's payload. Elsewhere it means nothing.
     pub payload: Vec<Bits>,
 }
 
@@ -88,45 +90,40 @@ impl Meeting {
         vault: &mut Vault,
         span: &Span,
     ) -> Result<Option<Twins>, Abort> {
-        let table = vault.rows(TABLE);
         let Some(order) = self.sort.sorted() else {
-            self.sort.advance(machine, &table, SORT_BITS)?;
+            self.sort.advance(machine, &vault.rows(TABLE), SORT_BITS)?;
             return Ok(None);
         };
-        vault.remove(TABLE);
-        self.introduce(machine, &table, order, span).map(Some)
-    }
-
-    fn introduce(
-        &self,
-        machine: &mut Machine,
-        table: &Rows,
-        order: &[u32],
-        span: &Span,
-    ) -> Result<Twins, Abort> {
-        let sorted = Span::even(machine.lanes(), self.records);
         let payload = SORT_BITS + CHECK_BITS..SORT_BITS + CHECK_BITS + self.payload_bits;
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
-        let row = |i: usize| order[i.min(order.len() - 1)] as usize;
-        let (this, next) =
-            (table.pick(&sorted, width, row), table.pick(&sorted, payload.end, |i| row(i + 1)));
+        let [this, next] = neighbours(machine.lanes(), &vault.rows(TABLE), width, order);
+        vault.remove(TABLE);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
         let first_twin =
             !&this[0] & &next[0] & !Bits::differ(&this[1..payload.start], &next[1..payload.start]);
-
-        // XORing the difference of their payloads into both twins swaps them.
-        let mut change: Vec<Bits> = payload.clone().map(|i| &first_twin & (&this[i] ^ &next[i])).collect();
-        change.push(first_twin);
-        drop(next);
-        let from_before = machine.regroup(&change, -1, &sorted)?;
-        let own = this[payload.clone()].iter().cloned().chain([Bits::constant(&sorted, false)]);
-        let answer: Vec<Bits> =
-            own.zip(change).zip(from_before).map(|((own, here), before)| own ^ here ^ before).collect();
-        let position = Int::unsigned(&this[payload.end..]);
-        drop(this);
+        let (position, mut answer) = (Int::unsigned(&this[payload.end..]), next[payload].to_vec());
+        drop((this, next));
+        let second_twin = machine.regroup(std::slice::from_ref(&first_twin), -1, position.span())?.remove(0);
+        answer.push(first_twin ^ second_twin);
 
         let mut payload = machine.scatter(&answer, &position, span)?;
-        Ok(Twins { found: payload.remove(self.payload_bits), payload })
+        Ok(Some(Twins { found: payload.remove(self.payload_bits), payload }))
     }
+}
+
+/// Each row of a table in some order, and the row after it. The last row is followed by itself.
+fn neighbours(lanes: usize, table: &Rows, width: usize, order: &[u32]) -> [Vec<Bits>; 2] {
+    // Picking rows is slow, so each lane picks its own once, and one more.
+    let ranges = Span::even(lanes, order.len()).ranges();
+    let span = Span::new(ranges.iter().map(|range| range.len() + 1));
+    let rows = ranges.iter().flat_map(|range| range.start..=range.end);
+    let rows: Vec<u32> = rows.map(|row| order[row.min(order.len() - 1)]).collect();
+    let picked = table.pick(&span, width, |i| rows[i] as usize);
+
+    let all_but = |skip: fn(&Range<usize>) -> usize| {
+        let kept = Selection::from_lanes(&span, |lane| lane.clone().map(move |i| i != skip(&lane)));
+        picked.iter().map(|bits| bits.compress(&kept)).collect()
+    };
+    [all_but(|lane| lane.end - 1), all_but(|lane| lane.start)]
 }

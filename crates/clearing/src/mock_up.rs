@@ -5,7 +5,8 @@
 use gridlock_circuit::{Clear, Int, Machine};
 
 use crate::layout::{Layout, Sides};
-use crate::stages::{CAPACITY, MATES, Stage};
+use crate::stages::Stage;
+use crate::stages::joining::{CAPACITY, MATES};
 use crate::vault::Vault;
 use crate::{Cost, Error, Job, Run, join};
 
@@ -44,7 +45,8 @@ fn joined(machine: &mut Machine, job: &Job) -> Result<Vault, Error> {
     let mut vault = Vault::default();
     for side in gridlock_book::Side::BOTH {
         let capacity = Int::public(accounts[side].inner(), 0..=(1 << 48) - 1, |_| 1);
-        vault.put(machine, &[(CAPACITY[side], &capacity), (MATES[side], &mates)])?;
+        vault.put(machine, &[(CAPACITY[side], &capacity)])?;
     }
+    vault.put(machine, &[(MATES, &mates)])?;
     Ok(vault)
 }

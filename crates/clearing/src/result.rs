@@ -5,20 +5,32 @@ use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
 use crate::layout::{Layout, Sides};
 
-/// The setoffs, and whether they were refused.
-///
+/// Setoffs that are valid.
+pub struct Checked {
+    pub setoffs: Sides<Int>,
+    /// Scalars: their sum, and whether they are zeros in place of what was proposed.
+    pub total: Int,
+    pub refused: Bits,
+}
+
 /// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
 /// every firm balances, at full width, all setoffs are zero.
 pub fn check(
     machine: &mut Machine,
     layout: &Layout,
-    confirmed: &Int,
-    setoffs: &Int,
-) -> Result<(Int, Bits), Abort> {
-    let sums = Sides::from_fn(|side| layout.slots_on(side).sum(&setoffs.compress(&layout.on_side[side])));
+    confirmed: &Sides<Int>,
+    setoffs: &Sides<Int>,
+) -> Result<Checked, Abort> {
+    let slots = Sides::from_fn(|side| layout.slots_on(side));
+    let sums = Sides::from_fn(|side| slots[side].sum(&setoffs[side]));
+    let exceeds = |side| slots[side].any(&confirmed[side].is_below(&setoffs[side]));
     let unbalanced = (&sums[Payable] - &sums[Receivable]).is_nonzero();
-    let refused = machine.any(&unbalanced)? | machine.any(&confirmed.is_below(setoffs))?;
-    Ok((setoffs.when(&!refused.fill(setoffs.span())), refused))
+    let refused = machine.any(&(unbalanced | exceeds(Payable) | exceeds(Receivable)))?;
+    Ok(Checked {
+        setoffs: Sides::from_fn(|side| setoffs[side].when(&!refused.fill(setoffs[side].span()))),
+        total: machine.total(&sums[Payable])?.when(&!&refused),
+        refused,
+    })
 }
 
 /// Every firm's statement, end to end.

@@ -1,14 +1,15 @@
 //! The whole computation, as a chain of short steps. Read this file first.
 
-use gridlock_book::Side::{self, Payable};
+mod ending;
+pub mod joining;
+
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use serde::{Deserialize, Serialize};
 
-use crate::books::Reader;
-use crate::catch_up::CatchUp;
 use crate::exact::Exact;
 use crate::graph::Graph;
-use crate::layout::{Layout, Sides};
+use crate::layout::Layout;
 use crate::meeting::Meeting;
 use crate::slopes::Direction;
 use crate::solver::descent::{self, Descent};
@@ -18,17 +19,12 @@ use crate::solver::settlement::Settlement;
 use crate::solver::tightening::{self, Census};
 use crate::solver::{chains, islands};
 use crate::vault::Vault;
-use crate::{Job, Mode, accounts, join, result};
+use crate::{Job, Mode};
 
 // The names of the secrets that outlive a step.
 pub const INPUT: &str = "input";
 pub const STATEMENTS: &str = "statements";
 pub const AUDIT: &str = "audit";
-const OPEN: &str = "open amounts";
-const CONFIRMED: &str = "confirmed";
-const ENDS_ACCOUNT: &str = "ends of accounts";
-pub const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
-pub const MATES: Sides<&str> = Sides(["payables' mates", "receivables' mates"]);
 const CUT: &str = "cut accounts";
 const TIGHT: &str = "tightened capacities";
 const BULK: &str = "bulk flows";
@@ -44,6 +40,8 @@ pub enum Stage {
     CatchUp(Meeting),
     Convene,
     Join(Meeting),
+    Merge,
+    Pair,
     CutChains,
     Tighten,
     Survey,
@@ -53,6 +51,7 @@ pub enum Stage {
     Fallback,
     Certify { blocks: u32 },
     Refine { blocks: u32, phase: usize },
+    Distribute(Ending),
     Finish(Ending),
     Done(Ending),
 }
@@ -68,12 +67,13 @@ impl Stage {
     pub fn phase(&self) -> &'static str {
         match self {
             Self::Read | Self::CatchUp(_) => "carry forward",
-            Self::Convene | Self::Join(_) => "join",
+            Self::Convene | Self::Join(_) | Self::Merge | Self::Pair => "join",
             Self::CutChains | Self::Tighten | Self::Survey | Self::Descend { .. } => "descent",
             Self::Round | Self::Settle { .. } => "settlement",
             Self::Fallback => "fallback",
             Self::Certify { .. } => "certificate",
             Self::Refine { .. } => "further blocks",
+            Self::Distribute(_) => "distribution",
             Self::Finish(_) | Self::Done(_) => "final check",
         }
     }
@@ -85,6 +85,7 @@ impl Stage {
         match self {
             Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
             Self::Join(meeting) => between(0.05, 0.15, meeting.progress()),
+            Self::Merge | Self::Pair => 0.17,
             Self::CutChains | Self::Tighten | Self::Survey => 0.2,
             Self::Descend { pass } => between(0.22, 0.6, *pass as f64 / schedule.passes() as f64),
             Self::Round => 0.6,
@@ -93,7 +94,8 @@ impl Stage {
             }
             Self::Fallback => 0.93,
             Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.96 - 0.01 / f64::from(1 + blocks),
-            Self::Finish(_) => 0.96,
+            Self::Distribute(_) => 0.96,
+            Self::Finish(_) => 0.98,
             Self::Done(_) => 1.0,
         }
     }
@@ -117,6 +119,8 @@ impl Step<'_, '_> {
             Stage::CatchUp(meeting) => return self.catch_up(meeting),
             Stage::Convene => return self.convene(),
             Stage::Join(meeting) => return self.join(meeting),
+            Stage::Merge => return self.merge(),
+            Stage::Pair => return self.pair(),
             Stage::Done(_) => return Ok(stage),
             _ => {}
         }
@@ -134,64 +138,10 @@ impl Step<'_, '_> {
             Stage::Fallback => self.fallback(graph),
             Stage::Certify { blocks } => self.certify(graph, blocks),
             Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
+            Stage::Distribute(ending) => self.distribute(graph, ending),
             Stage::Finish(ending) => self.finish(graph, ending),
             _ => unreachable!("it needs no graph"),
         }
-    }
-
-    fn read(&mut self) -> Result<Stage, Abort> {
-        let input = self.vault.rows(INPUT);
-        let open = Reader::current(&input, self.layout, self.job).open();
-        self.vault.put(self.machine, &[(OPEN, &open)])?;
-        Ok(match CatchUp::new(self.job, self.machine.lanes()) {
-            Some(catch_up) => {
-                Stage::CatchUp(Meeting::convene(self.machine, self.vault, catch_up.records(&input))?)
-            }
-            None => Stage::Convene,
-        })
-    }
-
-    fn catch_up(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let catch_up = CatchUp::new(self.job, self.machine.lanes()).expect("the job has not changed");
-        let Some(twins) = meeting.advance(self.machine, self.vault, catch_up.span())? else {
-            return Ok(Stage::CatchUp(meeting));
-        };
-        let open = self.open();
-        let open = catch_up.subtract(self.machine, self.job, self.layout, &twins, open)?;
-        self.vault.put(self.machine, &[(OPEN, &open)])?;
-        Ok(Stage::Convene)
-    }
-
-    fn convene(&mut self) -> Result<Stage, Abort> {
-        let names = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).names();
-        self.vault.remove(INPUT);
-        let (ends_account, account) =
-            (Int::from(&names.ends_account), accounts::numbers(self.layout, &names.ends_account));
-        self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
-        self.vault.put(self.machine, &[(ENDS_ACCOUNT, &ends_account)])?;
-        let records = join::records(self.layout, names, &self.open(), &account);
-        Ok(Stage::Join(Meeting::convene(self.machine, self.vault, records)?))
-    }
-
-    fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let Some(twins) = meeting.advance(self.machine, self.vault, self.layout.slots.inner())? else {
-            return Ok(Stage::Join(meeting));
-        };
-        self.vault.put(self.machine, &[(CONFIRMED, &Int::from(&twins.found))])?;
-        let (capacity, links) = accounts::merge(self.layout, &self.ends_account(), &self.confirmed(), &twins);
-        let mates = join::mates(self.machine, &links)?;
-        let parts = Side::BOTH.map(|side| [(CAPACITY[side], &capacity[side]), (MATES[side], &mates[side])]);
-        drop(links);
-        self.vault.put(self.machine, parts.as_flattened())?;
-        Ok(Stage::CutChains)
-    }
-
-    fn graph(&mut self) -> Result<Graph, Abort> {
-        let capacity =
-            Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
-        let span = join::mate_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
-        let mates = Sides::from_fn(|side| self.vault.get(MATES[side], &span));
-        Graph::new(self.machine, self.layout, capacity, &mates)
     }
 
     fn cut_chains(&mut self, graph: &Graph) -> Result<Stage, Abort> {
@@ -259,7 +209,7 @@ impl Step<'_, '_> {
         let price = self.vault.get(descent::PRICE, &graph.firms);
         Exact::start(self.machine, flow, &price).store(self.machine, self.vault)?;
         Ok(match self.job.mode {
-            Mode::Fixed => Stage::Finish(Ending::default()),
+            Mode::Fixed => Stage::Distribute(Ending::default()),
             Mode::UntilOptimal { .. } => Stage::Certify { blocks: 0 },
         })
     }
@@ -280,7 +230,7 @@ impl Step<'_, '_> {
             Mode::UntilOptimal { max_blocks } if !certified && blocks < max_blocks => {
                 Stage::Refine { blocks, phase: 0 }
             }
-            _ => Stage::Finish(Ending { blocks, certified: Some(certified) }),
+            _ => Stage::Distribute(Ending { blocks, certified: Some(certified) }),
         })
     }
 
@@ -292,42 +242,6 @@ impl Step<'_, '_> {
             phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
             _ => Stage::Certify { blocks: blocks + 1 },
         })
-    }
-
-    fn finish(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
-        let (best, open, confirmed) = (self.best(graph), self.open(), self.confirmed());
-        let (flow, capacity) =
-            (graph.share(self.machine, &best)?, Sides::from_fn(|side| graph.capacity(side).clone()));
-        let setoffs = accounts::distribute(self.layout, &self.ends_account(), &confirmed, &capacity, &flow);
-        let (setoffs, refused) = result::check(self.machine, self.layout, &confirmed, &setoffs)?;
-        let total = self.machine.total(&setoffs.compress(&self.layout.on_side[Payable]))?;
-        let upper_bound = match ending.certified {
-            Some(true) => self.machine.total(&best)?,
-            _ if self.job.audited => Exact::load(self.machine, self.vault, graph).upper_bound(
-                self.machine,
-                graph,
-                self.schedule.tightenings,
-            )?,
-            _ => self.machine.total(graph.capacity(Payable))?,
-        };
-        let fell_back = self.fell_back() | refused;
-        self.vault.put_rows(AUDIT, result::audit(self.machine, &total, &upper_bound, &fell_back)?);
-        self.vault.put_rows(STATEMENTS, result::statements(self.machine, &open, &setoffs)?);
-        self.vault.keep_only(&[AUDIT, STATEMENTS]);
-        Ok(Stage::Done(ending))
-    }
-
-    fn open(&mut self) -> Int {
-        self.vault.get(OPEN, self.layout.slots.inner())
-    }
-
-    /// The open amounts of the invoices that both sides confirmed, and zero for the rest.
-    fn confirmed(&mut self) -> Int {
-        self.open().when(&self.vault.get(CONFIRMED, self.layout.slots.inner()).bit(0))
-    }
-
-    fn ends_account(&mut self) -> Bits {
-        self.vault.get(ENDS_ACCOUNT, self.layout.slots.inner()).bit(0)
     }
 
     fn best(&mut self, graph: &Graph) -> Int {

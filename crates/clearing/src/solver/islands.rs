@@ -5,15 +5,17 @@
 //! and use only the floods that came to rest. Some start from the firms with the largest books, which
 //! are likely to be in the main economy and not in a long ring beside it.
 
-use gridlock_book::Side::Payable;
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Selection};
 
 use crate::Job;
 use crate::graph::Graph;
-use crate::layout::Sides;
+use crate::layout::{Sides, opposite};
 
 /// Each group of firms, by rank in size, starts a flood of its own.
 const ANCHORS: [std::ops::Range<usize>; 3] = [0..1, 1..5, 5..37];
+/// Most passes are quick, but may miss a firm. One in so many misses none, and so does the last.
+const SURE_EVERY: usize = 8;
 
 /// The firms whose amounts should set the solver's scales: those that trade, directly or not, with
 /// the largest firms. If that cannot be settled, all firms.
@@ -27,7 +29,7 @@ pub fn mainland(
     let trades = graph.share(machine, &Int::from(&capacity.is_nonzero()))?;
     let trades = Sides::from_fn(|side| trades[side].bit(0));
     let mut mainland = Bits::constant(&graph.firms, false);
-    for Flood { wet, rising } in flood(machine, graph, anchors(job, graph), &trades, passes)? {
+    for Flood { wet, rising } in flood(machine, graph, anchors(job, graph), &trades, &Side::BOTH, passes)? {
         mainland = mainland | (wet & !machine.any(&rising)?.fill(&graph.firms));
     }
     let mainland = mainland & graph.any(|side| trades[side].clone());
@@ -41,6 +43,9 @@ pub fn mainland(
 /// Firms joined by flow form islands, and an island whose firms all balance is a valid result by
 /// itself. Such is all that lies outside a flood from the unbalanced firms, and all that lies inside
 /// a flood that met none.
+///
+/// These floods need only run downstream. A set of firms that no flow leaves, and that holds all the
+/// imbalance or none of it, takes in no flow either.
 pub fn keep_balanced(
     machine: &mut Machine,
     job: &Job,
@@ -51,7 +56,8 @@ pub fn keep_balanced(
     let flows = graph.share(machine, flow)?;
     let unbalanced = graph.imbalance(&flows).is_nonzero();
     let sources = [vec![unbalanced.clone()], anchors(job, graph)].concat();
-    let floods = flood(machine, graph, sources, &Sides::from_fn(|side| flows[side].is_nonzero()), passes)?;
+    let carries = Sides::from_fn(|side| flows[side].is_nonzero());
+    let floods = flood(machine, graph, sources, &carries, &[Receivable], passes)?;
 
     let mut good = !(&floods[0].wet | machine.any(&floods[0].rising)?.fill(&graph.firms));
     for Flood { wet, rising } in &floods[1..] {
@@ -67,17 +73,33 @@ struct Flood {
     rising: Bits,
 }
 
+/// A firm gets wet through an `open` account on one of the `inlets`' sides.
 fn flood(
     machine: &mut Machine,
     graph: &Graph,
     sources: Vec<Bits>,
     open: &Sides<Bits>,
+    inlets: &[Side],
     passes: usize,
 ) -> Result<Vec<Flood>, Abort> {
     let (mut floods, mut before) = (sources, Vec::new());
-    for _ in 0..=passes {
-        let neighbours = graph.neighbours(machine, &floods)?;
-        let spread = |(i, wet): (usize, &Bits)| wet | graph.any(|side| &open[side] & &neighbours[side][i]);
+    for passes_left in (0..=passes).rev() {
+        let outgoing = Sides::from_fn(|side| match inlets.contains(&opposite(side)) {
+            true => floods.iter().map(|wet| graph.accounts(side).spread_bits(wet)).collect(),
+            false => Vec::new(),
+        });
+        let arrived = graph.swap(machine, &outgoing)?;
+        let spread = |(i, wet): (usize, &Bits)| {
+            let enters = |side| match inlets.contains(&side) {
+                true => &open[side] & &arrived[side][i],
+                false => Bits::constant(open[side].span(), false),
+            };
+            if passes_left % SURE_EVERY == 0 {
+                wet | graph.any(enters)
+            } else {
+                graph.likely_any(wet, enters)
+            }
+        };
         (floods, before) = (floods.iter().enumerate().map(spread).collect(), floods);
     }
     Ok(floods.into_iter().zip(before).map(|(wet, before)| Flood { rising: &wet ^ before, wet }).collect())
