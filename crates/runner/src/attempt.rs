@@ -17,7 +17,7 @@ use crate::{
     links::{Links, Meter, Plan, Pulse},
     scribe::Scribe,
     segments,
-    watchdog::{LONGEST_TICK, TICK, Watchdog},
+    watchdog::{Floor, LONGEST_TICK, TICK, Watchdog},
     worker::{Books, Start},
 };
 
@@ -28,6 +28,7 @@ pub(crate) struct Office<'a> {
     pub active: &'a ActiveRun,
     pub attempt: &'a Attempt,
     pub books: &'a Books,
+    pub seated_at: Instant,
     pub meter: Arc<Meter>,
     pub watchdog: Mutex<Watchdog>,
 }
@@ -43,8 +44,8 @@ pub(crate) fn serve(
 ) {
     tracing::info!(run = %active.run, round = active.round, committee = ?attempt.members(), "seated");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
-    let watchdog = Mutex::new(Watchdog::new(active.timeout()));
-    let office = Office { cx, active, attempt, books, meter, watchdog };
+    let watchdog = Mutex::new(Watchdog::new(active.timeout(), Floor::of(books.roster.job.slots(), *cx.round_trip.lock())));
+    let office = Office { cx, active, attempt, books, seated_at: Instant::now(), meter, watchdog };
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
@@ -98,7 +99,8 @@ impl Office<'_> {
 
     fn watch(&self, mut pulse: Pulse) {
         let mut last = Instant::now();
-        while computing(self.cx, self.active).is_some() {
+        while let Some((now, _)) = computing(self.cx, self.active) {
+            self.watchdog.lock().timeout = now.timeout();
             let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
             let kept_waiting = self.watchdog.lock().kept_waiting();
             let verdict = pulse

@@ -11,6 +11,7 @@ use std::{
 
 use gridlock_charter::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
+use parking_lot::Mutex;
 
 use crate::{ActiveRun, Host, RunEntry, links::Port, results::Shelf, status::Report, store::Store};
 
@@ -29,13 +30,15 @@ pub(crate) struct Context {
     pub store: Store,
     pub shelf: Shelf,
     pub report: Report,
+    /// To the other servers, as a rule.
+    pub round_trip: Mutex<Duration>,
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
     pub stopping: AtomicBool,
     #[cfg(feature = "testing")]
-    pub tamper: parking_lot::Mutex<Option<crate::testing::Tamper>>,
+    pub tamper: Mutex<Option<crate::testing::Tamper>>,
     #[cfg(feature = "testing")]
-    pub false_source: parking_lot::Mutex<crate::testing::FalseSource>,
+    pub false_source: Mutex<crate::testing::FalseSource>,
 }
 
 impl Context {

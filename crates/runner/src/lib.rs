@@ -9,7 +9,7 @@
 //! | `state` | Roll calls, strikes, checkpoints and release, as entries of the log |
 //! | `worker` | Gets ready, answers the roll call, releases the result |
 //! | `attempt`, `segments`, `scribe`, `watchdog` | A member's time in one committee |
-//! | `links` | The committee's connections |
+//! | `links`, `survey` | The committee's connections, and how far apart the servers are |
 //! | `input`, `keys`, `checkpoint`, `results` | What is unsealed and sealed, and under which seeds |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
 
@@ -31,6 +31,7 @@ mod shares;
 mod state;
 mod status;
 mod store;
+mod survey;
 #[cfg(feature = "testing")]
 pub mod tap;
 #[cfg(feature = "testing")]
@@ -54,8 +55,8 @@ use self::{context::Context, links::Port, repair::Source, store::Store};
 pub use self::{
     host::{HeldBook, Host, Roster, Sources},
     state::{
-        ActiveRun, Attempt, BlobRef, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome, Published,
-        Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike, Vote,
+        ActiveRun, Attempt, BlobRef, CallForRelief, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome, Published,
+        Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike, Timing, Vote,
     },
 };
 
@@ -94,6 +95,7 @@ impl Runner {
             store: Store::open(&dir)?,
             shelf: Default::default(),
             report: Default::default(),
+            round_trip: Default::default(),
             bytes_sent: Default::default(),
             stopping: Default::default(),
             #[cfg(feature = "testing")]
@@ -104,6 +106,7 @@ impl Runner {
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;
         runner.spawn("run-keeper", keeper::run)?;
+        runner.spawn("run-survey", survey::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();
             cx.port.listen(|| !cx.is_stopping(), |peer, wanted, wire| source.serve(cx, peer, wanted, wire));

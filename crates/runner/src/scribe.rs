@@ -6,13 +6,13 @@
 use std::{
     io,
     sync::mpsc::Receiver,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use gridlock_charter::encode;
 
 use crate::{
-    Checkpoint, Complaint, Fault, Servers, Vote,
+    Checkpoint, Complaint, Fault, Timing, Vote,
     attempt::{Office, computing},
     checkpoint::{self, SealedPart},
     keys::Keys,
@@ -22,12 +22,10 @@ use crate::{
 
 /// Disks differ more than links do, so a member has this many timeouts to vouch after we did.
 const VOUCH_TIMEOUTS: u32 = 6;
-/// How long a stand-by has to show that it is there.
-const PING_TIME: Duration = Duration::from_secs(1);
 
 /// Something that the committee has sealed.
 pub(crate) enum Work {
-    Checkpoint(checkpoint::Sealed, Box<Keys>),
+    Checkpoint(checkpoint::Sealed, Box<Keys>, Timing),
     Result(Box<results::Sealed>),
 }
 
@@ -59,31 +57,19 @@ impl<'a> Scribe<'a> {
     }
 
     fn write(&mut self, work: Work, pin: &mut Pin<'_>) -> io::Result<Vote> {
-        let Office { active, attempt, books, .. } = self.office;
+        let Office { active, attempt, books, watchdog, .. } = self.office;
         match work {
             Work::Result(sealed) => {
                 Ok(Vote::Finish(sealed.write(active.run, attempt.id, &books.roster, pin)?.into()))
             }
-            Work::Checkpoint(sealed, keys) => {
+            Work::Checkpoint(sealed, keys, timing) => {
                 let progress_ppm = (sealed.progress * 1e6) as u32;
                 let written = sealed.write(&self.parts, &keys, pin)?;
                 let manifest = pin.write_blob(&encode(&written))?;
                 self.parts = written.parts;
                 let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };
-                Ok(Vote::Checkpoint { checkpoint, stragglers: self.replaceable_stragglers() })
+                Ok(Vote::Checkpoint { checkpoint, stragglers: watchdog.lock().stragglers(), timing })
             }
-        }
-    }
-
-    /// A straggler is better than nobody, so none is named unless a stand-by answers.
-    fn replaceable_stragglers(&self) -> Servers {
-        let Office { cx, attempt, watchdog, .. } = self.office;
-        let stragglers = watchdog.lock().stragglers();
-        let answers = |stand_by| cx.port.dial(stand_by, Instant::now() + PING_TIME).is_ok();
-        if stragglers.is_empty() || attempt.members().others().iter().any(answers) {
-            stragglers
-        } else {
-            Servers::default()
         }
     }
 

@@ -131,5 +131,7 @@ fn list(setbacks: &Setbacks, status: &mut RunStatus) {
     status.strikes = setbacks.strikes.iter().map(ToString::to_string).collect();
     let swapped_out = |server| format!("server {server} kept pausing or was slow, and was swapped out");
     status.strikes.extend(setbacks.stragglers.iter().map(swapped_out));
+    let relieved = |committee| format!("servers {committee} fell behind, and were relieved");
+    status.strikes.extend(setbacks.laggards.iter().map(relieved));
     status.segments_redone = setbacks.segments_redone.into();
 }

@@ -3,7 +3,7 @@
 //!
 //! There are three degrees. A member that is *silent* for a timeout fails its committee. So does a
 //! committee that is *crawling*, under a floor that no working network approaches. A *straggler*, who
-//! keeps pausing or sets the pace, is merely swapped out at a checkpoint.
+//! keeps pausing or sets the pace, is merely named with each checkpoint, for the log to swap out.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,6 +15,7 @@ use gridlock_sharing::ServerId;
 use crate::{
     Complaint, Fault, Servers,
     links::{Meter, Signs},
+    state::FIRST_TIMEOUT,
 };
 
 /// How often the watchdog looks, and how often members send heartbeats.
@@ -24,13 +25,17 @@ pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(300);
 
 /// A committee may wait this many timeouts without getting anything done.
 const CREDIT_TIMEOUTS: f64 = 6.0;
-/// Sending so many bytes, or so many messages one after the other, earns one timeout of waiting. With
-/// the first timeout that is 4 MB/s, or 50 ms a message.
-const FLOOR_BYTES: f64 = 20e6;
-const FLOOR_MESSAGES: f64 = 100.0;
+/// The floor of a small job, which may be run on anything: 4 MB/s, or 50 ms a message.
+const LOWEST_FLOOR: Floor = Floor { bytes_a_second: 4e6, messages_a_second: 20.0 };
+/// A step is as long as its job is large, and a committee can be relieved only between steps. So from
+/// this many slots on the floor rises with the job, up to a third of what par asks for.
+const SLOTS_OF_A_SMALL_JOB: f64 = 2.5e6;
+const HIGHEST_RISE: f64 = 10.0;
 
 /// Stragglers are judged over the last so much time.
 const WINDOW: Duration = Duration::from_secs(25);
+/// Until this much has passed, one long wait would outweigh everything.
+const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
 /// A shorter silence is scheduling noise.
 const PAUSE: Duration = Duration::from_secs(1);
 /// A member that pauses once has done its damage. One that pauses twice will do it again.
@@ -42,8 +47,29 @@ const LATE_RATIO: u32 = 2;
 /// Or the middle member of the five is kept waiting this many times as long as the straggler is.
 const PACE_RATIO: u32 = 4;
 
+/// Sending so many bytes, or so many messages one after the other, earns a second of waiting. A
+/// committee whose timeout has been doubled earns two.
+#[derive(Clone, Copy)]
+pub(crate) struct Floor {
+    bytes_a_second: f64,
+    messages_a_second: f64,
+}
+
+impl Floor {
+    pub fn of(slots: usize, round_trip: Duration) -> Self {
+        let rise = (slots as f64 / SLOTS_OF_A_SMALL_JOB).clamp(1.0, HIGHEST_RISE);
+        let Self { bytes_a_second, messages_a_second } = LOWEST_FLOOR;
+        Self {
+            bytes_a_second: bytes_a_second * rise,
+            // A lane may send only one message in a round trip.
+            messages_a_second: (messages_a_second * rise).min(0.5 / round_trip.as_secs_f64()),
+        }
+    }
+}
+
 pub(crate) struct Watchdog {
-    timeout: Duration,
+    pub timeout: Duration,
+    floor: Floor,
     /// The sum of all ticks.
     clock: Duration,
     /// In timeouts.
@@ -65,9 +91,9 @@ struct Conduct {
 }
 
 impl Watchdog {
-    pub fn new(timeout: Duration) -> Self {
+    pub fn new(timeout: Duration, floor: Floor) -> Self {
         let (clock, bytes_counted, kept_waiting, window) = Default::default();
-        Self { timeout, clock, credit: CREDIT_TIMEOUTS, bytes_counted, kept_waiting, window }
+        Self { timeout, floor, clock, credit: CREDIT_TIMEOUTS, bytes_counted, kept_waiting, window }
     }
 
     /// What the next heartbeat should say.
@@ -91,10 +117,15 @@ impl Watchdog {
         // Only what this server sends earns credit, and the circuit fixes how much that is in all.
         let bytes = meter.bytes_sent() - self.bytes_counted;
         self.bytes_counted += bytes;
-        let earned = bytes as f64 / FLOOR_BYTES + meter.take_most_messages() as f64 / FLOOR_MESSAGES;
+        let earned_s = bytes as f64 / self.floor.bytes_a_second
+            + meter.take_most_messages() as f64 / self.floor.messages_a_second;
+        let earned = earned_s / FIRST_TIMEOUT.as_secs_f64();
         let spent = if meter.is_waiting() { tick.div_duration_f64(self.timeout) } else { 0.0 };
         self.credit = (self.credit + earned - spent).min(CREDIT_TIMEOUTS);
-        if self.credit < 0.0 { Err(Fault::Crawling.by_someone()) } else { Ok(()) }
+        if self.credit < 0.0 {
+            return Err(Complaint { fault: Fault::Crawling, accused: self.stragglers().iter().next() });
+        }
+        Ok(())
     }
 
     /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
@@ -115,8 +146,7 @@ impl Watchdog {
         let straggles = |member: &Conduct| {
             let is_late = member.lateness > NOTABLE.max(usual_lateness * LATE_RATIO);
             let sets_the_pace = usual_wait > NOTABLE.max(member.kept_waiting * PACE_RATIO);
-            // Until a window has passed, one long wait would outweigh everything.
-            member.pauses >= REPEATED || self.clock >= WINDOW && (is_late || sets_the_pace)
+            member.pauses >= REPEATED || self.clock >= SHORTEST_WINDOW && (is_late || sets_the_pace)
         };
         members.into_iter().filter(|(_, member)| straggles(member)).map(|(peer, _)| peer).collect()
     }
@@ -143,7 +173,7 @@ mod tests {
         is_paused: impl Fn(ServerId, u32) -> bool,
         mut traffic: impl FnMut(&Meter, u32),
     ) -> Result<Vec<ServerId>, Complaint> {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
         let _waiting = meter.waiting();
         for tick in 0..ticks {
             let silences = PEERS.map(|peer| {
@@ -196,7 +226,7 @@ mod tests {
 
     #[test]
     fn the_member_that_never_waits_sets_the_pace_though_all_are_late() {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
         for _ in 0..300 {
             let signs = PEERS.map(|peer| {
                 meter.count_lateness(peer, TICK / 4);

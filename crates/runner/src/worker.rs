@@ -12,7 +12,7 @@ use gridlock_clearing::PartId;
 use gridlock_sharing::{HeldSeeds, Seed};
 
 use crate::{
-    ActiveRun, Attempt, Fault, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote, attempt,
+    ActiveRun, Attempt, Checkpoint, Fault, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote, attempt,
     checkpoint::{Manifest, SealedPart},
     context::Context,
     input,
@@ -22,8 +22,9 @@ use crate::{
 
 /// Once five are ready, the others get this part of a timeout to make a better committee.
 const GRACE: f64 = 0.2;
-/// After a swap they get more. A stand-by must first fetch the checkpoint that has only just been
-/// written, and without it the straggler would be seated again.
+/// After a failed check they get more: nobody need have crashed, and haste would seat the liar again.
+const GRACE_AFTER_A_LIE: f64 = 1.0;
+/// After a swap, the stand-bys have said that they will come. They may have one checkpoint to fetch.
 const GRACE_AFTER_A_SWAP: f64 = 2.0;
 /// How long to wait for files or books that are still being repaired, or as long as looking took.
 const RETRY: Duration = Duration::from_millis(250);
@@ -63,7 +64,7 @@ pub(crate) fn run(cx: &Context) {
                 attempt::complain(cx, active, Fault::Restarted.by(cx.me));
                 Ok(())
             }
-            Stage::Computing(_) => load(cx, active.run, &mut books).and_then(|books| books.read_seeds(cx)),
+            Stage::Computing(_) => stand_by(cx, active, &mut books),
             Stage::Releasing(release) => hand_in(cx, active, release),
         };
         cx.report.set_obstacle(outcome.as_ref().err());
@@ -89,6 +90,25 @@ fn take_part(
     if let Some((active, attempt)) = seated.filter(|(_, attempt)| attempt.nonces.get(&cx.me) == Some(&nonce))
     {
         attempt::serve(cx, &active, &attempt, books, start, sealed);
+    }
+    Ok(())
+}
+
+/// Offers to take over whenever the committee is too slow and we hold its last checkpoint.
+fn stand_by(cx: &Context, active: &ActiveRun, books: &mut Option<Books>) -> io::Result<()> {
+    load(cx, active.run, books)?.read_seeds(cx)?;
+    cx.report.set_obstacle(None);
+    let mut offer = None;
+    while let Some((now, attempt)) = attempt::computing(cx, active) {
+        let is_asked = attempt.call_for_relief.is_some_and(|call| !call.volunteers.contains(cx.me));
+        let is_held = |last: &Checkpoint| Holding::Checkpoint(last.manifest).is_complete(&cx.store);
+        match now.checkpoint.filter(|_| is_asked) {
+            Some(last) if offer.is_some() || is_held(&last) => {
+                offer.get_or_insert_with(|| cx.ballot(active.entry(Vote::Volunteer))).cast();
+            }
+            _ => offer = None,
+        }
+        cx.pause();
     }
     Ok(())
 }
@@ -138,7 +158,11 @@ fn answer_roll_call(
     let [mut ready, mut proceed, mut refill] =
         [Vote::Ready { nonce }, Vote::Proceed, Vote::Refill].map(|vote| cx.ballot(active.entry(vote)));
     let mut five_ready_at = None;
-    let grace = if active.follows_a_swap() { GRACE_AFTER_A_SWAP } else { GRACE };
+    let grace = match active.last_strike().map(|strike| strike.complaint.fault) {
+        Some(Fault::CheckFailed | Fault::Disagreed) => GRACE_AFTER_A_LIE,
+        None if active.round > 0 => GRACE_AFTER_A_SWAP,
+        _ => GRACE,
+    };
     loop {
         let now = cx.same_round(active)?;
         let call = match &now.stage {

@@ -1,52 +1,111 @@
 //! Which five servers compute next.
 //!
-//! Nobody is ever proved guilty, because a liar can frame an honest server. Suspicion only orders
-//! the list of untried committees, and one of the 21 is all honest.
+//! One of the 21 committees is all honest. None is tried again after it has failed, and none that has
+//! lagged before those that have not, so no two servers can put that one off more than 20 times. The
+//! [`Evidence`] only orders the list, and makes it far fewer in all but the worst case.
 
-use gridlock_sharing::ServerId;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::servers::Servers;
+use super::{
+    Fault, Servers, Strike,
+    evidence::{Doubt, Evidence},
+    pace::Pace,
+};
 
-/// Sitting in a committee that failed outweighs being accused, which costs a liar nothing. So the
-/// first pairs left out are disjoint, and one liar is found by the fourth committee at the latest.
-const SAT_IN_A_FAILURE: u32 = 4;
-const ACCUSED: u32 = 1;
-/// Three members agreed on this, so at least one honest server saw it.
-const STRAGGLED: u32 = 8;
+const MAX_DOUBLINGS: u32 = 7;
 
-/// The committees that have not failed since the list was last filled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Committees {
+    /// Those that have not failed since the list was last filled.
     untried: Vec<Servers>,
-    suspicion: [u32; ServerId::COUNT],
+    /// Those that were relieved because they lagged, and their pace then.
+    laggards: BTreeMap<Servers, Pace>,
+    /// How often each has run out of time.
+    doublings: BTreeMap<Servers, u32>,
+    /// The one for which the last was relieved, until the roll call ends.
+    successor: Option<Servers>,
+    pub evidence: Evidence,
 }
 
 impl Committees {
-    /// All 21, equally good. So a run begins with the first five servers to get ready.
+    /// All 21, equally good.
     pub fn new() -> Self {
-        Self { untried: Servers::committees().collect(), suspicion: [0; ServerId::COUNT] }
+        let (laggards, doublings, successor, evidence) = Default::default();
+        Self { untried: Servers::committees().collect(), laggards, doublings, successor, evidence }
     }
 
-    /// The least suspect untried committee that consists of `available` servers.
+    /// The most promising untried committee that consists of `available` servers.
     pub fn best_among(&self, available: Servers) -> Option<Servers> {
-        self.candidates(available).min_by_key(|&committee| self.suspicion_of(committee))
+        let candidates = self.untried.iter().copied().filter(|committee| committee.is_within(available));
+        candidates.min_by_key(|&committee| self.rank(committee))
     }
 
-    /// Like [`Self::best_among`], but only if waiting for more servers could not improve on it.
-    pub fn unbeatable_among(&self, available: Servers) -> Option<Servers> {
-        let least = self.suspicion_of(self.best_among(Servers::ALL)?);
-        self.best_among(available).filter(|&committee| self.suspicion_of(committee) == least)
+    /// Whether none, of any servers, is more promising.
+    fn is_unbeatable(&self, committee: Servers) -> bool {
+        self.untried.iter().all(|&other| self.rank(committee) <= self.rank(other))
     }
 
-    pub fn strike(&mut self, committee: Servers, accused: Option<ServerId>) {
-        self.untried.retain(|&other| other != committee);
-        self.suspect(committee, SAT_IN_A_FAILURE);
-        self.suspect(accused.into_iter().collect(), ACCUSED);
+    /// Ends a roll call, if `is_overdue` or if waiting for more servers could teach nothing.
+    pub fn seat(&mut self, ready: Servers, is_overdue: bool) -> Option<Servers> {
+        if let Some(successor) = self.successor.take_if(|successor| successor.is_within(ready)) {
+            return Some(successor);
+        }
+        if !is_overdue && (self.successor.is_some() || !self.evidence.awaited().is_within(ready)) {
+            return None;
+        }
+        self.best_among(ready)?;
+        self.evidence.settle(ready);
+        // Or else a stand-by could offer itself for ever, and never come.
+        if let Some(absent) = self.successor.take() {
+            let pace = self.laggards.entry(absent).or_insert(Pace::PAR);
+            *pace = pace.doubled();
+        }
+        self.best_among(ready).filter(|&committee| is_overdue || self.is_unbeatable(committee))
     }
 
-    pub fn demote(&mut self, stragglers: Servers) {
-        self.suspect(stragglers, STRAGGLED);
+    pub fn strike(&mut self, strike: &Strike) {
+        self.untried.retain(|&other| other != strike.committee);
+        self.evidence.note(strike);
+        if let Fault::Unreachable | Fault::Silent | Fault::Crawling | Fault::DidNotVouch =
+            strike.complaint.fault
+        {
+            self.doublings.insert(strike.committee, MAX_DOUBLINGS.min(self.doublings(strike.committee) + 1));
+        }
+    }
+
+    /// The best committee to relieve `sitting`, if it is likely to be faster. `lagging_at` is the pace
+    /// of one that lags. Otherwise it merely has a straggler.
+    pub fn relief(&self, sitting: Servers, lagging_at: Option<Pace>, available: Servers) -> Option<Servers> {
+        let others = self.untried.iter().copied().filter(|&it| it != sitting && it.is_within(available));
+        let relief = others.min_by_key(|&committee| self.rank(committee))?;
+        let ((ours, our_doubt), (theirs, their_doubt)) = (self.rank(sitting), self.rank(relief));
+        let is_promising = match lagging_at {
+            Some(pace) => theirs.is_none_or(|theirs| theirs.clearly_beats(pace)),
+            // With more stragglers than stand-bys, the factor makes each stay twice as long as the last.
+            None => {
+                (theirs, their_doubt) < (ours, our_doubt)
+                    && 2 * their_doubt.hints_unexplained < our_doubt.hints_unexplained
+            }
+        };
+        is_promising.then_some(relief)
+    }
+
+    pub fn relieve(&mut self, sitting: Servers, lagging_at: Option<Pace>, successor: Servers) {
+        self.laggards.extend(lagging_at.map(|pace| (sitting, pace)));
+        self.successor = Some(successor);
+    }
+
+    /// A committee's timeouts are its own. So what a liar gains while only five servers are up, it
+    /// cannot take along into another committee.
+    pub fn doublings(&self, committee: Servers) -> u32 {
+        self.doublings.get(&committee).copied().unwrap_or(0)
+    }
+
+    /// Takes back one doubling, from a committee that has shown that it does not need it.
+    pub fn halve_timeout(&mut self, committee: Servers) {
+        self.doublings.entry(committee).and_modify(|count| *count = count.saturating_sub(1));
     }
 
     pub fn refill(&mut self) {
@@ -57,18 +116,9 @@ impl Committees {
         self.untried.len()
     }
 
-    fn candidates(&self, available: Servers) -> impl Iterator<Item = Servers> {
-        self.untried.iter().copied().filter(move |committee| committee.is_within(available))
-    }
-
-    fn suspect(&mut self, servers: Servers, weight: u32) {
-        for server in servers.iter() {
-            let suspicion = &mut self.suspicion[server.index()];
-            *suspicion = suspicion.saturating_add(weight);
-        }
-    }
-
-    fn suspicion_of(&self, committee: Servers) -> u64 {
-        committee.iter().map(|server| u64::from(self.suspicion[server.index()])).sum()
+    /// That a committee lagged is a fact about those five, and comes first: liars can arrange the
+    /// evidence so that it favours a committee in which they drip.
+    fn rank(&self, committee: Servers) -> (Option<Pace>, Doubt) {
+        (self.laggards.get(&committee).copied(), self.evidence.doubt(committee))
     }
 }

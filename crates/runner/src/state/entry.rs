@@ -27,6 +27,8 @@ pub enum Vote {
         /// Fresh, and kept in memory only, so that no attempt outlives a restart.
         nonce: Nonce,
     },
+    /// These servers are markedly farther from me than the others.
+    Far(Servers),
     /// Five are ready and I have waited a moment for the others: seat the best committee on hand.
     Proceed,
     /// All committees on hand have failed and I have waited a timeout for others: try them again.
@@ -39,7 +41,11 @@ pub enum Vote {
         checkpoint: Checkpoint,
         /// The members that kept me waiting since the last one.
         stragglers: Servers,
+        /// Of the work since the last one.
+        timing: Timing,
     },
+    /// I stand by with the last checkpoint on my disk, and could relieve this committee.
+    Volunteer,
     /// This result is verified and on my disk.
     Finish(Box<Outcome>),
     /// I have seen the log fix the result.
@@ -66,6 +72,15 @@ pub struct Checkpoint {
     pub manifest: BlobRef,
     /// How far the run had come, in millionths.
     pub progress_ppm: u32,
+}
+
+/// How long a segment took by one member's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// In fact.
+    pub took_ms: u32,
+    /// What its gates and layers take on the links that operators are asked to have.
+    pub par_ms: u32,
 }
 
 /// A finished run.

@@ -2,14 +2,19 @@
 //!
 //! A run goes through *rounds*. Each begins with a roll call, which seats a committee of servers that
 //! have just shown themselves ready. The committee logs checkpoints until it finishes, is struck, or
-//! has a straggler swapped out. No clock is read here: where time matters, servers vote that it has
+//! is relieved as too slow. No clock is read here: where time matters, servers vote that it has
 //! passed, and three votes include an honest one.
 
 mod committees;
 mod entry;
+mod evidence;
+mod pace;
 mod servers;
+mod tenure;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod worst_case;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
@@ -18,14 +23,13 @@ use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 use serde::{Deserialize, Serialize};
 
 use committees::Committees;
-pub use entry::{BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Vote};
+pub use entry::{BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote};
+use pace::Pace;
+pub use tenure::{Attempt, CallForRelief};
 pub use servers::{MEMBERS, Servers};
 
 /// Anything under the length of a pause that must be survived would livelock on roaming pauses.
-const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_DOUBLINGS: u32 = 7;
-/// Operators see this many of a run's latest strikes.
-const STRIKES_KEPT: usize = 64;
+pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +52,8 @@ pub struct ActiveRun {
     /// What has gone wrong so far.
     pub setbacks: Setbacks,
     committees: Committees,
+    /// The best that any committee has kept up.
+    best_pace: Option<Pace>,
 }
 
 /// What a round has come to.
@@ -70,18 +76,6 @@ pub struct RollCall {
     pub proceed: Servers,
     /// Who has voted [`Vote::Refill`].
     pub refill: Servers,
-}
-
-/// One committee's time in office.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attempt {
-    /// Every key and mask of the attempt is bound to this.
-    pub id: Digest,
-    /// The members, and the nonces that went into the id.
-    pub nonces: BTreeMap<ServerId, Nonce>,
-    /// The members' votes on the next checkpoint or the result, all alike but for the stragglers.
-    pub vouched: BTreeMap<ServerId, Vote>,
-    checkpoints: u32,
 }
 
 /// A fixed result on its way out.
@@ -112,10 +106,12 @@ pub struct Published {
 pub struct Setbacks {
     /// Committees struck. Each lost the segment that it was working on.
     pub segments_redone: u32,
-    /// Committees changed at a checkpoint because of a straggler, which loses no work.
+    /// Committees relieved because they were slow or had a straggler, which loses no segment.
     pub swaps: u32,
-    /// The stragglers that they were changed for.
+    /// The stragglers that were swapped out.
     pub stragglers: Servers,
+    /// The committees that were relieved because they fell behind.
+    pub laggards: Vec<Servers>,
     /// How often the list of untried committees was refilled.
     pub refills: u32,
     /// The latest strikes, oldest first.
@@ -145,6 +141,7 @@ impl RunState {
             checkpoint: None,
             setbacks: Setbacks::default(),
             committees: Committees::new(),
+            best_pace: None,
         });
     }
 
@@ -189,7 +186,10 @@ impl RunState {
 impl ActiveRun {
     /// How long a silence must last to count as a failure.
     pub fn timeout(&self) -> Duration {
-        FIRST_TIMEOUT * (1 << self.setbacks.refills.min(MAX_DOUBLINGS))
+        match &self.stage {
+            Stage::Computing(attempt) => FIRST_TIMEOUT * (1 << self.committees.doublings(attempt.members())),
+            _ => FIRST_TIMEOUT,
+        }
     }
 
     /// The number of the checkpoint that is due next.
@@ -212,11 +212,13 @@ impl ActiveRun {
             (Stage::RollCall(call), Vote::Ready { nonce }) => {
                 call.ready.insert(from, *nonce);
             }
+            (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
             (Stage::RollCall(call), Vote::Proceed) => call.proceed.insert(from),
             (Stage::RollCall(call), Vote::Refill) => call.refill.insert(from),
             (Stage::Computing(attempt), _) if attempt.members().contains(from) => {
                 return self.count_member(from, vote);
             }
+            (Stage::Computing(_), Vote::Volunteer) => return self.count_volunteer(from),
             (Stage::Releasing(release), Vote::Release { signature, seeds }) => {
                 release.hand_in(charter, from, signature, seeds);
             }
@@ -235,76 +237,18 @@ impl ActiveRun {
             self.committees.refill();
             self.setbacks.refills = self.setbacks.refills.saturating_add(1);
         }
-        let committee = if refill || call.proceed.len() >= WITNESSES {
-            self.committees.best_among(ready)
-        } else {
-            self.committees.unbeatable_among(ready)
-        };
-        if let Some(committee) = committee {
+        if let Some(committee) = self.committees.seat(ready, refill || call.proceed.len() >= WITNESSES) {
             let mut nonces = call.ready.clone();
             nonces.retain(|&server, _| committee.contains(server));
             let bound = (charter.id(), self.run, self.round, self.checkpoint, &nonces);
             let id = Digest::of("gridlock v1 attempt", &bound);
-            self.stage = Stage::Computing(Attempt { id, nonces, vouched: BTreeMap::new(), checkpoints: 0 });
+            self.stage = Stage::Computing(Attempt::new(id, nonces));
         }
     }
 
-    fn count_member(&mut self, from: ServerId, vote: &Vote) {
-        match vote {
-            Vote::Complain(complaint) => self.strike(from, *complaint),
-            Vote::Checkpoint { checkpoint, .. } if checkpoint.number == self.next_checkpoint() => {
-                self.vouch(from, vote);
-            }
-            Vote::Finish(outcome) if outcome.publication.run == self.run => self.vouch(from, vote),
-            _ => {}
-        }
-    }
-
-    /// It takes all five, so that three honest members have verified it and three honest disks hold it.
-    fn vouch(&mut self, from: ServerId, vote: &Vote) {
-        let Stage::Computing(attempt) = &mut self.stage else { return };
-        if attempt.vouched.values().any(|earlier| !vouch_for_the_same(earlier, vote)) {
-            return self.strike(from, Fault::Disagreed.by_someone());
-        }
-        attempt.vouched.entry(from).or_insert_with(|| vote.clone());
-        if attempt.vouched.len() < MEMBERS {
-            return;
-        }
-        if let Vote::Finish(outcome) = vote {
-            let (signatures, seeds) = Default::default();
-            self.stage = Stage::Releasing(Release { outcome: outcome.clone(), signatures, seeds });
-        } else if let Vote::Checkpoint { checkpoint, .. } = vote {
-            self.checkpoint = Some(*checkpoint);
-            let stragglers = attempt.stragglers();
-            attempt.vouched.clear();
-            attempt.checkpoints += 1;
-            // A new committee has to set up, so each swap must be earned by one more segment than the
-            // last. That bounds what roaming pauses, or a liar who slows others down, can cost.
-            if !stragglers.is_empty() && attempt.checkpoints > self.setbacks.swaps {
-                self.committees.demote(stragglers);
-                self.setbacks.swaps += 1;
-                stragglers.iter().for_each(|server| self.setbacks.stragglers.insert(server));
-                self.next_round();
-            }
-        }
-    }
-
-    fn strike(&mut self, complainant: ServerId, complaint: Complaint) {
-        let Stage::Computing(attempt) = &self.stage else { return };
-        let committee = attempt.members();
-        self.committees.strike(committee, complaint.accused.filter(|&server| committee.contains(server)));
-        let Setbacks { segments_redone, strikes, .. } = &mut self.setbacks;
-        *segments_redone = segments_redone.saturating_add(1);
-        if strikes.len() == STRIKES_KEPT {
-            strikes.remove(0);
-        }
-        strikes.push(Strike { round: self.round, committee, complainant, complaint });
-        self.next_round();
-    }
-
-    /// Whether the round before this one ended without a strike.
-    pub(crate) fn follows_a_swap(&self) -> bool {
-        self.round > self.setbacks.strikes.last().map_or(0, |strike| strike.round + 1)
+    /// The strike that ended the round before this one, if one did.
+    pub(crate) fn last_strike(&self) -> Option<&Strike> {
+        self.setbacks.strikes.last().filter(|strike| strike.round + 1 == self.round)
     }
 
     fn next_round(&mut self) {
@@ -326,33 +270,10 @@ impl ActiveRun {
     }
 }
 
-fn vouch_for_the_same(one: &Vote, other: &Vote) -> bool {
-    match (one, other) {
-        (Vote::Checkpoint { checkpoint: one, .. }, Vote::Checkpoint { checkpoint: other, .. }) => {
-            one == other
-        }
-        _ => one == other,
-    }
-}
-
 impl RollCall {
     /// Who is ready.
     pub fn present(&self) -> Servers {
         self.ready.keys().copied().collect()
-    }
-}
-
-impl Attempt {
-    /// The committee.
-    pub fn members(&self) -> Servers {
-        self.nonces.keys().copied().collect()
-    }
-
-    /// The members that three others call slow.
-    fn stragglers(&self) -> Servers {
-        let names = |vote: &Vote, member| matches!(vote, Vote::Checkpoint { stragglers, .. } if stragglers.contains(member));
-        let votes_against = |member| self.vouched.values().filter(|vote| names(vote, member)).count();
-        self.members().iter().filter(|&member| votes_against(member) >= WITNESSES).collect()
     }
 }
 

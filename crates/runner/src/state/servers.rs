@@ -17,6 +17,11 @@ impl Servers {
     /// All seven.
     pub const ALL: Self = Self((1 << ServerId::COUNT) - 1);
 
+    /// These.
+    pub fn of<const N: usize>(servers: [ServerId; N]) -> Self {
+        servers.into_iter().collect()
+    }
+
     /// The 21 sets of five.
     pub fn committees() -> impl Iterator<Item = Self> {
         (0..=Self::ALL.0).map(Self).filter(|servers| servers.len() == MEMBERS)
@@ -45,6 +50,16 @@ impl Servers {
     /// Whether all of them are among `others`.
     pub fn is_within(self, others: Self) -> bool {
         self.0 & !others.0 == 0
+    }
+
+    /// Those that are also among `others`.
+    pub fn among(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
+    /// These and `others`.
+    pub fn and(self, others: Self) -> Self {
+        Self(self.0 | others.0)
     }
 
     /// Adds one.

@@ -59,7 +59,31 @@ impl Log {
     fn checkpoint(&self, contents: u8, stragglers: Servers) -> Vote {
         let manifest = BlobRef { digest: Digest([contents; 32]), bytes: 1 };
         let checkpoint = Checkpoint { number: self.active().next_checkpoint(), manifest, progress_ppm: 0 };
-        Vote::Checkpoint { checkpoint, stragglers }
+        Vote::Checkpoint { checkpoint, stragglers, timing: Timing::default() }
+    }
+
+    /// The sitting committee logs a segment, and `volunteers` answer if relief is called for.
+    fn segment(&mut self, took_s: u32, par_s: u32, stragglers: Servers, volunteers: Servers) {
+        let mut vote = self.checkpoint(0, stragglers);
+        if let Vote::Checkpoint { timing, .. } = &mut vote {
+            *timing = Timing { took_ms: 1000 * took_s, par_ms: 1000 * par_s };
+        }
+        self.cast(self.committee().unwrap(), vote);
+        self.cast(volunteers, Vote::Volunteer);
+    }
+
+    /// Plays 60 segments of 20 s at par, and returns how many seconds they took. A change takes 15.
+    fn run(&mut self, took_s: impl Fn(Servers, u32) -> u32) -> u32 {
+        let mut clock = 0;
+        for segment in 0..60 {
+            let committee = self.committee().unwrap_or_else(|| {
+                clock += 15;
+                self.roll_call(Servers::ALL).unwrap()
+            });
+            clock += took_s(committee, segment);
+            self.segment(took_s(committee, segment), 20, Servers::default(), Servers::ALL);
+        }
+        clock
     }
 
     fn outcome(&self) -> Box<Outcome> {
@@ -178,6 +202,7 @@ fn three_members_can_swap_a_straggler_out_and_two_cannot() {
         let silent = log.checkpoint(0, Servers::default());
         log.cast(committee.iter().take(accusers).collect(), named);
         log.cast(committee, silent);
+        log.cast(committee.others(), Vote::Volunteer);
         assert_eq!(log.committee().is_none(), accusers == 3);
     }
     assert!(!log.roll_call(Servers::ALL).unwrap().contains(slow));
@@ -215,6 +240,130 @@ fn each_nonce_changes_the_attempt() {
         attempt.id
     };
     assert!(ServerId::ALL[..5].iter().all(|&member| attempt(Some(member)) != attempt(None)));
+}
+
+#[test]
+fn a_failure_that_an_absence_explains_counts_against_nobody_else() {
+    let (mut log, [one, .., seven]) = (Log::new(), ServerId::ALL);
+    log.cast(Servers::ALL, Vote::Far(Servers::of([seven])));
+    assert_eq!(log.roll_call(Servers::ALL), Some(servers(&[1, 2, 3, 4, 5])));
+    log.complain(one, Some(ServerId::ALL[1]));
+    assert_eq!(log.roll_call(servers(&[1, 3, 4, 5, 6, 7])), Some(servers(&[1, 3, 4, 5, 6])));
+}
+
+#[test]
+fn a_failed_check_outweighs_straggling() {
+    let mut log = Log::new();
+    log.roll_call(Servers::ALL);
+    log.segment(1, 1, servers(&[1, 2]), Servers::ALL);
+    assert_eq!(log.roll_call(Servers::ALL), Some(servers(&[3, 4, 5, 6, 7])));
+    log.cast(servers(&[7]), Vote::Complain(Fault::CheckFailed.by_someone()));
+    assert!(servers(&[1, 2]).is_within(log.roll_call(Servers::ALL).unwrap()));
+}
+
+#[test]
+fn the_first_committee_leaves_out_a_server_that_three_find_far() {
+    for witnesses in [servers(&[2, 3]), servers(&[2, 3, 4])] {
+        let mut log = Log::new();
+        log.cast(witnesses, Vote::Far(servers(&[1])));
+        assert_eq!(log.roll_call(Servers::ALL).unwrap().contains(ServerId::ALL[0]), witnesses.len() < 3);
+    }
+}
+
+#[test]
+fn a_slow_committee_stays_until_a_stand_by_can_take_over() {
+    let (mut log, nobody) = (Log::new(), Servers::default());
+    let first = log.roll_call(Servers::ALL).unwrap();
+    (0..5).for_each(|_| log.segment(60, 20, servers(&[1]), nobody));
+    assert_eq!((log.committee(), log.active().round), (Some(first), 0));
+
+    // Server 6 is dead, so it takes one more checkpoint, and then the roll call does not wait.
+    (0..2).for_each(|_| log.segment(60, 20, servers(&[1]), servers(&[7])));
+    log.cast(servers(&[1, 2, 3, 4, 5, 7]), Vote::Ready { nonce: [0; 32] });
+    assert_eq!(log.committee(), Some(servers(&[2, 3, 4, 5, 7])));
+}
+
+#[test]
+fn stand_bys_who_volunteer_and_never_come_are_soon_ignored() {
+    let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    for _ in 0..200 {
+        log.roll_call(alive);
+        log.segment(40, 20, Servers::default(), alive.others());
+    }
+    assert_eq!(log.active().setbacks.swaps, 20);
+}
+
+#[test]
+fn three_stragglers_do_not_keep_the_committee_changing() {
+    let mut log = Log::new();
+    for _ in 0..60 {
+        log.roll_call(Servers::ALL);
+        log.segment(20, 20, servers(&[1, 2, 3]), Servers::ALL);
+    }
+    assert!(log.active().setbacks.swaps <= 7, "{:?}", log.active().setbacks);
+}
+
+#[test]
+fn two_who_drip_unseen_cannot_hold_a_run() {
+    for honest in Servers::committees() {
+        for drip_s in [21, 25, 30, 35, 36, 60] {
+            let took_s = Log::new().run(|committee, _| if committee == honest { 14 } else { drip_s });
+            // Each of 20 committees loses what is tolerated, one segment's lag, and a change.
+            assert!(took_s <= 60 * 20 + 15 + 20 * (15 + (drip_s - 20) + 15), "{took_s} s at {drip_s}");
+        }
+    }
+}
+
+#[test]
+fn a_committee_is_held_to_the_best_pace_seen_but_only_three_times() {
+    let (mut log, slow) = (Log::new(), ServerId::ALL[0]);
+    log.run(|committee, segment| if segment > 10 && committee.contains(slow) { 19 } else { 8 });
+    assert!(!log.committee().unwrap().contains(slow));
+
+    let mut log = Log::new();
+    log.run(|_, segment| if segment > 10 { 19 } else { 8 });
+    assert_eq!(log.active().setbacks.swaps, 3);
+}
+
+#[test]
+fn when_all_are_slow_each_is_tried_once_and_at_par_none_is() {
+    for (took_s, swaps) in [(20, 0), (40, 20)] {
+        let mut log = Log::new();
+        log.run(|_, _| took_s);
+        assert_eq!(log.active().setbacks.swaps, swaps);
+    }
+}
+
+#[test]
+fn two_members_cannot_make_a_committee_look_slow() {
+    let mut log = Log::new();
+    let committee = log.roll_call(Servers::ALL).unwrap();
+    let mut lie = log.checkpoint(0, Servers::ALL);
+    let truth = log.checkpoint(0, Servers::default());
+    if let Vote::Checkpoint { timing, .. } = &mut lie {
+        timing.took_ms = u32::MAX;
+    }
+    log.cast(servers(&[1, 2]), lie);
+    log.cast(committee, truth);
+    log.cast(Servers::ALL, Vote::Volunteer);
+    assert_eq!(log.committee(), Some(committee));
+}
+
+#[test]
+fn doubled_timeouts_stay_with_their_committee_and_wear_off() {
+    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    log.roll_call(five);
+    for _ in 0..3 {
+        log.complain(ServerId::ALL[0], None);
+        log.roll_call(five);
+        log.cast(five, Vote::Refill);
+    }
+    assert_eq!(log.active().timeout(), 8 * FIRST_TIMEOUT);
+    log.segment(20, 20, Servers::default(), Servers::default());
+    assert_eq!(log.active().timeout(), 4 * FIRST_TIMEOUT);
+    log.complain(ServerId::ALL[0], None);
+    assert!(log.roll_call(Servers::ALL).is_some());
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
 }
 
 proptest! {

@@ -1,0 +1,122 @@
+//! What a run's setbacks say about who is faulty.
+//!
+//! Nobody is ever proved guilty, because a liar can frame an honest server. What the log does learn is
+//! *sets* of servers that must hold a faulty one. A committee leaves two servers out, so to choose a
+//! committee is to guess the faulty pair, and a good guess meets every such set.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlock_charter::WITNESSES;
+use gridlock_sharing::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Complaint, Fault, MEMBERS, Servers, Strike};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Evidence {
+    /// Committees in which a check failed. Each holds a liar for certain, if only the complainant.
+    lies: BTreeSet<Servers>,
+    /// Each of these holds a faulty server, unless the network between honest ones failed.
+    failures: BTreeSet<Servers>,
+    /// Those whom another member has found gone. A crash is likelier than a false report of one.
+    missed: Servers,
+    /// Committees that lagged. Each holds a slow server, unless all are slow.
+    lags: BTreeSet<Servers>,
+    /// The suspects of the latest failure, until the roll call has shown whether one of them is gone.
+    pending: Option<Servers>,
+    /// Sets that probably hold a slow or lying server, and how often that was said.
+    hints: BTreeMap<Servers, u32>,
+    /// For each server, those who find it far away.
+    far: [Servers; ServerId::COUNT],
+}
+
+/// How badly a pair of servers explains the evidence. The fields are in order of weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Doubt {
+    lies_unexplained: usize,
+    failures_unexplained: usize,
+    missed_members: usize,
+    /// How many of the two could not have told all lies alone. One liar is likelier than two, and this
+    /// makes the pairs that are left out disjoint until that is disproved.
+    not_the_only_liar: usize,
+    /// The same for all setbacks, and for those that name nobody.
+    not_the_only_culprit: usize,
+    not_the_only_one_unseen: usize,
+    pub hints_unexplained: u64,
+    far_members: usize,
+}
+
+impl Evidence {
+    pub fn note(&mut self, &Strike { committee, complainant, complaint, .. }: &Strike) {
+        let Complaint { fault, accused } = complaint;
+        let accused = accused.filter(|&it| committee.contains(it));
+        let dispute = accused.map(|it| Servers::of([complainant, it]));
+        match fault {
+            // A member sees these on its own connection, so either it or the accused is at fault.
+            Fault::Unreachable | Fault::Disconnected | Fault::Silent => {
+                self.pending = Some(dispute.unwrap_or(committee));
+                accused.into_iter().for_each(|server| self.missed.insert(server));
+            }
+            Fault::Restarted | Fault::Local => _ = self.failures.insert(Servers::of([complainant])),
+            // With the rest, a liar can make one honest member look bad to another.
+            Fault::Crawling | Fault::DidNotVouch => {
+                self.pending = Some(committee);
+                self.hint(dispute);
+            }
+            Fault::CheckFailed | Fault::Disagreed => {
+                self.lies.insert(committee);
+                self.hint(dispute);
+            }
+        }
+    }
+
+    /// Those whose absence would explain the latest failure.
+    pub fn awaited(&self) -> Servers {
+        self.pending.unwrap_or_default()
+    }
+
+    /// Ends a roll call. A failure that an absence explains counts against nobody else.
+    pub fn settle(&mut self, present: Servers) {
+        if let Some(suspects) = self.pending.take() {
+            let absent = suspects.among(present.others());
+            self.failures.insert(if absent.is_empty() { suspects } else { absent });
+        }
+    }
+
+    pub fn hint(&mut self, hints: impl IntoIterator<Item = Servers>) {
+        for suspects in hints {
+            let count = self.hints.entry(suspects).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
+    pub fn note_lag(&mut self, committee: Servers) {
+        self.lags.insert(committee);
+    }
+
+    pub fn note_far(&mut self, witness: ServerId, far: Servers) {
+        far.iter().for_each(|server| self.far[server.index()].insert(witness));
+    }
+
+    /// How much speaks against the guess that the two outside `committee` are the faulty ones.
+    pub fn doubt(&self, committee: Servers) -> Doubt {
+        let unexplained = |suspects: &&Servers| suspects.is_within(committee);
+        let setbacks = || self.lies.iter().chain(&self.failures).chain(&self.lags);
+        let not_in_all = |sets: &mut dyn Iterator<Item = &Servers>| {
+            let in_all = sets.fold(Servers::ALL, |common, set| common.among(*set));
+            committee.others().among(in_all.others()).len()
+        };
+        let hints = self.hints.iter().filter(|(suspects, _)| unexplained(suspects));
+        let is_far = |member: &ServerId| self.far[member.index()].len() >= WITNESSES;
+        Doubt {
+            lies_unexplained: self.lies.iter().filter(unexplained).count(),
+            failures_unexplained: self.failures.iter().filter(unexplained).count(),
+            missed_members: committee.among(self.missed).len(),
+            not_the_only_liar: not_in_all(&mut self.lies.iter()),
+            not_the_only_culprit: not_in_all(&mut setbacks()),
+            not_the_only_one_unseen: not_in_all(&mut setbacks().filter(|set| set.len() == MEMBERS)),
+            hints_unexplained: hints.map(|(_, &count)| u64::from(count)).sum(),
+            far_members: committee.iter().filter(is_far).count(),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Whether a committee is fast enough to keep.
+//!
+//! Who slows a committee down cannot always be told: a liar may delay what it sends to one member, who
+//! is then late for the others. That it *is* slow, all five can see. So with each checkpoint they say
+//! how long the segment took, and how long it would have taken at *par*, on the links that operators
+//! are asked to have. The middle figure of five lies between two honest ones.
+
+use serde::{Deserialize, Serialize};
+
+use super::Timing;
+
+/// A committee is relieved when it has lost about what a change costs at full scale. Then changing in
+/// vain at most doubles the loss.
+const TOLERATED_LAG_MS: u64 = 15_000;
+/// A pace is taken over about this much time, since the steps of the circuit differ.
+const MEMORY_MS: u64 = 60_000;
+
+/// Time taken, in thousandths of par. Less is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Pace(u32);
+
+/// How one committee has fared.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Stopwatch {
+    took_ms: u64,
+    par_ms: u64,
+    /// How far it has fallen behind since it last kept up. Being ahead earns nothing.
+    lag_ms: u64,
+}
+
+impl Pace {
+    pub const PAR: Self = Self(1000);
+
+    pub fn doubled(self) -> Self {
+        Self(self.0.saturating_mul(2))
+    }
+
+    /// What to expect of a committee when some committee has kept this pace.
+    pub fn with_leeway(self) -> Self {
+        Self(self.0.saturating_add(self.0 / 2)).min(Self::PAR)
+    }
+
+    pub fn clearly_beats(self, other: Self) -> bool {
+        self.0.saturating_add(self.0 / 4) < other.0
+    }
+}
+
+impl Stopwatch {
+    pub fn record(&mut self, segment: Timing, expected: Pace) {
+        let (took_ms, par_ms) = (u64::from(segment.took_ms), u64::from(segment.par_ms));
+        if self.took_ms > MEMORY_MS {
+            (self.took_ms, self.par_ms) = (self.took_ms / 2, self.par_ms / 2);
+        }
+        self.took_ms += took_ms;
+        self.par_ms += par_ms;
+        let expected_ms = par_ms * u64::from(expected.0) / u64::from(Pace::PAR.0);
+        self.lag_ms = (self.lag_ms + took_ms).saturating_sub(expected_ms).min(2 * TOLERATED_LAG_MS);
+    }
+
+    /// Its pace, if it has sat long enough for that to mean something.
+    pub fn settled_pace(&self) -> Option<Pace> {
+        (self.took_ms > MEMORY_MS / 2).then(|| self.pace())
+    }
+
+    /// Its pace, if it has fallen too far behind.
+    pub fn lagging_at(&self) -> Option<Pace> {
+        (self.lag_ms > TOLERATED_LAG_MS).then(|| self.pace())
+    }
+
+    fn pace(&self) -> Pace {
+        Pace((self.took_ms * u64::from(Pace::PAR.0) / self.par_ms.max(1)).try_into().unwrap_or(u32::MAX))
+    }
+}

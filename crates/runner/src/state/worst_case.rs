@@ -1,0 +1,174 @@
+//! How many committees two servers can spoil, by trying everything that they can do at every turn.
+
+use std::collections::HashMap;
+
+use gridlock_charter::encode;
+use gridlock_sharing::ServerId;
+
+use super::{Fault, Servers, Strike, committees::Committees, pace::Pace};
+
+/// A way to end a committee.
+#[derive(Clone, Copy)]
+enum Move {
+    /// A member complains. It is a liar, or one that a liar has wronged.
+    Complaint(ServerId, super::Complaint),
+    /// It drips, and nobody can tell who.
+    Drip,
+}
+
+/// A server that fails once, at the worst moment.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Mortal {
+    Alive(ServerId),
+    /// It will miss a roll call at least.
+    Dying(ServerId),
+    Dead(ServerId),
+    /// It will fail, and be back before the roll call ends. Nothing tells that from a lie.
+    Fickle(ServerId),
+    None,
+}
+
+struct Search {
+    liars: Servers,
+    /// What a liar can do in a committee.
+    moves: fn(ServerId, Servers) -> Vec<Move>,
+    known: HashMap<(Vec<u8>, Mortal), u32>,
+}
+
+/// No committee but the honest one is ever seated twice.
+const MOST: u32 = 20;
+
+impl Search {
+    /// From a roll call on. Liars answer it or not, and the mortal may die before it, or come back.
+    fn worst(&mut self, committees: &Committees, mortal: Mortal) -> u32 {
+        let key = (encode(committees), mortal);
+        if let Some(&worst) = self.known.get(&key) {
+            return worst;
+        }
+        let fates = match mortal {
+            Mortal::Alive(server) => vec![mortal, Mortal::Dead(server)],
+            Mortal::Dead(_) => vec![mortal, Mortal::None],
+            Mortal::Dying(server) => vec![Mortal::Dead(server)],
+            Mortal::Fickle(_) | Mortal::None => vec![mortal],
+        };
+        let (mut worst, ceiling) = (0, MOST - (21 - committees.untried() as u32).min(MOST));
+        let absences = self.liars.iter().map(|liar| Servers::of([liar]));
+        let absences: Vec<_> = [Servers::default()].into_iter().chain(absences).collect();
+        for (&fate, absent) in fates.iter().flat_map(|fate| absences.iter().map(move |it| (fate, it))) {
+            let ready = if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
+            let mut committees = committees.clone();
+            let seated = committees.seat(ready, true);
+            for (next, fate) in seated.map_or(Vec::new(), |it| self.endings(&committees, it, ready, fate)) {
+                if worst < ceiling {
+                    worst = worst.max(1 + self.worst(&next, fate));
+                }
+            }
+        }
+        self.known.insert(key, worst);
+        worst
+    }
+
+    fn endings(&self, now: &Committees, committee: Servers, ready: Servers, mortal: Mortal) -> Vec<(Committees, Mortal)> {
+        let liars = self.liars.among(committee).iter();
+        let mut moves: Vec<_> = liars.flat_map(|liar| (self.moves)(liar, committee)).map(|it| (it, mortal)).collect();
+        if let Mortal::Alive(server) | Mortal::Fickle(server) = mortal
+            && committee.contains(server)
+        {
+            let fate = if mortal == Mortal::Alive(server) { Mortal::Dying(server) } else { Mortal::None };
+            moves.extend(fall_silent(server, committee).into_iter().map(|it| (it, fate)));
+        }
+        let play = |(ending, mortal)| {
+            let mut next = now.clone();
+            match ending {
+                Move::Complaint(complainant, complaint) => {
+                    next.strike(&Strike { round: 0, committee, complainant, complaint });
+                }
+                Move::Drip => {
+                    let pace = Some(Pace::PAR.doubled());
+                    next.evidence.note_lag(committee);
+                    next.relieve(committee, pace, next.relief(committee, pace, ready)?);
+                }
+            }
+            Some((next, mortal))
+        };
+        moves.into_iter().filter_map(play).collect()
+    }
+}
+
+fn fall_silent(culprit: ServerId, committee: Servers) -> Vec<Move> {
+    committee.without(culprit).iter().map(|other| Move::Complaint(other, Fault::Silent.by(culprit))).collect()
+}
+
+fn quarrel(liar: ServerId, committee: Servers) -> Vec<Move> {
+    let accusations = committee.iter().map(|other| Move::Complaint(liar, Fault::Silent.by(other)));
+    accusations.chain(fall_silent(liar, committee)).collect()
+}
+
+/// Unseen, or so that one member accuses another.
+fn spoil(liar: ServerId, committee: Servers) -> Vec<Move> {
+    let mut moves = Vec::new();
+    for complainant in committee.iter() {
+        let accused = committee.iter().filter(|&accused| accused >= complainant);
+        moves.extend(accused.map(|accused| Move::Complaint(complainant, Fault::CheckFailed.by(accused))));
+    }
+    [moves, spoil_unseen(liar, committee)].concat()
+}
+
+fn spoil_unseen(liar: ServerId, committee: Servers) -> Vec<Move> {
+    let unseen = [Fault::CheckFailed, Fault::Crawling].map(|fault| Move::Complaint(liar, fault.by_someone()));
+    [unseen.to_vec(), quarrel(liar, committee)].concat()
+}
+
+fn worst_of(cases: impl Iterator<Item = (Servers, Mortal)>, moves: fn(ServerId, Servers) -> Vec<Move>) -> u32 {
+    let worst = |(liars, mortal)| Search { liars, moves, known: HashMap::new() }.worst(&Committees::new(), mortal);
+    cases.map(worst).max().unwrap()
+}
+
+fn one_liar() -> impl Iterator<Item = (Servers, Mortal)> {
+    ServerId::ALL.into_iter().map(|liar| (Servers::of([liar]), Mortal::None))
+}
+
+fn a_liar_and(mortal: fn(ServerId) -> Mortal) -> impl Iterator<Item = (Servers, Mortal)> {
+    one_liar().flat_map(move |(liar, _)| liar.others().iter().map(move |server| (liar, mortal(server))))
+}
+
+fn two_liars() -> impl Iterator<Item = (Servers, Mortal)> {
+    Servers::committees().map(|honest| (honest.others(), Mortal::None))
+}
+
+#[test]
+fn one_liar_spoils_three_committees() {
+    assert_eq!(worst_of(one_liar(), spoil), 3);
+}
+
+#[test]
+fn a_liar_and_a_crash_spoil_six() {
+    assert_eq!(worst_of(a_liar_and(Mortal::Alive), spoil_unseen), 6);
+}
+
+#[test]
+fn a_liar_and_a_server_that_is_back_at_once_spoil_eight() {
+    assert_eq!(worst_of(a_liar_and(Mortal::Fickle), spoil_unseen), 8);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn framing_gains_a_liar_nothing() {
+    assert_eq!([Mortal::Alive, Mortal::Fickle].map(|mortal| worst_of(a_liar_and(mortal), spoil)), [6, 8]);
+}
+
+#[test]
+fn two_who_fall_silent_or_accuse_others_of_it_spoil_five() {
+    assert_eq!(worst_of(two_liars(), quarrel), 5);
+}
+
+/// No rule can do better: a committee that fails unseen rules out one pair of 21, and no more.
+#[test]
+fn two_liars_spoil_twenty() {
+    assert_eq!(worst_of(two_liars(), |liar, _| vec![Move::Complaint(liar, Fault::CheckFailed.by_someone())]), MOST);
+}
+
+#[test]
+fn one_who_drips_unseen_has_three_committees_relieved() {
+    assert_eq!(worst_of(one_liar(), |_, _| vec![Move::Drip]), 3);
+}
