@@ -1,6 +1,7 @@
 //! `gridlock server run`, with lies.
 
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{env, fs, io};
 
 use clap::Parser;
@@ -8,7 +9,7 @@ use gridlock_charter::ServerId;
 use gridlock_liar::{PLOT_FILE, TAP_FOLDER};
 use gridlock_runner::tap::{self, Leak};
 use gridlock_server::ServerDir;
-use gridlock_server::liar::{Lie, Plot};
+use gridlock_server::liar::{Drag, Lie, Plot};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -27,6 +28,12 @@ struct Args {
     /// How to lie, with commas between. Name a wrong one to see them all.
     #[arg(long, value_delimiter = ',')]
     lies: Vec<Lie>,
+    /// Wait so long before each message of the circuit.
+    #[arg(long)]
+    delay_ms: Option<u64>,
+    /// But only before those to this server.
+    #[arg(long, requires = "delay_ms", value_parser = clap::value_parser!(u8).range(1..=7))]
+    delay_only_to: Option<u8>,
     /// The number of the other liar.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
     accomplice: Option<u8>,
@@ -46,7 +53,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let plot = fs::read_to_string(Args::parse().dir.join(PLOT_FILE)).unwrap_or_default();
-    let Args { dir, lies, accomplice, tap, leak, balks_at_checkpoint, exit_with_stdin, .. } =
+    let Args { dir, lies, delay_ms, delay_only_to, accomplice, tap, leak, balks_at_checkpoint, exit_with_stdin, .. } =
         Args::parse_from(env::args().chain(plot.split_whitespace().map(String::from)));
     let filter =
         EnvFilter::try_from_env("GRIDLOCK_LOG").unwrap_or("warn,gridlock=info,commonware=error".into());
@@ -64,7 +71,9 @@ fn main() -> anyhow::Result<()> {
         let leaks = if leak { vec![Leak::BookSeeds, Leak::RunSeeds, Leak::StaleSeeds] } else { Vec::new() };
         tap::install(fs::File::create(folder.join(life.to_string()))?, leaks);
     }
-    let accomplice = accomplice.map(|number| ServerId::ALL[usize::from(number) - 1]);
-    Plot { lies, accomplice, balks_at_checkpoint }.hatch();
+    let server = |number: u8| ServerId::ALL[usize::from(number) - 1];
+    let drag =
+        delay_ms.map(|ms| Drag { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
+    Plot { lies, drag, accomplice: accomplice.map(server), balks_at_checkpoint }.hatch();
     match gridlock_server::run(&ServerDir::new(dir))? {}
 }

@@ -44,7 +44,10 @@ pub(crate) fn serve(
 ) {
     tracing::info!(run = %active.run, round = active.round, committee = ?attempt.members(), "seated");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
-    let watchdog = Mutex::new(Watchdog::new(active.timeout(), Floor::of(books.roster.job.slots(), *cx.round_trip.lock())));
+    let watchdog = Mutex::new(Watchdog::new(
+        active.timeout(),
+        Floor::of(books.roster.job.slots(), *cx.round_trip.lock()),
+    ));
     let office = Office { cx, active, attempt, books, seated_at: Instant::now(), meter, watchdog };
     let plan = Plan {
         attempt: attempt.id,

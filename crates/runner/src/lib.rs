@@ -55,8 +55,9 @@ use self::{context::Context, links::Port, repair::Source, store::Store};
 pub use self::{
     host::{HeldBook, Host, Roster, Sources},
     state::{
-        ActiveRun, Attempt, BlobRef, CallForRelief, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome, Published,
-        Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike, Timing, Vote,
+        ActiveRun, Attempt, BlobRef, CallForRelief, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome,
+        Published, Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike,
+        Timing, Vote,
     },
 };
 

@@ -3,11 +3,7 @@
 //! That overlap is safe. What is sealed has been verified, and work that runs ahead of a checkpoint
 //! which never commits is dropped like any other failed segment.
 
-use std::{
-    io,
-    sync::mpsc::Receiver,
-    time::Instant,
-};
+use std::{io, sync::mpsc::Receiver, time::Instant};
 
 use gridlock_charter::encode;
 
@@ -68,7 +64,9 @@ impl<'a> Scribe<'a> {
                 let manifest = pin.write_blob(&encode(&written))?;
                 self.parts = written.parts;
                 let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };
-                Ok(Vote::Checkpoint { checkpoint, stragglers: watchdog.lock().stragglers(), timing })
+                let watchdog = watchdog.lock();
+                let (stragglers, saw_pauses) = (watchdog.stragglers(), watchdog.saw_pauses());
+                Ok(Vote::Checkpoint { checkpoint, stragglers, saw_pauses, timing })
             }
         }
     }

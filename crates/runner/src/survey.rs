@@ -9,7 +9,7 @@ use std::{
 
 use gridlock_sharing::ServerId;
 
-use crate::{Servers, Vote, context::Context};
+use crate::{Servers, Stage, Vote, context::Context};
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
 const CALLS: usize = 6;
@@ -35,7 +35,7 @@ pub(crate) fn run(cx: &Context) {
         *cx.round_trip.lock() = usual;
         surveyed = Some(active.run);
         // If the log drops this, the run only begins with a slower committee.
-        if !far.is_empty() {
+        if !far.is_empty() && matches!(active.stage, Stage::RollCall(_)) {
             cx.host.submit(active.entry(Vote::Far(far)));
         }
     }

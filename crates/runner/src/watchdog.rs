@@ -128,9 +128,12 @@ impl Watchdog {
         Ok(())
     }
 
-    /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
-    /// the one who sets the pace is the only one who never has to wait.
-    pub fn stragglers(&self) -> Servers {
+    pub fn saw_pauses(&self) -> bool {
+        self.conduct().values().any(|member| member.pauses >= REPEATED)
+    }
+
+    /// Of each other member, over the window.
+    fn conduct(&self) -> BTreeMap<ServerId, Conduct> {
         let mut members = BTreeMap::<ServerId, Conduct>::new();
         for (_, peer, conduct) in &self.window {
             let total = members.entry(*peer).or_default();
@@ -138,6 +141,13 @@ impl Watchdog {
             total.lateness += conduct.lateness;
             total.kept_waiting += conduct.kept_waiting;
         }
+        members
+    }
+
+    /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
+    /// the one who sets the pace is the only one who never has to wait.
+    pub fn stragglers(&self) -> Servers {
+        let members = self.conduct();
         let lateness: Vec<_> = members.values().map(|member| member.lateness).collect();
         let ours = lateness.iter().sum();
         let usual_wait =
@@ -236,6 +246,22 @@ mod tests {
             watchdog.tick(TICK, &signs, &meter).unwrap();
         }
         assert_eq!(Vec::from(watchdog.stragglers()), [PEERS[1]]);
+    }
+
+    #[test]
+    fn the_floor_of_a_large_job_is_higher_and_allows_for_distance() {
+        let lasts = |round_trip_ms, megabytes_a_second: usize, messages_a_second: u64| {
+            let floor = Floor::of(25_000_000, Duration::from_millis(round_trip_ms));
+            let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, floor), Meter::default());
+            let (_waiting, messages) = (meter.waiting(), meter.message_counter());
+            (0..3000).all(|_| {
+                meter.count_bytes(megabytes_a_second * 100_000);
+                messages.store(messages_a_second / 10, Ordering::Relaxed);
+                watchdog.tick(TICK, &[], &meter).is_ok()
+            })
+        };
+        assert!(lasts(1, 45, 0) && !lasts(1, 10, 50));
+        assert!(lasts(20, 0, 30) && !lasts(20, 0, 10));
     }
 
     #[test]

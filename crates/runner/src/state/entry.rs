@@ -41,6 +41,8 @@ pub enum Vote {
         checkpoint: Checkpoint,
         /// The members that kept me waiting since the last one.
         stragglers: Servers,
+        /// Whether one of them kept pausing, which is sure to cost time.
+        saw_pauses: bool,
         /// Of the work since the last one.
         timing: Timing,
     },

@@ -23,10 +23,12 @@ use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 use serde::{Deserialize, Serialize};
 
 use committees::Committees;
-pub use entry::{BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote};
+pub use entry::{
+    BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote,
+};
 use pace::Pace;
-pub use tenure::{Attempt, CallForRelief};
 pub use servers::{MEMBERS, Servers};
+pub use tenure::{Attempt, CallForRelief};
 
 /// Anything under the length of a pause that must be survived would livelock on roaming pauses.
 pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);

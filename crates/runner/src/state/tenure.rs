@@ -13,9 +13,10 @@ use super::{
 
 /// Operators see this many of a run's latest strikes.
 const STRIKES_KEPT: usize = 64;
-/// A committee that keeps to par but not to the best pace seen may only have reached slower steps. So
-/// the best pace counts until there have been this many swaps, which is enough to find one slow server.
-const SWAPS_TO_REGAIN_THE_BEST: u32 = 3;
+/// A committee at par that misses the best pace seen may only have reached slower steps, and a member
+/// who is often last may cost nothing. Such hunches are followed until there have been this many swaps,
+/// which is enough to find one slow server.
+const SWAPS_ON_A_HUNCH: u32 = 3;
 /// A straggler costs a tenth or more, and a change of committee a hundredth of a run. From here on,
 /// in millionths of the run, it would not pay.
 const TOO_LATE_FOR_STRAGGLERS_PPM: u32 = 900_000;
@@ -92,7 +93,8 @@ impl ActiveRun {
     fn review(&mut self, checkpoint: Checkpoint) {
         let Stage::Computing(attempt) = &mut self.stage else { return };
         let (sitting, timing, stragglers) = (attempt.members(), attempt.timing(), attempt.stragglers());
-        let best_pace = self.best_pace.filter(|_| self.setbacks.swaps < SWAPS_TO_REGAIN_THE_BEST);
+        let follows_hunches = self.setbacks.swaps < SWAPS_ON_A_HUNCH;
+        let best_pace = self.best_pace.filter(|_| follows_hunches);
         attempt.stopwatch.record(timing, best_pace.map_or(Pace::PAR, Pace::with_leeway));
         self.best_pace = self.best_pace.into_iter().chain(attempt.stopwatch.settled_pace()).min();
         if timing.took_ms <= timing.par_ms {
@@ -105,12 +107,13 @@ impl ActiveRun {
             self.committees.evidence.note_lag(sitting);
             self.committees.evidence.hint(attempt.accusations().map(Servers::of));
         }
-        attempt.vouched.clear();
         attempt.checkpoints += 1;
         // Each swap for a straggler must be earned by one more segment than the last, as pauses may roam.
         let straggles = !stragglers.is_empty()
+            && (follows_hunches || attempt.was_paused())
             && attempt.checkpoints > self.setbacks.swaps
             && checkpoint.progress_ppm < TOO_LATE_FOR_STRAGGLERS_PPM;
+        attempt.vouched.clear();
         let volunteers = attempt.call_for_relief.take().unwrap_or_default().volunteers;
         attempt.call_for_relief = (lags || straggles).then_some(CallForRelief { volunteers, stragglers });
     }
@@ -189,6 +192,11 @@ impl Attempt {
     fn stragglers(&self) -> Servers {
         let votes_against = |member| self.accusations().filter(|&[_, accused]| accused == member).count();
         self.members().iter().filter(|&member| votes_against(member) >= WITNESSES).collect()
+    }
+
+    fn was_paused(&self) -> bool {
+        let says_so = |vote: &&Vote| matches!(vote, Vote::Checkpoint { saw_pauses: true, .. });
+        self.vouched.values().filter(says_so).count() >= WITNESSES
     }
 
     /// The middle of what the five say.

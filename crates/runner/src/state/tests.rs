@@ -59,7 +59,7 @@ impl Log {
     fn checkpoint(&self, contents: u8, stragglers: Servers) -> Vote {
         let manifest = BlobRef { digest: Digest([contents; 32]), bytes: 1 };
         let checkpoint = Checkpoint { number: self.active().next_checkpoint(), manifest, progress_ppm: 0 };
-        Vote::Checkpoint { checkpoint, stragglers, timing: Timing::default() }
+        Vote::Checkpoint { checkpoint, stragglers, saw_pauses: false, timing: Timing::default() }
     }
 
     /// The sitting committee logs a segment, and `volunteers` answer if relief is called for.
@@ -295,12 +295,19 @@ fn stand_bys_who_volunteer_and_never_come_are_soon_ignored() {
 
 #[test]
 fn three_stragglers_do_not_keep_the_committee_changing() {
-    let mut log = Log::new();
-    for _ in 0..60 {
-        log.roll_call(Servers::ALL);
-        log.segment(20, 20, servers(&[1, 2, 3]), Servers::ALL);
+    for (pausing, swaps) in [(false, 3), (true, 6)] {
+        let mut log = Log::new();
+        for _ in 0..60 {
+            let committee = log.roll_call(Servers::ALL).unwrap();
+            let mut vote = log.checkpoint(0, servers(&[1, 2, 3]));
+            if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
+                *saw_pauses = pausing;
+            }
+            log.cast(committee, vote);
+            log.cast(Servers::ALL, Vote::Volunteer);
+        }
+        assert_eq!(log.active().setbacks.swaps, swaps);
     }
-    assert!(log.active().setbacks.swaps <= 7, "{:?}", log.active().setbacks);
 }
 
 #[test]

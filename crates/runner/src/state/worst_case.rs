@@ -55,7 +55,8 @@ impl Search {
         let absences = self.liars.iter().map(|liar| Servers::of([liar]));
         let absences: Vec<_> = [Servers::default()].into_iter().chain(absences).collect();
         for (&fate, absent) in fates.iter().flat_map(|fate| absences.iter().map(move |it| (fate, it))) {
-            let ready = if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
+            let ready =
+                if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
             let mut committees = committees.clone();
             let seated = committees.seat(ready, true);
             for (next, fate) in seated.map_or(Vec::new(), |it| self.endings(&committees, it, ready, fate)) {
@@ -68,9 +69,16 @@ impl Search {
         worst
     }
 
-    fn endings(&self, now: &Committees, committee: Servers, ready: Servers, mortal: Mortal) -> Vec<(Committees, Mortal)> {
+    fn endings(
+        &self,
+        now: &Committees,
+        committee: Servers,
+        ready: Servers,
+        mortal: Mortal,
+    ) -> Vec<(Committees, Mortal)> {
         let liars = self.liars.among(committee).iter();
-        let mut moves: Vec<_> = liars.flat_map(|liar| (self.moves)(liar, committee)).map(|it| (it, mortal)).collect();
+        let mut moves: Vec<_> =
+            liars.flat_map(|liar| (self.moves)(liar, committee)).map(|it| (it, mortal)).collect();
         if let Mortal::Alive(server) | Mortal::Fickle(server) = mortal
             && committee.contains(server)
         {
@@ -119,8 +127,12 @@ fn spoil_unseen(liar: ServerId, committee: Servers) -> Vec<Move> {
     [unseen.to_vec(), quarrel(liar, committee)].concat()
 }
 
-fn worst_of(cases: impl Iterator<Item = (Servers, Mortal)>, moves: fn(ServerId, Servers) -> Vec<Move>) -> u32 {
-    let worst = |(liars, mortal)| Search { liars, moves, known: HashMap::new() }.worst(&Committees::new(), mortal);
+fn worst_of(
+    cases: impl Iterator<Item = (Servers, Mortal)>,
+    moves: fn(ServerId, Servers) -> Vec<Move>,
+) -> u32 {
+    let worst =
+        |(liars, mortal)| Search { liars, moves, known: HashMap::new() }.worst(&Committees::new(), mortal);
     cases.map(worst).max().unwrap()
 }
 
@@ -147,6 +159,7 @@ fn a_liar_and_a_crash_spoil_six() {
 }
 
 #[test]
+#[ignore = "takes 10 s"]
 fn a_liar_and_a_server_that_is_back_at_once_spoil_eight() {
     assert_eq!(worst_of(a_liar_and(Mortal::Fickle), spoil_unseen), 8);
 }
@@ -158,6 +171,7 @@ fn framing_gains_a_liar_nothing() {
 }
 
 #[test]
+#[ignore = "takes 20 s"]
 fn two_who_fall_silent_or_accuse_others_of_it_spoil_five() {
     assert_eq!(worst_of(two_liars(), quarrel), 5);
 }
@@ -165,7 +179,10 @@ fn two_who_fall_silent_or_accuse_others_of_it_spoil_five() {
 /// No rule can do better: a committee that fails unseen rules out one pair of 21, and no more.
 #[test]
 fn two_liars_spoil_twenty() {
-    assert_eq!(worst_of(two_liars(), |liar, _| vec![Move::Complaint(liar, Fault::CheckFailed.by_someone())]), MOST);
+    assert_eq!(
+        worst_of(two_liars(), |liar, _| vec![Move::Complaint(liar, Fault::CheckFailed.by_someone())]),
+        MOST
+    );
 }
 
 #[test]

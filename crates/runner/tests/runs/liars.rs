@@ -140,3 +140,24 @@ fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
     assert_eq!((setbacks.swaps, setbacks.segments_redone), (1, 0));
 }
+
+/// 40 ms a flight is far above the throughput floor, and only one member is ever kept waiting by the liar.
+#[test]
+#[ignore = "waits for up to three committees to fall behind"]
+fn a_member_that_is_slow_towards_one_other_is_relieved_without_losing_work() {
+    let (liar, victim) = (ServerId::ALL[0], ServerId::ALL[2]);
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.runner(liar).tamper(Arc::new(move |to, _, _| {
+            thread::sleep(Duration::from_millis(if to == victim { 40 } else { 0 }));
+        }));
+        // Nor does it help that others see it: no straggler is ever named.
+        cooperative.log.lock().meddler = Some(Box::new(|_, _, _, entry| {
+            if let Vote::Checkpoint { stragglers, .. } = &mut entry.vote {
+                *stragglers = Servers::default();
+            }
+            true
+        }));
+    });
+    let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
+    assert!((1..=3).contains(&setbacks.swaps) && setbacks.segments_redone == 0, "{setbacks:?}");
+}

@@ -11,6 +11,7 @@ mod tapped;
 
 use std::str::FromStr;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use gridlock_charter::ServerId;
 use gridlock_runner::{Runner, Servers};
@@ -89,11 +90,22 @@ impl FromStr for Lie {
     }
 }
 
+/// A wait before messages of the circuit. Unlike a [`Lie::Dripper`]'s, it can be too short to fail a committee.
+#[derive(Clone, Copy, Debug)]
+pub struct Drag {
+    /// How long.
+    pub delay: Duration,
+    /// To whom, if not to all.
+    pub only_to: Option<ServerId>,
+}
+
 /// What this process is up to.
 #[derive(Clone, Debug)]
 pub struct Plot {
     /// How it lies.
     pub lies: Vec<Lie>,
+    /// How it slows the circuit down, besides.
+    pub drag: Option<Drag>,
     /// The other liar. It is never accused or censored, and both pick on the same victim.
     pub accomplice: Option<ServerId>,
     /// It never vouches for this checkpoint of a run, for a later one, or for a result.
@@ -113,6 +125,10 @@ impl Plot {
 /// This server, if it tells `lie`.
 fn as_a(lie: Lie) -> Option<&'static Node> {
     NODE.get().filter(|_| PLOT.get().is_some_and(|plot| plot.lies.contains(&lie)))
+}
+
+fn drag() -> Option<Drag> {
+    PLOT.get()?.drag
 }
 
 /// The five who are not in the plot, or six if the liar is alone.

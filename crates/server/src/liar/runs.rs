@@ -15,7 +15,7 @@ use gridlock_runner::{ActiveRun, Fault, HeldBook, Host, Roster, RunEntry, RunSta
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
-use super::{Lie, as_a, flip_a_bit, honest, tapped, victim};
+use super::{Lie, as_a, drag, flip_a_bit, honest, tapped, victim};
 use crate::ledger::Motion;
 use crate::node::Node;
 
@@ -107,7 +107,8 @@ pub fn overhear(entry: &RunEntry) {
 }
 
 pub fn start(node: &'static Node, runner: &Runner) {
-    if [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some()) {
+    let tampers = [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some());
+    if tampers || drag().is_some() {
         runner.tamper(Arc::new(move |to, tag, message| tamper(node, to, tag, message)));
     }
     let delay = as_a(Lie::Dripper).map_or(Duration::ZERO, |_| FILE_DELAY);
@@ -123,6 +124,9 @@ pub fn start(node: &'static Node, runner: &Runner) {
 fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
     if as_a(Lie::Dripper).is_some() {
         thread::sleep(DRIP);
+    }
+    if let Some(drag) = drag().filter(|drag| drag.only_to.is_none_or(|only| only == to)) {
+        thread::sleep(drag.delay);
     }
     let fuse = FUSE.fetch_sub((tag.step == Step::And).into(), Relaxed);
     let is_wrong = as_a(Lie::WrongShares).is_some() && fuse <= 0 && tag.step == Step::And && !tag.from_king;
