@@ -29,7 +29,7 @@ const VICTIM: ServerId = ServerId::ALL[2];
 struct Args {
     /// With 30 invoices each.
     #[arg(long, default_value_t = 2000)]
-    firms: usize,
+    firms: u32,
     /// By default, all.
     scenarios: Vec<Scenario>,
     /// Cargo passes this.
@@ -106,7 +106,7 @@ struct Night {
 async fn main() -> anyhow::Result<()> {
     let Args { firms, scenarios, .. } = Args::parse();
     let scenarios = if scenarios.is_empty() { Scenario::value_variants() } else { &scenarios };
-    let economy = Recipe::plain(Kind::Market, firms, 30 * firms, 1).generate();
+    let economy = Recipe::plain(Kind::Market, firms, 30 * firms as usize, 1).generate();
     let (books, mut first_setoffs) = (Books::of(&economy), None);
     for &scenario in scenarios {
         let Night { took, status, setoffs } = loop {

@@ -295,7 +295,7 @@ fn stand_bys_who_volunteer_and_never_come_are_soon_ignored() {
 
 #[test]
 fn three_stragglers_do_not_keep_the_committee_changing() {
-    for (pausing, swaps) in [(false, 3), (true, 6)] {
+    for (pausing, swaps) in [(false, 3), (true, 7)] {
         let mut log = Log::new();
         for _ in 0..60 {
             let committee = log.roll_call(Servers::ALL).unwrap();

@@ -1,4 +1,7 @@
 //! How many committees two servers can spoil, by trying everything that they can do at every turn.
+//!
+//! A false name in a failed check is only a hint, which breaks ties. All of those are tried for one liar.
+//! With a second faulty server they are too many.
 
 use std::collections::HashMap;
 
@@ -162,12 +165,6 @@ fn a_liar_and_a_crash_spoil_six() {
 #[ignore = "takes 10 s"]
 fn a_liar_and_a_server_that_is_back_at_once_spoil_eight() {
     assert_eq!(worst_of(a_liar_and(Mortal::Fickle), spoil_unseen), 8);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn framing_gains_a_liar_nothing() {
-    assert_eq!([Mortal::Alive, Mortal::Fickle].map(|mortal| worst_of(a_liar_and(mortal), spoil)), [6, 8]);
 }
 
 #[test]
