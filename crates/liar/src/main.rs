@@ -53,8 +53,18 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let plot = fs::read_to_string(Args::parse().dir.join(PLOT_FILE)).unwrap_or_default();
-    let Args { dir, lies, delay_ms, delay_only_to, accomplice, tap, leak, balks_at_checkpoint, exit_with_stdin, .. } =
-        Args::parse_from(env::args().chain(plot.split_whitespace().map(String::from)));
+    let Args {
+        dir,
+        lies,
+        delay_ms,
+        delay_only_to,
+        accomplice,
+        tap,
+        leak,
+        balks_at_checkpoint,
+        exit_with_stdin,
+        ..
+    } = Args::parse_from(env::args().chain(plot.split_whitespace().map(String::from)));
     let filter =
         EnvFilter::try_from_env("GRIDLOCK_LOG").unwrap_or("warn,gridlock=info,commonware=error".into());
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(false).init();
