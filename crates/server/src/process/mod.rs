@@ -183,7 +183,9 @@ fn open_node(
             platform: platform.clone(),
             transport,
             log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
-            book_store: Arc::new(FjallStore::open(&dir.data(Data::Books)).map_err(OpenError::Books)?),
+            book_store: Arc::new(
+                FjallStore::open_for_books(&dir.data(Data::Books)).map_err(OpenError::Books)?,
+            ),
             journal: "journal".into(),
             snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
         })

@@ -1,6 +1,7 @@
 //! A server's disk, as an ordered map with durable, atomic writes.
 
 mod on_fjall;
+mod tails;
 
 use std::sync::Arc;
 

@@ -1,8 +1,9 @@
 //! The real store: fjall, behind one thread that commits whatever has queued up with a single fsync.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
+use super::tails::{TAIL_BYTES, Tails};
 use super::{Batch, Failure, Store, StoreError};
 
 /// A group stops growing at this size, so that small writes do not wait long behind large ones.
@@ -21,11 +23,18 @@ type Queued = (Batch, oneshot::Sender<Result<(), StoreError>>);
 
 /// A [`Store`] in a directory.
 pub struct FjallStore {
-    keyspace: Keyspace,
+    files: Files,
     failure: Failure,
     queue: mpsc::Sender<Queued>,
     /// After `queue`, so that dropping the store ends the thread and then waits for it.
     _writer: Joined,
+}
+
+#[derive(Clone)]
+struct Files {
+    database: Database,
+    keyspace: Keyspace,
+    tails: Option<Arc<Tails>>,
 }
 
 struct Joined(Option<JoinHandle<()>>);
@@ -39,12 +48,22 @@ impl Drop for Joined {
 impl FjallStore {
     /// Opens the store in `dir`, or makes an empty one.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        Self::open_with(dir, false)
+    }
+
+    /// The same for deposits, whose seeds are overwritten as they are removed. A key must always be given
+    /// the same value. If a crash or damage parts a value from its seeds, it comes back without them.
+    pub fn open_for_books(dir: &Path) -> Result<Self, StoreError> {
+        Self::open_with(dir, true)
+    }
+
+    fn open_with(dir: &Path, has_tails: bool) -> Result<Self, StoreError> {
         // On some kinds of damage fjall panics.
-        std::panic::catch_unwind(|| Self::try_open(dir))
+        std::panic::catch_unwind(|| Self::try_open(dir, has_tails))
             .unwrap_or_else(|_| Err(StoreError::Damaged("the store cannot be opened".into())))
     }
 
-    fn try_open(dir: &Path) -> Result<Self, StoreError> {
+    fn try_open(dir: &Path, has_tails: bool) -> Result<Self, StoreError> {
         let database = Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .worker_threads(2)
@@ -54,26 +73,29 @@ impl FjallStore {
         let flat_files = KvSeparationOptions::default().compression(CompressionType::None);
         let keyspace = database
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))?;
+        let mut files = Files { database, keyspace, tails: None };
+        if has_tails {
+            files.tails = Some(Arc::new(Tails::open(&dir.join("seeds"), &files.keys(&[])?).map_err(failed)?));
+        }
         let (queue, queued) = mpsc::channel();
         let failure = Failure::default();
-        let (written, failed) = (keyspace.clone(), failure.clone());
+        let (written, guard) = (files.clone(), failure.clone());
         let writer = std::thread::Builder::new()
             .name("store".into())
-            .spawn(move || commit_groups(&database, &written, &failed, &queued))
-            .map_err(|error| StoreError::Failed(error.to_string()))?;
-        Ok(Self { keyspace, failure, queue, _writer: Joined(Some(writer)) })
+            .spawn(move || commit_groups(&written, &guard, &queued))
+            .map_err(failed)?;
+        Ok(Self { files, failure, queue, _writer: Joined(Some(writer)) })
     }
 }
 
-fn commit_groups(
-    database: &Database,
-    keyspace: &Keyspace,
-    failure: &Failure,
-    queued: &mpsc::Receiver<Queued>,
-) {
+fn failed(error: impl ToString) -> StoreError {
+    StoreError::Failed(error.to_string())
+}
+
+fn commit_groups(files: &Files, failure: &Failure, queued: &mpsc::Receiver<Queued>) {
     while let Ok(first) = queued.recv() {
         // Within one of fjall's batches all changes are simultaneous, so keep the last for each key.
-        let mut changes = std::collections::BTreeMap::new();
+        let mut changes = BTreeMap::new();
         let mut waiting = Vec::new();
         let mut bytes = 0;
         for (batch, done) in std::iter::once(first).chain(queued.try_iter()) {
@@ -84,29 +106,53 @@ fn commit_groups(
                 break;
             }
         }
-        let outcome = failure.guard(|| {
-            let mut group = database.batch().durability(Some(PersistMode::SyncData));
-            for (key, value) in changes {
-                match value {
-                    Some(value) => group.insert(keyspace, key, &value[..]),
-                    None => group.remove(keyspace, key),
-                }
-            }
-            group.commit().map_err(|error| StoreError::Failed(error.to_string()))
-        });
+        let outcome = failure.guard(|| files.commit(&changes));
         for done in waiting {
             let _ = done.send(outcome.clone());
         }
     }
 }
 
+impl Files {
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        self.keyspace.prefix(prefix).map(|item| Ok(item.key()?.to_vec())).collect()
+    }
+
+    /// The part of a value that goes into fjall, and the rest.
+    fn split<'a>(&self, value: &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
+        let parts = self.tails.as_ref().and(value.split_last_chunk::<TAIL_BYTES>());
+        parts.map_or((value, None), |(head, tail)| (head, Some(tail)))
+    }
+
+    fn commit(&self, changes: &BTreeMap<Vec<u8>, Option<Bytes>>) -> Result<(), StoreError> {
+        if let Some(tails) = &self.tails {
+            let of_values =
+                changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
+            tails.write(of_values).map_err(failed)?;
+        }
+        let mut group = self.database.batch().durability(Some(PersistMode::SyncData));
+        for (key, value) in changes {
+            match value {
+                Some(value) => group.insert(&self.keyspace, &key[..], self.split(value).0),
+                None => group.remove(&self.keyspace, &key[..]),
+            }
+        }
+        group.commit().map_err(failed)
+    }
+}
+
 impl Store for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.keyspace.get(key)?.map(Bytes::from_owner))
+        let Some(head) = self.files.keyspace.get(key)? else { return Ok(None) };
+        let tail = self.files.tails.as_ref().map_or(Ok(None), |tails| tails.get(key)).map_err(failed)?;
+        Ok(Some(match tail {
+            Some(tail) => [&head[..], &tail].concat().into(),
+            None => Bytes::from_owner(head),
+        }))
     }
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
-        self.keyspace.prefix(prefix).map(|item| Ok(item.key()?.to_vec())).collect()
+        self.files.keys(prefix)
     }
 
     fn failure(&self) -> BoxFuture<'static, StoreError> {
@@ -144,8 +190,10 @@ impl From<fjall::Error> for StoreError {
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
+    use gridlock_charter::{Limits, Schedule, ServerId, encode};
 
     use super::*;
+    use crate::fixtures;
 
     #[test]
     fn writes_apply_in_order_even_within_one_group_and_survive_reopening() {
@@ -167,6 +215,37 @@ mod tests {
     fn files(dir: &Path) -> Vec<std::path::PathBuf> {
         let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
         paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+    }
+
+    #[test]
+    fn no_file_holds_a_seed_of_a_book_that_was_removed() {
+        let (dir, charter) =
+            (tempfile::tempdir().unwrap(), fixtures::charter(Schedule::on_request(), Limits::default()));
+        let [gone, kept, later] = [0, 1, 2].map(|firm| {
+            fixtures::book(&charter, &fixtures::firm(firm, 0).1, 1, None, 4).deposit(ServerId::ALL[0])
+        });
+        let store = FjallStore::open_for_books(dir.path()).unwrap();
+        for (key, deposit) in [("gone", &gone), ("kept", &kept)] {
+            block_on(store.write(Batch::put(key, encode(deposit).into()))).unwrap();
+        }
+        block_on(store.write(Batch::remove([b"gone".to_vec()]))).unwrap();
+        let mut image = Vec::new();
+        for bytes in files(dir.path()).iter().map(|path| std::fs::read(path).unwrap()) {
+            bytes
+                .chunks(4096)
+                .filter(|page| **page != [0; 4096])
+                .for_each(|page| image.extend_from_slice(page));
+        }
+        let found = |deposit: &gridlock_charter::Deposit| {
+            deposit.seeds.iter().filter(|(_, seed)| image.windows(32).any(|it| it == seed.expose())).count()
+        };
+        assert_eq!((found(&gone), found(&kept)), (0, 15));
+
+        drop(store);
+        let store = FjallStore::open_for_books(dir.path()).unwrap();
+        block_on(store.write(Batch::put("later", encode(&later).into()))).unwrap();
+        assert_eq!(store.get(b"kept").unwrap().unwrap(), encode(&kept));
+        assert_eq!(store.get(b"later").unwrap().unwrap(), encode(&later));
     }
 
     #[test]
@@ -208,10 +287,43 @@ mod tests {
                 batch.0.extend(firms.iter().map(|&firm| (key(night, firm), Some(vec![1; 4000].into()))));
                 block_on(store.write(batch)).unwrap();
             }
-            let du = std::process::Command::new("du").arg("-sm").arg(dir.path()).output().unwrap().stdout;
-            let megabytes: u64 = String::from_utf8(du).unwrap().split('\t').next().unwrap().parse().unwrap();
+            let megabytes = megabytes_in(dir.path());
             println!("night {night}: {megabytes} MB for 100 MB of books");
             assert!(megabytes < 1000);
+        }
+    }
+
+    fn megabytes_in(dir: &Path) -> u64 {
+        let du = std::process::Command::new("du").arg("-sm").arg(dir).output().unwrap().stdout;
+        String::from_utf8(du).unwrap().split('\t').next().unwrap().parse().unwrap()
+    }
+
+    /// Writes as the log does for 400,000 firms: a day of empty blocks, a rush of 200 MB, and a snapshot of
+    /// 60 MB whenever the log has grown by as much.
+    #[test]
+    #[ignore = "writes 8 GB"]
+    fn the_log_gives_its_space_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(dir.path()).unwrap();
+        let key = |kind: u8, view: u64, piece: u8| [&[kind][..], &view.to_be_bytes(), &[piece; 32]].concat();
+        let (mut view, mut grown, mut snapshot_view, mut batch) = (0, 0, 0, Batch::default());
+        for night in 1..=12 {
+            for bytes in std::iter::repeat_n(40, 200_000).chain([1 << 20; 200]) {
+                (view, grown) = (view + 1, grown + bytes + 1024);
+                batch.0.push((key(0, view, 0), Some(vec![1; bytes].into())));
+                if grown >= 60 << 20 {
+                    batch.0.extend((0..30).map(|piece| (key(1, view, piece), Some(vec![1; 2 << 20].into()))));
+                    let is_old = |name: &Vec<u8>| *name < key(name[0], snapshot_view, 0);
+                    batch.0.extend(Batch::remove(store.keys(&[]).unwrap().into_iter().filter(is_old)).0);
+                    (grown, snapshot_view) = (0, view);
+                }
+                if grown == 0 || view % 1000 == 0 {
+                    block_on(store.write(std::mem::take(&mut batch))).unwrap();
+                }
+            }
+            let megabytes = megabytes_in(dir.path());
+            println!("night {night}: {megabytes} MB");
+            assert!(megabytes < 2000);
         }
     }
 }
