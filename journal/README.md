@@ -8,7 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 | The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md), [the solver](solver.md) and [the search for it](solver-search.md), [when the schedule is too short](when-the-schedule-is-too-short.md) |
 | The protocol | [Checking gates](the-and-check.md), [the path of an exchange](exchange-path.md), [checking it](exchange-check.md), [permuting rows](permuting-rows.md), [hostile reviews](protocol-review.md) |
 | A run | [Committees and strikes](committees-and-strikes.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md), [atomic publication](atomic-publication.md) |
-| The server | [The log](the-log.md), [saving in two steps](saving-in-two-steps.md), [amnesia](amnesia.md), [the store](the-store.md) |
+| The server | [The log](the-log.md), [saving in two steps](saving-in-two-steps.md), [amnesia](amnesia.md), [the store](the-store.md), [abandoning a run](abandoning-a-run.md) |
 | The firm | [The client](the-firms-client.md), [matching and importing](matching-and-importing.md), [the page](the-firms-page.md) |
 | Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md), [the promise checker](the-promise-checker.md), [the view of whole servers](the-view-of-whole-servers.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
 | Speed | [The baseline](baseline.md), [CPU](engine-speed.md), [full scale](full-scale.md), [ten times larger](ten-times-larger.md) |

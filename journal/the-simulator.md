@@ -5,17 +5,25 @@ randomness, disk and network only through traits, and `crates/server/src/simulat
 the consensus library's deterministic runtime. The log with its real engine and real signatures, the ledger, the rules of
 runs, intake, repair and the API are the production code. A seed takes about two seconds.
 
-Not in it: sockets, fjall, write errors in the library's own journal, and the runner. A model casts the runner's votes, and
-its "result" is a hash of the run's input, so a run is published only if five servers agree on the input and hold it all.
+**Of the runner**, the whole state machine is in it (roll calls, committees, strikes, relief, checkpoints, release, abandonment), and so are the
+decisions in `runner/src/duty.rs`: what to vote at a roll call and when, when to volunteer, whom to accuse, and which files to fetch and to erase.
+Around them is a model, in which a segment is one step of a hash chain from the run's input, and a checkpoint is one file on a third faulty disk.
+A run has up to two checkpoints. So it is published with the right hash only if no checkpoint is lost or mixed up.
+
+**Not in it:** the gate engine, the watchdog, the committee's links, dealing and sealing, the runner's store and its copying of files, and the
+statements; nor sockets, fjall, and write errors in the library's journal. Those block on threads, files and TLS. To bring them in, we would have
+to rewrite them as tasks for the sake of the test, so they are tested on threads and processes instead, where a failure does not replay.
 
 A **storm** is 24 faults while six firms send and operators close: power cuts of one server or all, empty, old, rotten and
 full disks, partitions (also one-way), loss, duplicates and slow servers, with clocks up to 10 s off. Half the seeds have
 one or two liars. A liar runs as *twins*, two honest nodes with one key that each talk to half of the others (Bano et al.,
-2021), which equivocates without any code for it. It also garbles, censors and forges. Snapshots come every 24 KB.
+2021), which equivocates without any code for it. It also garbles, censors, forges, hides stamps and vouches for wrong segments. The log takes a snapshot every 24 KB.
+After the 24 come four **rollbacks**: a copy of a running server's disks, from a moment to seconds old, is put back whole or in one of four parts, half the time with a power
+cut of all. Operators may abandon a run then. They come last so that they do not use up the two servers that the other faults may make forget.
 
 Checked: no honest server contradicts its vote; ledgers are equal at equal heights; receipts agree; every book with a receipt
 is in its runs, net of exactly the runs that it missed; nobody is sent a seed that is not theirs; and after the storm a
-run is published and every disk has the right books and no others.
+run is published and every disk has the right books and results and no others.
 
 tokio's `watch` wakes its waiters in an order drawn from a thread-local generator, which would break replay. Hence
 `watched.rs`. A test runs one seed twice and compares the runtime's hash of all events. A seed replays on one commit only.
@@ -52,6 +60,10 @@ which would hide it.
 4. **The log stopped for good** (seed 957 at 7505d97). A recovering server announced itself whole a moment before its disk said
    that it may vote, a gap that the last fix had widened. It crashed in that gap, two others then lost their disks, as they
    were entitled to, and three servers waited to be readmitted by four. A server now serves only once it may vote.
+5. **The twins had not been equivocating.** Found by reading, while adding witnesses. A server votes only after hearing from four peers, and each twin could
+   reach only half, so at most one of the two ever voted. A new test counts their double votes: none in ten simulated minutes. Twins may now ask anybody,
+   and of 100 storms with liars every one has double votes, 34 on average. Nothing failed for it, but the campaigns below had tested less than we said.
+6. **A snapshot from mid-life let a server vote twice**, in the first scenario that took one. See `amnesia.md`.
 
 At 8d6f797, 1,999 of seeds 0 to 1999 passed. Seed 1707 was a fault in the test. A server may stop only because its disk is full,
 and the test asked whether it *is* full when the server stops. The storm's last fault filled a disk, the server rightly stopped, and

@@ -29,5 +29,20 @@ server fetched all 399,000 again in 44 s. That is fast enough not to write a sal
 ## Space
 
 Replacing 100 MB of books on each of 30 nights, the directory grew for six nights and then stayed between 470 and 710 MB
-(`replaced_books_give_their_space_back`). So it is bounded, but erasing is lazy: old seeds stay in the files until they
-are compacted. Sealing each night's seeds under a key in a small file of its own would erase them promptly. It is not built.
+(`replaced_books_give_their_space_back`). So it is bounded.
+
+**The log** is bounded too. Written as for 400,000 firms, with a day of empty blocks and a rush for each of 12 nights, its store stayed between
+0.9 and 1.2 GB from the second night on, of which about 0.2 GB was live (`the_log_gives_its_space_back`, which writes no votes or stamps). An idle real server's grew by 380 kB a minute,
+which is fjall's journal until it turns over at 64 MB; the library's own journal stood at 144 kB. Beside the books that is little, so we left it.
+
+## Erasure
+
+fjall never overwrites, so the seeds of an erased book stayed in its files, in a small cooperative for months.
+
+| Option | |
+|---|---|
+| Force a compaction after each run | Leaves the journal, which fjall turns over only at 64 MB, and rewrites gigabytes. |
+| Seal each night's seeds under a key in a file of its own | One standing book keeps the whole night's seeds alive. And the test that searches disks for forbidden seeds would go blind. |
+| **Keep the seeds in a flat file, one sector a book, and overwrite it** | Chosen (`store/tails.rs`). It costs one more sync for each group of books. |
+
+The two files need no joint commit. Seeds without a book are overwritten at the next start, and a book without seeds fails its check and is fetched again.

@@ -41,7 +41,7 @@ fn a_few_storms() {
 }
 
 #[test]
-#[ignore = "takes about an hour of one core; set SEEDS=first..end and THREADS"]
+#[ignore = "takes about two hours of one core; set SEEDS=first..end and THREADS"]
 fn campaign() {
     let filter = tracing_subscriber::EnvFilter::from_env("GRIDLOCK_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
