@@ -90,6 +90,20 @@ firms to 12 did lighten the load, so the check on separate machines uses 100.
 A lighter load was the wrong answer to a busy machine, so the 20 firms and the limit of 300 s are back, beside the limit on standing still. Seeds 1 to 32
 then passed. The campaigns between f06f678 and 7d77538, the 160 schedules of the last round included, ran with 12 firms.
 
+**A third checker, who wrote none of this, read that restoration** (6d7d6bc) against the code before f06f678. The firms, their invoices, their
+pause, the nights, the seeds and the 300 s for each wait are as they were, and no assertion was touched. The 120 s of standing still come on top, and
+bound the first status too, so the test is now stricter. The checker then read every change to the fault tests since each was written:
+
+| Change | Verdict |
+|---|---|
+| 6c52d8d: `KillAll` strikes three times, and may cost three segments | **Weaker in one respect.** The first cut alone could now cost three, unnoticed if the others came after the run. **Restored**: the count is checked before each further cut |
+| 6c52d8d: a server that exits on a damaged disk fails the schedule | Stricter |
+| 1669434: the relays forget dials that were given up | Spares servers a burst that no network would deliver. Kept |
+| 37016ba to 4674d17: the rebuild test below | The same load. The old order demanded more than is promised, and is kept as a test with what is promised of it |
+| 5f1e6c8: a simulated server may stop only after its disk refused a write | Stricter: a disk that was merely full was excuse enough |
+| 92117cf: two copying liars no longer copy each other | Drops the one case that is no lie. Kept |
+| 689bada, a7797a5, 78cd98c | A lie that now takes effect, a wait that is now bounded, and more exchanges |
+
 **A test of the runner hung once under load**: `an_empty_and_a_damaged_disk_are_rebuilt_and_then_two_others_can_go`. It crashed
 the two others *without* waiting for the rebuild. That is four faults at once, and it passed only if the stand-bys had copied the
 checkpoint in that instant. We forced the other order, with the stand-bys kept away: the run waited with "the last checkpoint is

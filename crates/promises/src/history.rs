@@ -46,7 +46,7 @@ pub enum What {
     Fetched { firm: Firm, run: Run, had_book: bool },
     /// The client library gave up on a request.
     Failed { firm: Firm, asked: Asked, refusal: Option<Refusal>, error: String },
-    /// Operators began to ask that a run close, and by the end five servers had said that it had.
+    /// Operators began to ask that a run close, or its cutoff came, and by the end servers had said that it had.
     Closed { run: Run, mode: ScheduleMode },
     /// What the auditor learned of a run.
     Audited { run: Run, total_cents: u128, upper_bound_cents: u128 },
@@ -54,7 +54,7 @@ pub enum What {
     Fault(String),
     /// All this time no five servers could talk to each other, since these were dead, frozen or cut off.
     Outage { without: Vec<ServerId> },
-    /// The only faults during this run were so many crashes.
+    /// The only faults during this run, up to the next event of this kind, were so many crashes in all.
     Crashes { run: Run, count: u64 },
     /// Something that must happen by itself did not, in ample time.
     Stuck(String),

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
-use gridlock_charter::ServerId;
+use gridlock_charter::{Charter, Cutoff, CutoffRule, Schedule, ScheduleMode, ServerId};
 use gridlock_promises::check::{Verdict, check};
-use gridlock_promises::faults;
+use gridlock_promises::faults::{self, Episode};
 use gridlock_promises::history::{self, Event, What};
 use gridlock_promises::record::{Load, Recording};
-use gridlock_testbed::cluster::read_operators;
+use gridlock_testbed::cluster::{Cluster, Founding, Hosts, read_operators};
+use jiff::Timestamp;
 
 /// Holds a cooperative to its promises. It exits with 0 only if all were kept.
 #[derive(Parser)]
@@ -24,12 +25,30 @@ enum Command {
         /// The gridlock binary. By default, the one beside this one.
         #[arg(long)]
         gridlock: Option<PathBuf>,
+        /// Play the seed's schedule of the second family, which restores snapshots of running servers.
+        #[arg(long)]
+        snapshots: bool,
         #[command(flatten)]
         load: Load,
     },
+    /// Found a cooperative for `record`, with all its keys in one folder. It starts nothing.
+    Found {
+        /// A new folder.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The seven servers' machines.
+        #[arg(long, value_delimiter = ',', required = true)]
+        hosts: Vec<String>,
+        /// The first of the 21 ports, of which each server has three.
+        #[arg(long, default_value_t = 7100)]
+        first_port: u16,
+        /// Give the charter a nightly cutoff, so many seconds from now.
+        #[arg(long)]
+        cutoff_in_s: Option<u32>,
+    },
     /// Play firms against a running cooperative, whose faults come from outside, and check the history.
     Record {
-        /// The folder that `gridlock local` made: the charter, and the keys to enrol firms and close runs.
+        /// The folder that `found` or `gridlock local` made: the charter, and the keys to enrol firms and close runs.
         #[arg(long)]
         dir: PathBuf,
         /// Where to write the history.
@@ -38,6 +57,9 @@ enum Command {
         /// How long books are taken before each close.
         #[arg(long, default_value_t = 10)]
         intake_s: u64,
+        /// Leave the first run to be closed by the charter's cutoff. This machine's clock must be right.
+        #[arg(long)]
+        timed: bool,
         /// Servers that lie.
         #[arg(long, value_delimiter = ',', value_parser = server)]
         liars: Vec<ServerId>,
@@ -58,14 +80,20 @@ enum Command {
 async fn main() -> anyhow::Result<ExitCode> {
     gridlock_testbed::allow_many_connections();
     let verdict = match Command::parse() {
-        Command::Schedule { dir, gridlock, load } => {
+        Command::Schedule { dir, gridlock, snapshots, load } => {
             let gridlock = gridlock.unwrap_or(std::env::current_exe()?.with_file_name("gridlock"));
-            return schedule(&gridlock, &dir, &load).await;
+            let family = if snapshots { faults::snapshot_episodes } else { faults::episodes };
+            return schedule(&gridlock, &dir, &load, &family(load.seed, load.nights)).await;
         }
-        Command::Record { dir, out, intake_s, liars, load } => {
+        Command::Found { dir, hosts, first_port, cutoff_in_s } => {
+            let names = hosts.try_into().ok().context("--hosts takes exactly seven names")?;
+            return found(&dir, Hosts { names, first_port }, cutoff_in_s).map(|()| ExitCode::SUCCESS);
+        }
+        Command::Record { dir, out, intake_s, timed, liars, load } => {
             let operators = read_operators(&dir)?;
+            let cutoff = timed.then(|| coming_cutoff(operators.charter())).transpose()?;
             let recording = Recording::start(&operators, &load, &liars, &out).await?;
-            if let Err(error) = recording.play(Duration::from_secs(intake_s)).await {
+            if let Err(error) = recording.play(Duration::from_secs(intake_s), cutoff).await {
                 eprintln!("{error:#}");
             }
             check(&history::read(&out)?)?
@@ -76,14 +104,38 @@ async fn main() -> anyhow::Result<ExitCode> {
     Ok(exit_code(&verdict))
 }
 
-async fn schedule(gridlock: &Path, dir: &Path, load: &Load) -> anyhow::Result<ExitCode> {
+fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>) -> anyhow::Result<()> {
     anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
-    let (episodes, started) = (faults::episodes(load.seed, load.nights), Instant::now());
+    let mut schedule = Schedule::on_request();
+    if let Some(seconds) = cutoff_in_s {
+        let at = Timestamp::from_second(Timestamp::now().as_second() + i64::from(seconds))?;
+        schedule.nightly =
+            Some(CutoffRule { cutoff: at.in_tz(&schedule.time_zone)?.time(), mode: ScheduleMode::Fixed });
+        println!("The cutoff is at {}.", at.as_second());
+    }
+    let (hosts, schedule, limits) = (Some(hosts), Some(schedule), faults::limits());
+    Ok(Cluster::found(dir, &Founding { hosts, audited: true, schedule, limits, ..Founding::default() })?)
+}
+
+fn coming_cutoff(charter: &Charter) -> anyhow::Result<Cutoff> {
+    let now = Timestamp::now();
+    let is_soon = |cutoff: &Cutoff| cutoff.at < now + Duration::from_secs(3600);
+    charter.terms().schedule.cutoff_after(now).filter(is_soon).context("no cutoff comes within an hour")
+}
+
+async fn schedule(
+    gridlock: &Path,
+    dir: &Path,
+    load: &Load,
+    episodes: &[Episode],
+) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
+    let started = Instant::now();
     let words: Vec<_> =
         episodes.iter().map(|night| format!("{:?} at {:?}", night.fault, night.moment)).collect();
     let title = format!("seed {} ({})", load.seed, words.join(", "));
     let verdict =
-        faults::play(gridlock, dir, load, &episodes).await.with_context(|| format!("FAILED {title}"))?;
+        faults::play(gridlock, dir, load, episodes).await.with_context(|| format!("FAILED {title}"))?;
     let outcome = if verdict.violations.is_empty() { "ok" } else { "FAILED" };
     println!("{outcome} {title} in {} s: {verdict}", started.elapsed().as_secs());
     if verdict.violations.is_empty() {

@@ -177,7 +177,7 @@ async fn keep_the_promises(plots: [(usize, &str); 2]) {
     let (load, path) =
         (Load { nights: 2, patience_s: PATIENCE.as_secs(), ..Load::SMALL }, dir.path().join("history"));
     let recording = Recording::start(cluster.operators(), &load, &liars, &path).await.unwrap();
-    let played = recording.play(Duration::from_secs(2)).await;
+    let played = recording.play(Duration::from_secs(2), None).await;
     let verdict = check::check(&history::read(&path).unwrap()).unwrap();
     println!("{plots:?}: {verdict}");
     assert!(verdict.violations.is_empty() && played.is_ok(), "{played:?}{}", cluster.last_words(8));

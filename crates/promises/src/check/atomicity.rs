@@ -125,9 +125,13 @@ fn says_why(facts: &Facts, outage: &Event, without: &[ServerId], verdict: &mut V
 }
 
 fn one_segment_a_crash(facts: &Facts, run: Run, crashes: u64, verdict: &mut Verdict) {
-    let redone = facts.honest().filter_map(|exchange| match exchange.answer {
-        Answer::Status(status) => status.run.as_ref().filter(|status| status.run.0 == run),
-        _ => None,
+    let is_more = |later: &&Event| matches!(later.what, What::Crashes { run: of, count } if of == run && count > crashes);
+    let until_ms = facts.events.iter().find(is_more).map_or(u64::MAX, |later| later.from_ms);
+    let redone = facts.honest().filter(|exchange| exchange.to_ms < until_ms).filter_map(|exchange| {
+        match exchange.answer {
+            Answer::Status(status) => status.run.as_ref().filter(|status| status.run.0 == run),
+            _ => None,
+        }
     });
     if let Some(worst) = redone.max_by_key(|status| status.segments_redone) {
         verdict.require(worst.segments_redone <= crashes, Promise::OneSegmentACrash, || {

@@ -22,6 +22,8 @@ pub enum Promise {
     NeverLost,
     /// Receipts name the right run, and that run takes the firm's newest book until it expires.
     RightBook,
+    /// No run closes before its cutoff, unless operators ask.
+    OnTime,
     /// An invoice is set off only if both books agree on it, and then equally in both.
     BothSides,
     /// No setoff exceeds what is open.

@@ -9,6 +9,7 @@ use crate::history::{Answer, Asked, What};
 
 pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     saved_means_five_receipts(facts, verdict);
+    no_run_closes_early(facts, verdict);
     receipts_name_the_right_run(facts, verdict);
     runs_take_the_newest_book(facts, verdict);
     saved_books_are_kept(facts, verdict);
@@ -29,6 +30,16 @@ fn saved_means_five_receipts(facts: &Facts, verdict: &mut Verdict) {
             held.filter(|got| got.to_ms <= event.to_ms).map(|got| got.server).collect();
         verdict.require(signers.len() >= QUORUM, Promise::FiveReceipts, || {
             format!("book {sequence} of firm {firm} was called saved with receipts from {signers:?}")
+        });
+    }
+}
+
+fn no_run_closes_early(facts: &Facts, verdict: &mut Verdict) {
+    for exchange in facts.honest() {
+        let Answer::Status(status) = exchange.answer else { continue };
+        let close = status.open_run.and_then(|open| facts.closes.get(&open.0.saturating_sub(1)));
+        verdict.require(close.is_none_or(|close| close.asked_ms <= exchange.to_ms), Promise::OnTime, || {
+            format!("a run closed early: {exchange}")
         });
     }
 }

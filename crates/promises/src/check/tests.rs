@@ -280,6 +280,18 @@ fn a_run_that_never_resumes_or_a_history_that_breaks_off() {
 #[test]
 fn two_segments_lost_to_one_crash() {
     catches(Promise::OneSegmentACrash, |history| history.status(30_500, Health::Serving, 2));
+    catches(Promise::OneSegmentACrash, |history| {
+        history.status(30_500, Health::Serving, 2);
+        history.at(30_600, What::Crashes { run: 2, count: 2 });
+    });
+}
+
+#[test]
+fn a_run_that_closes_before_its_time() {
+    catches(Promise::OnTime, |history| {
+        let status = Status { open_run: Some(RunId(2)), ..Status::default() };
+        history.answer(CLOSE_MS[0] - 100, 1, None, Asked::Status, Answer::Status(status.into()));
+    });
 }
 
 #[test]

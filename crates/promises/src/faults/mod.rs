@@ -16,7 +16,7 @@ use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 
 pub use self::network::Network;
 use self::night::Night;
-pub use self::schedule::{Episode, Fault, Moment, episodes};
+pub use self::schedule::{Episode, Fault, Moment, episodes, snapshot_episodes};
 use crate::check::{Verdict, check};
 use crate::history::{self, What};
 use crate::record::{Load, Recording};
@@ -24,11 +24,16 @@ use crate::record::{Load, Recording};
 /// The history's name in a schedule's folder.
 pub const HISTORY: &str = "history.jsonl";
 
+/// Books expire soon enough for a history to show it, and a firm may send as many as it likes.
+pub fn limits() -> Limits {
+    Limits { book_expiry_runs: 2, max_books_a_run: 10_000, ..Limits::default() }
+}
+
 /// Founds a cooperative in `dir`, plays one night for each episode, and checks what the clients saw.
 /// `binary` is `gridlock`. The load's seed chooses the victims.
 pub async fn play(binary: &Path, dir: &Path, load: &Load, episodes: &[Episode]) -> anyhow::Result<Verdict> {
-    let limits = Limits { book_expiry_runs: 2, max_books_a_run: 10_000, ..Limits::default() };
-    let mut founding = Founding { audited: load.seed.is_multiple_of(2), limits, ..Founding::default() };
+    let mut founding =
+        Founding { audited: load.seed.is_multiple_of(2), limits: limits(), ..Founding::default() };
     founding.settings.threads = Some(2);
     Cluster::found(dir, &founding)?;
     let cluster = Cluster::open(binary, dir, Lifetime::WithUs)?;

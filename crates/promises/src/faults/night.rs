@@ -20,6 +20,7 @@ use crate::record::Recording;
 const INTAKE: Duration = Duration::from_millis(1500);
 /// There are many ways to damage a disk, and a restart is quick.
 const MORE_DAMAGE: usize = 7;
+const SNAPSHOTS: usize = 3;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// How far the night's business has come.
@@ -54,7 +55,8 @@ impl<'a> Night<'a> {
     pub async fn play(self, rng: Rng) -> anyhow::Result<()> {
         self.recording.until_sent().await?;
         if self.episode.fault == Fault::RollBack {
-            self.back_up().await?;
+            self.back_up(&ServerId::ALL).await?;
+            sleep(INTAKE).await;
         }
         let business = async {
             sleep(INTAKE).await;
@@ -86,12 +88,12 @@ impl<'a> Night<'a> {
                 return Ok(two.into());
             }
             Fault::KillAll => {
-                for _ in 0..3 {
+                for count in 1..=3 {
+                    self.note(What::Crashes { run: self.run, count });
                     self.kill(&order);
                     self.start(&order)?;
                     sleep(Duration::from_millis(rng.u64(..4000))).await;
                 }
-                self.note(What::Crashes { run: self.run, count: 3 });
             }
             Fault::Churn => self.churn(&mut rng).await?,
             Fault::Pauses => self.pauses(|| order[0], 4 * PAUSE).await,
@@ -111,6 +113,13 @@ impl<'a> Night<'a> {
                 self.spoil_disks(two, &mut rng).await?;
                 for _ in 0..if self.episode.fault == Fault::Damage { MORE_DAMAGE } else { 0 } {
                     self.spoil_disks(&self.victims(&mut rng)[..2], &mut rng).await?;
+                }
+                self.kill(two_others);
+                return Ok(two_others.into());
+            }
+            Fault::Snapshots => {
+                for _ in 0..SNAPSHOTS {
+                    self.revert(&self.victims(&mut rng)[..2], &mut rng).await?;
                 }
                 self.kill(two_others);
                 return Ok(two_others.into());
@@ -228,8 +237,8 @@ impl<'a> Night<'a> {
     }
 
     /// Takes a snapshot of each server's disk, freezing the server meanwhile.
-    async fn back_up(&self) -> anyhow::Result<()> {
-        for server in ServerId::ALL {
+    async fn back_up(&self, servers: &[ServerId]) -> anyhow::Result<()> {
+        for &server in servers {
             let (data, backup) = self.data_and_backup(server);
             self.cluster.pause(server);
             // A signal takes a moment to stop every thread.
@@ -239,15 +248,26 @@ impl<'a> Night<'a> {
             self.cluster.resume(server);
             copied.context("cannot back up a disk")?;
         }
-        sleep(INTAKE).await;
         Ok(())
+    }
+
+    /// The servers live on after their snapshots, for a few votes, for seconds, or until the result is out.
+    async fn revert(&self, servers: &[ServerId], rng: &mut Rng) -> anyhow::Result<()> {
+        self.note(What::Fault(format!("snapshot {servers:?}")));
+        self.back_up(servers).await?;
+        match rng.u8(..8) {
+            0 => self.until(Moment::Publication).await?,
+            1..4 => sleep(Duration::from_millis(rng.u64(..4000))).await,
+            _ => sleep(Duration::from_millis(rng.u64(..300))).await,
+        }
+        self.spoil_disks(servers, rng).await
     }
 
     async fn spoil_disks(&self, servers: &[ServerId], rng: &mut Rng) -> anyhow::Result<()> {
         self.kill(servers);
         for &server in servers {
             let (data, backup) = self.data_and_backup(server);
-            let done = if self.episode.fault == Fault::RollBack {
+            let done = if self.episode.fault != Fault::Damage {
                 fs::remove_dir_all(&data)
                     .and_then(|()| fs::rename(backup, data))
                     .map(|()| "rolled back".into())

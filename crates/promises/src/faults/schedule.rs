@@ -40,10 +40,12 @@ pub enum Fault {
     Split,
     /// Single directions between servers are cut and mended at random, for a while.
     Flapping,
+    /// Two running servers' disks are copied, and put back a little later, three times over. Then two are killed.
+    Snapshots,
 }
 
 impl Fault {
-    /// All kinds.
+    /// The kinds that [`episodes`] draws from. To add one would change every seed's schedule.
     pub const ALL: [Self; 13] = [
         Self::KillTwo,
         Self::KillAll,
@@ -96,4 +98,9 @@ pub fn episodes(seed: u64, nights: u64) -> Vec<Episode> {
         Episode { fault, moment }
     };
     (0..nights).map(episode).collect()
+}
+
+/// A second family of schedules: the same moments, and [`Fault::Snapshots`] every night.
+pub fn snapshot_episodes(seed: u64, nights: u64) -> Vec<Episode> {
+    episodes(seed, nights).into_iter().map(|episode| Episode { fault: Fault::Snapshots, ..episode }).collect()
 }

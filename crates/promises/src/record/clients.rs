@@ -24,7 +24,8 @@ pub(super) struct Clients {
     pub links: [Link; SERVERS],
     pub ids: Vec<String>,
     pub owners: Vec<Owner>,
-    pub deals: Vec<Deal>,
+    /// Those of each firm.
+    pub deals: Vec<Vec<Deal>>,
     pub first_run: Run,
     pub newest_saved: Mutex<Vec<Option<BookId>>>,
     /// What each server last said, unless it has since been silent.

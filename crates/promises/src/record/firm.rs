@@ -73,8 +73,8 @@ impl Bookkeeper {
     fn write(&mut self) -> Book {
         let night = self.clients.open_run().saturating_sub(self.clients.first_run);
         let mut items = Vec::new();
-        for deal in self.clients.deals.iter().filter(|deal| deal.night <= night) {
-            let Some(face_cents) = deal.face_cents(self.firm) else { continue };
+        for deal in self.clients.deals[self.firm].iter().filter(|deal| deal.night <= night) {
+            let face_cents = deal.face_cents;
             let cents = face_cents.saturating_sub(self.booked_cents.get(&deal.invoice).copied().unwrap_or(0));
             if cents > 0 && self.rng.u8(..10) > 0 {
                 items.push(Item { invoice: deal.invoice, face_cents, cents });

@@ -16,9 +16,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
+use futures::stream::{self, StreamExt};
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    FirmId, Health, Member, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Status, WITNESSES,
+    Cutoff, FirmId, Health, Member, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Status, WITNESSES,
 };
 use gridlock_firm::{Client, Options, Owner};
 use gridlock_net::Link;
@@ -35,6 +36,10 @@ const POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
 /// Short, so that outages leave firms with books of which they do not know whether they count.
 const FIRMS_PATIENCE: Duration = Duration::from_secs(10);
+/// How far a good clock may be ahead of ours.
+const CLOCK_ERROR_MS: u64 = 500;
+/// In the end each server is asked for everything, with one question under way for so many firms.
+const FIRMS_A_QUESTION: usize = 100;
 
 /// How much the firms do.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,6 +53,9 @@ pub struct Load {
     /// New invoices for each firm, each night.
     #[arg(long, default_value_t = Self::SMALL.invoices_a_firm)]
     pub invoices_a_firm: usize,
+    /// Make the firms' sizes uneven: the n-th trades in proportion to 1/n.
+    #[arg(long)]
+    pub uneven: bool,
     /// How many runs.
     #[arg(long, default_value_t = Self::SMALL.nights)]
     pub nights: u64,
@@ -68,6 +76,7 @@ impl Load {
         seed: 1,
         firms: 20,
         invoices_a_firm: 4,
+        uneven: false,
         nights: 3,
         pause_ms: 800,
         patience_s: 120,
@@ -150,13 +159,22 @@ impl<'a> Recording<'a> {
         Ok(())
     }
 
-    /// Plays all nights, with `intake` between one night's results and the next cutoff.
-    pub async fn play(self, intake: Duration) -> anyhow::Result<()> {
+    /// Plays all nights, with `intake` between one night's results and the next close. If there is a
+    /// `cutoff`, it closes the first run, and operators only the others.
+    pub async fn play(self, intake: Duration, mut cutoff: Option<Cutoff>) -> anyhow::Result<()> {
+        let tell = |news: String| eprintln!("{} {news}", self.recorder().now_ms() / 1000);
         for run in self.runs() {
             self.until_sent().await?;
-            sleep(intake).await;
-            self.close(run).await?;
+            tell(format!("run {run} has most firms' books"));
+            if let Some(cutoff) = cutoff.take() {
+                self.until_closed_by(cutoff, run).await?;
+            } else {
+                sleep(intake).await;
+                self.close(run).await?;
+            }
+            tell(format!("run {run} is closed"));
             self.until_fetched(run).await?;
+            tell(format!("run {run} is fetched"));
         }
         self.finish().await
     }
@@ -190,6 +208,18 @@ impl<'a> Recording<'a> {
         let close = insist(|| self.operators.close(&client, RunId(run), mode));
         self.within(&format!("closing run {run}"), close).await?;
         self.recorder().note_since(from_ms, What::Closed { run, mode });
+        Ok(())
+    }
+
+    /// Waits for the servers' own clocks to close a run. It takes five, so however wrong four are, the
+    /// run must not close before the cutoff by our clock.
+    async fn until_closed_by(&self, cutoff: Cutoff, run: Run) -> anyhow::Result<()> {
+        let (at_ms, is_closed) = (cutoff.at.as_millisecond() as u64, || self.clients.open_run() > run);
+        while self.recorder().now_ms() < at_ms && !is_closed() {
+            sleep(POLL).await;
+        }
+        self.until(&format!("closing run {run} at its cutoff"), is_closed).await?;
+        self.recorder().note_since(at_ms - CLOCK_ERROR_MS, What::Closed { run, mode: cutoff.mode });
         Ok(())
     }
 
@@ -241,11 +271,9 @@ impl<'a> Recording<'a> {
         self.recorder().note(What::Calm);
         let sweep = |server| {
             let clients = &self.clients;
-            async move {
-                for firm in 0..clients.load.firms {
-                    probes::sweep(clients, server, firm).await;
-                }
-            }
+            let at_once = clients.load.firms.div_ceil(FIRMS_A_QUESTION);
+            stream::iter(0..clients.load.firms)
+                .for_each_concurrent(at_once, move |firm| probes::sweep(clients, server, firm))
         };
         self.within("fetching everything from every server", join_all(honest().map(sweep))).await.map(drop)
     }

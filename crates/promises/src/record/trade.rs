@@ -5,38 +5,41 @@ use fastrand::Rng;
 use super::Load;
 use crate::history::{Firm, Invoice};
 
-/// One invoice, and what each side thinks it is for.
+/// One invoice, as one side knows it.
+#[derive(Clone)]
 pub(super) struct Deal {
     pub invoice: Invoice,
     /// The night, counting from 0, from which it is in the firms' ledgers.
     pub night: u64,
-    debtor_cents: u64,
-    creditor_cents: u64,
+    /// What this side thinks it is for.
+    pub face_cents: u64,
 }
 
-impl Deal {
-    /// What `firm` thinks it is for, if `firm` is party to it.
-    pub fn face_cents(&self, firm: Firm) -> Option<u64> {
-        let sides = [(self.invoice.debtor, self.debtor_cents), (self.invoice.creditor, self.creditor_cents)];
-        sides.into_iter().find(|&(party, _)| party == firm).map(|(_, cents)| cents)
-    }
-}
-
-/// Makes up all nights' invoices. About one in twelve is disputed by a cent.
-pub(super) fn deals(load: &Load) -> Vec<Deal> {
-    let mut rng = Rng::with_seed(load.seed);
+/// Makes up all nights' invoices, for each firm. About one in twelve is disputed by a cent.
+pub(super) fn deals(load: &Load) -> Vec<Vec<Deal>> {
+    let (mut rng, mut deals) = (Rng::with_seed(load.seed), vec![Vec::new(); load.firms]);
     let a_night = load.firms * load.invoices_a_firm;
-    let deal = |number: usize| {
+    for number in 0..a_night * load.nights as usize {
+        let (debtor, creditor) = parties(load, &mut rng);
+        let invoice = Invoice { debtor, creditor, number: number as u32 + 1 };
+        let (night, bits) = ((number / a_night) as u64, rng.u32(8..24));
+        let face_cents = rng.u64(1..1 << bits);
+        deals[debtor].push(Deal { invoice, night, face_cents });
+        deals[creditor].push(Deal { invoice, night, face_cents: face_cents + u64::from(rng.u8(..12) == 0) });
+    }
+    deals
+}
+
+/// A debtor, and another firm.
+fn parties(load: &Load, rng: &mut Rng) -> (Firm, Firm) {
+    if !load.uneven {
         let debtor = rng.usize(..load.firms);
-        let creditor = (debtor + rng.usize(1..load.firms)) % load.firms;
-        let bits = rng.u32(8..24);
-        let debtor_cents = rng.u64(1..1 << bits);
-        Deal {
-            invoice: Invoice { debtor, creditor, number: number as u32 + 1 },
-            night: (number / a_night) as u64,
-            debtor_cents,
-            creditor_cents: debtor_cents + u64::from(rng.u8(..12) == 0),
+        return (debtor, (debtor + rng.usize(1..load.firms)) % load.firms);
+    }
+    loop {
+        let [debtor, creditor] = [(); 2].map(|()| (load.firms as f64 + 1.0).powf(rng.f64()) as Firm - 1);
+        if debtor != creditor && debtor.max(creditor) < load.firms {
+            return (debtor, creditor);
         }
-    };
-    (0..a_night * load.nights as usize).map(deal).collect()
+    }
 }
