@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_book::{Entry, FirmTag, Line, Shape, Side, read_book, read_statement};
+use gridlock_book::{Book, BookError, Entry, FirmTag, Line, Padding, Shape, Side, read_book, read_statement};
 use gridlock_charter::{
     BookBody, BookHeader, BookId, CharterId, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
     SignedHeader, StatementBundle,
@@ -42,6 +42,19 @@ pub struct Draft {
     pub slots: Vec<u8>,
     /// Whatever else the firm wants kept. Servers see its length. It may be empty.
     pub annex: Vec<u8>,
+}
+
+impl Draft {
+    /// A book with nothing but padding in it, and no annex. Servers cannot tell it from any other of its shape.
+    pub fn blank(
+        sequence: u64,
+        accounts_for: Option<RunId>,
+        min_slots_a_side: u32,
+    ) -> Result<Self, BookError> {
+        let Book { shape, bytes, .. } =
+            Book::lay_out(&[], Padding { min_slots_a_side, ..Padding::default() })?;
+        Ok(Self { sequence, accounts_for, shape, slots: bytes, annex: Vec::new() })
+    }
 }
 
 /// A book that is ready for the servers, with all its seeds. As secret as the book itself.
@@ -127,7 +140,7 @@ impl SealedBook {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_book::{Book, Padding, ReferenceTag};
+    use gridlock_book::ReferenceTag;
     use gridlock_charter::{Endorsed, MerkleTree, Publication, Slice};
 
     use super::*;

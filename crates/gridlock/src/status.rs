@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use gridlock_charter::{Charter, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
 use gridlock_firm::{Client, Trouble};
 use serde_json::json;
@@ -21,8 +21,7 @@ pub struct Args {
 type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
-    let charter =
-        Charter::load(&charter).with_context(|| format!("cannot read the charter {}", charter.display()))?;
+    let charter = crate::charter::load(&charter)?;
     let client = Client::new(charter.clone());
     let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(PATIENCE).await) })?;
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());

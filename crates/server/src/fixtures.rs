@@ -1,6 +1,5 @@
 //! A cooperative with fixed keys, for the tests.
 
-use gridlock_book::{Book, Padding};
 use gridlock_charter::{
     Abandonment, Charter, Digest, EarlyClose, Endorsed, Enrolment, FirmId, Limits, Member, Operator,
     Publication, RunId, Schedule, ScheduleMode, SecretKey, ServerId, Signable, Terms,
@@ -51,7 +50,6 @@ pub fn firm(firm: u8, generation: u8) -> (Member, Owner) {
     (Member { id, key: public, generation: generation.into(), max_slots: 64 }, Owner { tag, key })
 }
 
-/// A book with nothing but padding in it. Servers cannot tell.
 pub fn book(
     charter: &Charter,
     owner: &Owner,
@@ -59,13 +57,8 @@ pub fn book(
     accounts_for: Option<RunId>,
     slots_a_side: u32,
 ) -> SealedBook {
-    let padding = Padding { min_slots_a_side: slots_a_side, ..Padding::default() };
-    let Book { shape, bytes, .. } = Book::lay_out(&[], padding).unwrap();
-    SealedBook::seal(
-        charter.id(),
-        owner,
-        Draft { sequence, accounts_for, shape, slots: bytes, annex: vec![7; 20] },
-    )
+    let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
+    SealedBook::seal(charter.id(), owner, Draft { annex: vec![7; 20], ..draft })
 }
 
 fn release_seeds() -> Seeds {

@@ -25,5 +25,5 @@ mod store;
 mod watched;
 
 pub use self::halt::Halted;
-pub use self::process::{ServerDir, ServerError, Settings, run};
+pub use self::process::{ServerDir, ServerError, Settings, allow_many_connections, run};
 pub use self::store::StoreError;

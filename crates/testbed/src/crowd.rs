@@ -193,13 +193,6 @@ impl<'a> Crowd<'a> {
     }
 }
 
-/// Lets this process open as many sockets as the system allows. If that fails, the old limit stays.
-pub fn allow_many_connections() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-}
-
 /// All that one firm's task needs. The costly steps are left to that task, so that they use all cores.
 struct Actor {
     tag: gridlock_book::FirmTag,

@@ -19,7 +19,8 @@ mod watch;
 
 pub use books::{Books, Disagreement, FirmSetoffs};
 pub use check::{Totals, Violation, check};
-pub use crowd::{Crowd, Edition, Pace, Told, Visit, allow_many_connections};
+pub use crowd::{Crowd, Edition, Pace, Told, Visit};
 pub use economy::{Economy, FileError, Row};
+pub use gridlock_server::allow_many_connections;
 pub use operators::Operators;
 pub use watch::{RunCosts, Watch};

@@ -59,7 +59,7 @@ struct CharterFile {
 
 impl CharterFile {
     fn load(&self) -> anyhow::Result<Charter> {
-        Charter::load(&self.charter).with_context(|| self.charter.display().to_string())
+        load(&self.charter)
     }
 }
 
@@ -175,4 +175,9 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         "fell_back": fell_back,
     });
     Ok(Report { text, json })
+}
+
+/// Reads a charter's file, or says which it could not.
+pub fn load(path: &Path) -> anyhow::Result<Charter> {
+    Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
 }

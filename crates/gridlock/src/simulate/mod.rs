@@ -109,8 +109,7 @@ struct Report {
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     let path = &args.charter;
-    let charter =
-        Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))?;
+    let charter = crate::charter::load(path)?;
     let operators = read_operators(args.operators.as_deref().or(path.parent()).unwrap_or(Path::new(".")));
     let steps = args.steps.clone().unwrap_or_else(|| usual_steps(&args, operators.is_ok()));
     let needs_keys = steps.contains(&Step::Enrol) || steps.contains(&Step::Close);

@@ -1,34 +1,25 @@
 //! Disks that are lost, old, damaged or full, and what their operators see.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
+use std::net::TcpListener;
+use std::path::Path;
 use std::process::Command;
 
-use gridlock_charter::{Health, RunId, SERVERS, ScheduleMode, ServerId};
-use gridlock_server::{ServerDir, Settings};
+use gridlock_charter::{RunId, ScheduleMode, ServerId};
+use gridlock_server::Settings;
 use gridlock_testbed::cluster::Founding;
-use gridlock_testbed::{Books, Crowd, Economy, Row, Watch};
+use gridlock_testbed::{Books, Crowd, Economy, Row};
 
-use crate::{Cooperative, PATIENCE};
+use crate::{Cooperative, PATIENCE, files_under, get};
 
 pub fn triangle() -> Economy {
     Economy::numbered(vec![Row::new(0, 1, 50), Row::new(1, 2, 60), Row::new(2, 0, 70)])
 }
 
 impl Cooperative {
-    pub fn server_dir(&self, server: ServerId) -> ServerDir {
-        ServerDir::new(self.cluster.server_dir(server))
-    }
-
     async fn restart_the_dead(&self) {
         self.cluster.start_all().unwrap();
         self.until_all_seven_serve().await;
-    }
-
-    pub async fn until_all_seven_serve(&self) {
-        assert!(Watch::start(&self.client).until(SERVERS, |it| it.health == Health::Serving, PATIENCE).await);
     }
 
     pub async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
@@ -41,11 +32,6 @@ impl Cooperative {
         self.cluster.operators().close(&self.client, run, ScheduleMode::Fixed).await.unwrap();
         self.until_published(run).await;
     }
-}
-
-pub fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
 /// Changes every 500th byte of the first megabyte of every file.
@@ -211,12 +197,7 @@ async fn the_sample_settings_give_a_status_page_metrics_and_a_health_check() {
     dir.write_settings(&Settings { monitor: Some(address), ..Settings::default() }).unwrap();
     cooperative.cluster.kill(&ServerId::ALL[..1]);
     cooperative.restart_the_dead().await;
-    let get = |path: &str| {
-        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut answer).unwrap();
-        answer
-    };
+    let get = |path| get(address, path);
     assert!(get("/").contains("<th>Open run<td>1"));
     assert!(get("/metrics").contains("\ngridlock_open_run 1\n"));
 

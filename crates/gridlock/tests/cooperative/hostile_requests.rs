@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use gridlock_book::{Book, Padding};
 use gridlock_charter::{
     EarlyClose, Endorsed, Enrolment, FirmId, Invalid, Limits, Member, Question, Refusal, Request, Response,
     RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Session, SignedQuestion, VERSION, decode,
 };
 use gridlock_firm::{Client, Draft, Error, Owner, SealedBook};
 use gridlock_net::Link;
-use gridlock_server::ServerDir;
 use gridlock_testbed::cluster::Founding;
 
 use crate::Cooperative;
@@ -52,18 +50,14 @@ impl Target {
         accounts_for: Option<RunId>,
         slots_a_side: u32,
     ) -> SealedBook {
-        let padding = Padding { min_slots_a_side: slots_a_side, ..Padding::default() };
-        let Book { shape, bytes, .. } = Book::lay_out(&[], padding).unwrap();
-        let draft = Draft { sequence, accounts_for, shape, slots: bytes, annex: Vec::new() };
+        let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
         SealedBook::seal(self.client.charter().id(), owner, draft)
     }
 
     fn endorse<T: gridlock_charter::Signable>(&self, message: T, signers: usize) -> Endorsed<T> {
         let mut endorsed = Endorsed::new(message);
         for &server in &ServerId::ALL[..signers] {
-            let key =
-                SecretKey::load(&ServerDir::new(self.cooperative.cluster.server_dir(server)).key_path())
-                    .unwrap();
+            let key = self.cooperative.server_dir(server).key().unwrap();
             endorsed.endorse(self.client.charter(), &key).unwrap();
         }
         endorsed

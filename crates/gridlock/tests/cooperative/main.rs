@@ -10,11 +10,15 @@ mod hostile_requests;
 mod nights;
 mod secrets;
 
-use std::path::Path;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::Duration;
 
+use gridlock_charter::{Health, RunId, SERVERS, ServerId};
 use gridlock_firm::{Client, Options};
+use gridlock_server::ServerDir;
 use gridlock_testbed::Watch;
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 use tempfile::TempDir;
@@ -39,6 +43,18 @@ fn gridlock(dir: &Path, words: &str) -> String {
 
 fn read(dir: &Path, file: &str) -> String {
     std::fs::read_to_string(dir.join(file)).unwrap()
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// A page of a server's monitor, with its head.
+fn get(address: SocketAddr, path: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    std::io::read_to_string(stream).unwrap()
 }
 
 fn json(text: &str) -> serde_json::Value {
@@ -68,7 +84,15 @@ impl Cooperative {
         cooperative
     }
 
-    async fn until_published(&self, run: gridlock_charter::RunId) {
+    fn server_dir(&self, server: ServerId) -> ServerDir {
+        ServerDir::new(self.cluster.server_dir(server))
+    }
+
+    async fn until_all_seven_serve(&self) {
+        assert!(Watch::start(&self.client).until(SERVERS, |it| it.health == Health::Serving, PATIENCE).await);
+    }
+
+    async fn until_published(&self, run: RunId) {
         let mut watch = Watch::start(&self.client);
         tokio::time::timeout(PATIENCE, watch.until_published(run, |_, _| {})).await.unwrap();
     }

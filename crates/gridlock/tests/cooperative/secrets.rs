@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
@@ -19,8 +18,7 @@ use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use gridlock_testbed::Watch;
 use gridlock_testbed::cluster::Founding;
 
-use crate::disks::files_under;
-use crate::{Cooperative, PATIENCE, command};
+use crate::{Cooperative, PATIENCE, command, files_under, get};
 
 const IDS: [&str; 3] = ["BAKER", "MILLER", "FARMER"];
 /// Each firm owes the next. The least amount is also the setoff.
@@ -145,9 +143,7 @@ impl Witness {
     fn seize(&mut self) {
         for address in self.monitors {
             for path in ["/", "/metrics", "/health"] {
-                let mut stream = TcpStream::connect(address).unwrap();
-                write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-                stream.read_to_end(&mut self.pages).unwrap();
+                self.pages.extend(get(address, path).bytes());
             }
         }
         self.cooperative.cluster.kill(&ServerId::ALL);

@@ -165,7 +165,7 @@ impl<'a> Recording<'a> {
         let tell = |news: String| eprintln!("{} {news}", self.recorder().now_ms() / 1000);
         for run in self.runs() {
             self.until_sent().await?;
-            tell(format!("run {run} has most firms' books"));
+            tell(format!("run {run} is taking books"));
             if let Some(cutoff) = cutoff.take() {
                 self.until_closed_by(cutoff, run).await?;
             } else {

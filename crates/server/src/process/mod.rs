@@ -233,7 +233,7 @@ fn register(socket: std::net::TcpListener) -> Result<TcpListener, ServerError> {
 }
 
 /// The usual limit of 1,024 open files is far below what the listener allows itself.
-fn allow_many_connections() {
+pub fn allow_many_connections() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
