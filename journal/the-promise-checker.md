@@ -38,6 +38,16 @@ says `serving`, which is what tests that word.
 Partitions use relays and not network namespaces, so that they need no privileges and run under `cargo test`. The price
 is an extra hop, paid only by schedules that have a partition.
 
+## A timed cutoff, and a large history
+
+When operators close a run, the recorder knows when they asked. For a cutoff it has only its own clock. But a close takes five servers'
+word, so with at most four clocks fast or lying, the run cannot close before the true time. The cutoff, less half a second, therefore stands
+for the request, and every check of receipts and books applies unchanged. We did not give the charter cutoffs every few minutes for the
+test's sake: that would test a calendar that nobody runs. The price is one timed run in a history.
+
+Uneven firms and restored snapshots came later than the seeds of the campaigns. Each is behind a switch and draws nothing without it, since
+one more kind of fault in the list would have changed what every old seed means.
+
 ## What costs time
 
 A run of a dozen firms is 20,000 round trips and almost no computing, so it takes as long as the scheduler takes to wake
