@@ -98,14 +98,9 @@ block for 4.7 s of the 5 s. A second peer is now asked after 400 ms. With both f
 
 ## Not fixed
 
-- **Slow toward one member.** A swap takes three votes. A liar who delays only what it sends to one honest member gets
-  one vote against it, and can hold the committee just above the floor of 4 MB/s or 20 messages a second. The run
-  finishes, but at full scale in hours. This is on paper only. Letting one member's word end a committee at a checkpoint,
-  and count it as tried, would give liars nothing that a false complaint does not. It would also let noise cost the honest
-  committee its place, and that needs measuring on real links first.
-- **Timeouts outlast their cause.** With a liar among only five servers, every refill doubles them, up to 640 s, for the
-  rest of that run. Drippers could then hold each committee for six of those.
 - **Three faults can strand a run.** Until the stand-bys have copied a checkpoint, a seed may have one honest holder. If its
   disk is lost then, while two lie, nothing falls back to the run's input.
-- **Twenty strikes are not free.** Each costs a set-up, and up to a segment and 30 s. The 40 minutes are not promised
-  against two liars who take all of that.
+- **Twenty strikes are not free.** Two liars who also play for time can [exceed the 40 minutes](../docs/failing-servers.md).
+
+A liar who is slow toward one member, and timeouts that outlast their cause, were on this list. They are
+[mended](committees-and-strikes.md#pace).

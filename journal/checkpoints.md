@@ -31,10 +31,15 @@ made every segment one step longer, and where steps are long we saw 22 s between
 flight for each step is nothing beside the hundreds inside it.
 
 Segments last √slots / 250 seconds, from 0.5 to 20: both the loss in a failure and the cost of sealing grow with the job.
+After a strike they are [shorter at first](committees-and-strikes.md#ordering-the-list).
 
 Only sealing stops the circuit. Hashing, syncing and the log's five votes happen beside the next segment. That is safe
 because work ahead of a checkpoint that never commits is dropped like any other, and what it opened was safe to open.
 No new checkpoint is wished for until the last has committed, so memory holds one.
+
+So the 36 s that checkpoints took at full scale were all verifying and opening, 10 s of it the first, of 750 MB. We left that. To open beside
+the next step would not save the bytes, and the links are the limit. To skip the join's large checkpoints would save perhaps 20 s, and let one failure
+cost three minutes.
 
 ## One rule for the disk
 

@@ -82,5 +82,4 @@ Not built: five rotated copies of each route, which would use all twenty links. 
    phase or the join's last step takes one to two minutes. That is what a failure throws away. A liar who is caught only at the
    checkpoint cost 87 s, and ours spoilt seven committees. Five of those came after a crash, when the one honest committee of six was
    tried last: its members had been swapped out as slow (8 points of suspicion) or had sat with the crashed server (4), and
-   a failed check adds only 4. That run took 44 minutes, **past our limit, and we have not mended it.** A failure that a server's absence
-   explains should count against nobody else, and a failed check should outweigh slowness.
+   a failed check adds only 4. That run took 44 minutes, past our limit. [Committees are now chosen differently](committees-and-strikes.md#ordering-the-list).

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `state` | Roll calls, strikes, checkpoints and release, as entries of the log |
 //! | `worker` | Gets ready, answers the roll call, releases the result |
-//! | `attempt`, `segments`, `scribe`, `watchdog` | A member's time in one committee |
+//! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
 //! | `input`, `keys`, `checkpoint`, `results` | What is unsealed and sealed, and under which seeds |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
@@ -20,6 +20,7 @@ mod host;
 mod input;
 mod keeper;
 mod keys;
+mod laps;
 mod links;
 mod repair;
 mod results;

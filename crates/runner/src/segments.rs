@@ -12,10 +12,11 @@ use gridlock_clearing::{Job, PartId, Run, lanes_for};
 use gridlock_committee::{self as committee, Committee, Member, Tuning};
 
 use crate::{
-    Complaint, Fault, Servers, Timing,
+    Complaint, Fault, Servers,
     attempt::{Office, computing},
     checkpoint,
     keys::{self, Keys, Purpose},
+    laps::{self, Lap},
     links::{Channel, Lanes, Talk},
     results,
     scribe::Work,
@@ -24,42 +25,6 @@ use crate::{
 
 pub(crate) fn tuning(job: &Job) -> Tuning {
     Tuning::for_lanes(lanes_for(job))
-}
-
-/// A failure loses one segment, and a checkpoint costs a part of one. Both grow with the job: this
-/// gives half a second up to 15,000 slots, 3 s at 600,000 and 20 s at 25 million.
-fn segment_for(job: &Job) -> Duration {
-    Duration::from_secs_f64(((job.slots() as f64).sqrt() / 250.0).clamp(0.5, 20.0))
-}
-
-/// After a strike, a segment lasts at most this part of the time that its committee has sat. So a liar
-/// who strikes at once throws away one step, and one who waits has first had to do the work.
-const PROBATION: u32 = 8;
-
-/// The pace that a committee must keep: a counted AND on a link of 1 Gbit/s, and a layer among near servers.
-const PAR_AND: f64 = 1.7e-9;
-const PAR_LAYER: Duration = Duration::from_millis(4);
-
-/// The clock and the counted work at the start of a segment.
-struct Lap {
-    began: Instant,
-    and_gates: u64,
-    layers: u64,
-}
-
-impl Lap {
-    fn new(began: Instant, run: &Run) -> Self {
-        Self { began, and_gates: run.cost().and_gates(), layers: run.cost().layers() }
-    }
-
-    /// `sealed_bits` were opened, each for about the price of an AND.
-    fn timing(&self, run: &Run, sealed_bits: usize, round_trip: Duration) -> Timing {
-        let and_gates = run.cost().and_gates() - self.and_gates + sealed_bits as u64;
-        let layers = run.cost().layers() - self.layers;
-        let par = PAR_AND * and_gates as f64 + PAR_LAYER.max(round_trip).as_secs_f64() * layers as f64;
-        let millis = |seconds: f64| (seconds * 1e3) as u32;
-        Timing { took_ms: millis(self.began.elapsed().as_secs_f64()), par_ms: millis(par) }
-    }
 }
 
 struct Computer<'a> {
@@ -96,7 +61,7 @@ pub(crate) fn compute(
     }
     .map_err(|error| computer.blame(&error))?;
 
-    let mut lap = Lap::new(office.seated_at, &run);
+    let mut lap = Lap::new(office.seated_at, &run, 0);
     while !run.is_done() {
         // The step comes first, so that every checkpoint is further on than the one before.
         computer.step(&mut run)?;
@@ -104,10 +69,10 @@ pub(crate) fn compute(
         let wish = lap.began.elapsed() >= computer.segment() && computer.is_log_up_to_date();
         if !run.is_done() && computer.agree_on_segment_end(wish)? {
             let checkpoint = computer.seal_checkpoint(&run, &keys)?;
-            let sealed_bits = checkpoint.fresh.iter().map(|&(_, bits, _)| bits).sum();
-            let timing = lap.timing(&run, sealed_bits, *cx.round_trip.lock());
+            let next = Lap::new(Instant::now(), &run, office.meter.bytes_sent());
+            let timing = lap.until(&next, *cx.round_trip.lock());
             tracing::debug!(timing.took_ms, timing.par_ms, "ended a segment");
-            lap = Lap::new(Instant::now(), &run);
+            lap = next;
             scribe
                 .send(Work::Checkpoint(checkpoint, keys.clone().into(), timing))
                 .map_err(|_| office.local_fault())?;
@@ -120,9 +85,8 @@ impl Computer<'_> {
     /// How long the segment in progress should last.
     fn segment(&self) -> Duration {
         let Office { cx, active, books, seated_at, .. } = self.office;
-        let usual = segment_for(&books.roster.job);
-        let on_probation = active.setbacks.segments_redone > 0;
-        cx.segment.unwrap_or(if on_probation { usual.min(seated_at.elapsed() / PROBATION) } else { usual })
+        let (slots, strikes) = (books.roster.job.slots(), active.setbacks.segments_redone);
+        cx.segment.unwrap_or_else(|| laps::length(slots, strikes, seated_at.elapsed()))
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.

@@ -92,13 +92,23 @@ alone! {
     two_faced_kings: "two-faced" => "a check failed",
     framers: "framer" => "a check failed",
     sandbaggers: "sandbagger",
-    drippers: "dripper" => "throughput floor",
+    // Without a checkpoint they cannot be relieved, so the floor must end them.
+    drippers_who_never_vouch: "dripper,sandbagger" => "throughput floor",
     false_receipts: "false-receipts",
     equivocators: "equivocator",
     censors: "censor",
     // With lies that leave only the honest five to finish, so that an attack on those must be withstood.
     jammers: "jammer,framer",
     censors_who_drip: "censor,dripper,framer",
+}
+
+/// Which of the two ends their committee depends on whether a step is over before the floor's credit is.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "part of the long campaign"]
+async fn drippers() {
+    let status = Trial::of("dripper").await.night().await;
+    let says = |reason| status.strikes.iter().filter(|strike| strike.contains(reason)).count();
+    assert!((1..=20).contains(&(says("throughput floor") + says("fell behind"))), "{:#?}", status.strikes);
 }
 
 #[tokio::test(flavor = "multi_thread")]

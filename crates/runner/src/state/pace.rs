@@ -12,6 +12,9 @@ use super::Timing;
 /// A committee is relieved when it has lost about what a change costs at full scale. Then changing in
 /// vain at most doubles the loss.
 const TOLERATED_LAG_MS: u64 = 15_000;
+/// The first segment to lose more than this counts for only this much. Setting up routes is slower than
+/// par for any committee, and to relieve one for that would only make the next do the same.
+const LAG_OF_A_SET_UP_MS: u64 = 10_000;
 /// A pace is taken over about this much time, since the steps of the circuit differ.
 const MEMORY_MS: u64 = 60_000;
 
@@ -26,6 +29,7 @@ pub(super) struct Stopwatch {
     par_ms: u64,
     /// How far it has fallen behind since it last kept up. Being ahead earns nothing.
     lag_ms: u64,
+    was_excused: bool,
 }
 
 impl Pace {
@@ -54,7 +58,10 @@ impl Stopwatch {
         self.took_ms += took_ms;
         self.par_ms += par_ms;
         let expected_ms = par_ms * u64::from(expected.0) / u64::from(Pace::PAR.0);
-        self.lag_ms = (self.lag_ms + took_ms).saturating_sub(expected_ms).min(2 * TOLERATED_LAG_MS);
+        let excusable_ms = expected_ms + LAG_OF_A_SET_UP_MS;
+        let counted_ms = if self.was_excused { took_ms } else { took_ms.min(excusable_ms) };
+        self.was_excused |= took_ms > excusable_ms;
+        self.lag_ms = (self.lag_ms + counted_ms).saturating_sub(expected_ms).min(2 * TOLERATED_LAG_MS);
     }
 
     /// Its pace, if it has sat long enough for that to mean something.

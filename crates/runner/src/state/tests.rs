@@ -315,8 +315,12 @@ fn two_who_drip_unseen_cannot_hold_a_run() {
     for honest in Servers::committees() {
         for drip_s in [21, 25, 30, 35, 36, 60] {
             let took_s = Log::new().run(|committee, _| if committee == honest { 14 } else { drip_s });
-            // Each of 20 committees loses what is tolerated, one segment's lag, and a change.
-            assert!(took_s <= 60 * 20 + 15 + 20 * (15 + (drip_s - 20) + 15), "{took_s} s at {drip_s}");
+            // Each of 20 committees loses a change, and one segment's lag beyond the first or the tolerated.
+            let (lag_s, change_s) = (drip_s - 20, 15);
+            assert!(
+                took_s <= 60 * 20 + change_s + 20 * (lag_s.max(15) + lag_s + change_s),
+                "{took_s} s at {drip_s}"
+            );
         }
     }
 }
@@ -330,6 +334,15 @@ fn a_committee_is_held_to_the_best_pace_seen_but_only_three_times() {
     let mut log = Log::new();
     log.run(|_, segment| if segment > 10 { 19 } else { 8 });
     assert_eq!(log.active().setbacks.swaps, 3);
+}
+
+#[test]
+fn a_committee_is_excused_one_long_segment_and_not_two() {
+    for (long, swaps) in [(&[0][..], 0), (&[0, 30], 1), (&[0, 30, 31], 1)] {
+        let mut log = Log::new();
+        log.run(|_, segment| if long.contains(&segment) { 90 } else { 18 });
+        assert_eq!(log.active().setbacks.swaps, swaps);
+    }
 }
 
 #[test]
