@@ -118,6 +118,12 @@ impl Int {
         self.moved(|bit| bit.expand(selection))
     }
 
+    /// The same numbers, but for the selected ones. Only those cost gates.
+    pub fn changed_at(&self, selection: &Selection, change: impl FnOnce(&Self) -> Self) -> Self {
+        let before = self.compress(selection);
+        self.merge(&before.merge(&change(&before)).expand(selection))
+    }
+
     /// See [`Bits::fill`].
     pub fn fill(&self, span: &Span) -> Self {
         self.moved(|bit| bit.fill(span))

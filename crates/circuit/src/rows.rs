@@ -1,9 +1,11 @@
 //! Secret tables stored row by row, the form in which public reordering is cheap.
 
+use std::ops::Range;
+
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
-use crate::{Bits, Column, Span};
+use crate::{Bits, Column, Selection, Span};
 
 /// Rows are transposed in batches that fit in the cache.
 const BATCH_ROWS: usize = 2048;
@@ -62,13 +64,24 @@ impl Rows {
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        let piece = |range: std::ops::Range<usize>| {
-            self.gather(range.len(), width, |i| source(range.start + i)).into_iter()
-        };
+        let piece =
+            |range: Range<usize>| self.gather(range.len(), width, |i| source(range.start + i)).into_iter();
         let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
         (0..width)
             .map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect()))
             .collect()
+    }
+
+    /// [`Rows::pick`], quicker where `source` gives the same row many times running.
+    pub fn pick_runs(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
+        let source = &source;
+        let starts =
+            |lane: Range<usize>| lane.clone().map(move |i| i == lane.start || source(i) != source(i - 1));
+        let firsts =
+            |lane: Range<usize>| lane.clone().zip(starts(lane)).filter(|run| run.1).map(|run| source(run.0));
+        let rows: Vec<usize> = span.ranges().into_par_iter().flat_map_iter(firsts).collect();
+        let starts = Selection::from_lanes(span, starts);
+        self.pick(starts.chosen(), width, |run| rows[run]).iter().map(|bits| bits.spread(&starts)).collect()
     }
 
     /// [`Rows::pick`] for one lane.

@@ -73,9 +73,7 @@ impl<'a> Reader<'a> {
     pub fn open(&self) -> Int {
         let (amount, books) = (self.amount(0), &self.books);
         let standing = self.layout.select(|book, _, _| books[book].statement.is_some());
-        let before = amount.compress(&standing);
-        let after = (&before - self.setoff().compress(&standing)).within(amount.range());
-        amount.merge(&before.merge(&after).expand(&standing))
+        amount.changed_at(&standing, |open| (open - self.setoff().compress(&standing)).within(open.range()))
     }
 
     pub fn names(&self) -> Names {

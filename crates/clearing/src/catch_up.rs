@@ -1,60 +1,61 @@
 //! Bringing up to date the books that do not account for every published run.
 //!
-//! Each slot of such a book meets the same invoice in each statement that it missed. The records are
-//! the new books of all firms that missed a first run, then of all that missed a second, and so on,
-//! and then the old books in the same order.
+//! Each slot of such a book meets the same invoice in each statement that it missed. A firm needs
+//! only its own records for that, so the firms go in batches, which bounds the memory.
+//!
+//! A batch's records are the new books of all its firms that missed a first run, then of all that
+//! missed a second, and so on, and then the old books in the same order.
 
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
-use crate::Job;
 use crate::books::{Place, Reader, places};
 use crate::layout::Layout;
 use crate::meeting::{Records, Twins};
+use crate::{Job, Participant};
 
+/// A batch is full when it has half as many records as the join, and at least this many.
+const FEWEST_RECORDS: usize = 256;
+
+/// One batch.
 pub struct CatchUp {
-    /// Each book of the records, and which missed run it stands for.
-    books: Vec<(Place, usize)>,
-    turns: usize,
+    /// For each firm of the job, the runs that it catches up on in this batch.
+    turns: Vec<usize>,
+    /// Each book of the records.
+    books: Vec<Place>,
     layout: Layout,
 }
 
 impl CatchUp {
-    /// `None` if no book is behind, which is public.
-    pub fn new(job: &Job, lanes: usize) -> Option<Self> {
-        let behind: Vec<Vec<Place>> = places(job).filter(|places| places.len() > 1).collect();
-        let turns = behind.iter().map(|places| places.len() - 1).max()?;
+    pub fn new(job: &Job, batch: usize, lanes: usize) -> Self {
+        let mut turns = vec![0; job.firms.len()];
+        batches(job)[batch].iter().for_each(|&firm| turns[firm] = job.firms[firm].missed().len());
+        let behind: Vec<Vec<Place>> =
+            places(job).zip(&turns).filter(|(_, turns)| **turns > 0).map(|(places, _)| places).collect();
         let mut books = Vec::new();
         for is_old in [false, true] {
-            for turn in 0..turns {
-                let firms = behind.iter().filter(|places| turn + 1 < places.len());
-                books.extend(firms.map(|places| (places[if is_old { turn + 1 } else { 0 }], turn)));
+            for turn in 1..=turns.iter().copied().max().unwrap_or(0) {
+                let firms = behind.iter().filter(|places| turn < places.len());
+                books.extend(firms.map(|places| places[if is_old { turn } else { 0 }]));
             }
         }
-        let layout = Layout::new(books.iter().map(|(place, _)| place.shape).collect(), lanes);
-        Some(Self { books, turns, layout })
+        let layout = Layout::new(books.iter().map(|place| place.shape).collect(), lanes);
+        Self { turns, books, layout }
     }
 
     pub fn span(&self) -> &Span {
         self.layout.slots.inner()
     }
 
+    /// One side of a new book and the same side of an old one are a group.
     pub fn records(&self, input: &Rows) -> Records {
-        let (books, sides) = (&self.books, &self.layout.slots);
-        let reader = Reader::new(input, &self.layout, books.iter().map(|&(place, _)| place).collect());
-        let names = reader.names();
-        let turn = sides
-            .spread(&Int::public(sides.outer(), 0..=self.turns as i128, |side| books[side / 2].1 as i64));
+        let (reader, sides) = (Reader::new(input, &self.layout, self.books.clone()), &self.layout.slots);
+        let (names, groups) = (reader.names(), sides.outer().len() / 2);
+        let group =
+            sides.spread(&Int::public(sides.outer(), 0..=groups as i128 - 1, |side| (side % groups) as i64));
         Records {
-            key: [
-                &names.reference[..],
-                &names.counterparty,
-                &names.owner,
-                &names.spoiler,
-                &[names.is_receivable],
-                turn.bits(),
-            ]
-            .concat(),
-            party: Bits::marking(&self.layout.select(|book, _, _| book >= books.len() / 2)),
+            group: group.bits().to_vec(),
+            key: [&names.reference[..], &names.counterparty, &names.spoiler, group.bits()].concat(),
+            party: Bits::marking(&self.layout.select(|book, _, _| book >= self.books.len() / 2)),
             terms: Vec::new(),
             payload: reader.setoff().bits().to_vec(),
         }
@@ -64,18 +65,40 @@ impl CatchUp {
     pub fn subtract(
         &self,
         machine: &mut Machine,
-        job: &Job,
         layout: &Layout,
         twins: &Twins,
         mut open: Int,
     ) -> Result<Int, Abort> {
-        let (mut start, found) = (0, Int::unsigned(&twins.payload).when(&twins.found));
-        for turn in 0..self.turns {
-            let slots = layout.select(|firm, _, _| turn < job.firms[firm].missed().len());
-            let setoff = Int::unsigned(&machine.regroup(found.bits(), start, slots.chosen())?);
-            open = (open - setoff.expand(&slots)).positive_part();
+        let mut start = 0;
+        for turn in 0..self.turns.iter().copied().max().unwrap_or(0) {
+            let slots = layout.select(|firm, _, _| turn < self.turns[firm]);
+            let found = machine.regroup(std::slice::from_ref(&twins.found), start, slots.chosen())?;
+            let setoff = Int::unsigned(&machine.regroup(&twins.payload, start, slots.chosen())?);
+            open = open.changed_at(&slots, |open| (open - setoff.when(&found[0])).positive_part());
             start += slots.chosen().len() as isize;
         }
         Ok(open)
     }
+}
+
+/// The firms of each batch. Those of like size go together, since the largest sets the sort's depth.
+pub fn batches(job: &Job) -> Vec<Vec<usize>> {
+    let records =
+        |firm: &Participant| firm.missed().iter().map(|old| old.slots() + firm.shape.slots()).sum::<usize>();
+    let mut behind: Vec<(usize, usize)> = job.firms.iter().map(records).zip(0..).collect();
+    behind.retain(|&(records, _)| records > 0);
+    behind.sort_unstable();
+
+    let (mut batches, mut room, size) = (Vec::<Vec<usize>>::new(), 0, FEWEST_RECORDS.max(job.slots() / 2));
+    for (records, firm) in behind {
+        match batches.last_mut() {
+            Some(batch) if room > 0 => batch.push(firm),
+            _ => {
+                batches.push(vec![firm]);
+                room = size;
+            }
+        }
+        room = room.saturating_sub(records);
+    }
+    batches
 }

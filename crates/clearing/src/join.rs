@@ -18,6 +18,7 @@ pub fn records(layout: &Layout, names: Names, open: &Int, account: &Int) -> Reco
     let payables = |table: &[Bits]| Int::unsigned(table).compress(&layout.on_side[Payable]);
     let self_billed = !Bits::differ(payables(&owner).bits(), payables(&counterparty).bits());
     Records {
+        group: Vec::new(),
         key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler].concat(),
         terms: [open.bits(), &[self_billed.expand(&layout.on_side[Payable])]].concat(),
         payload: account.expand(&layout.on_side[Receivable]).bits().to_vec(),

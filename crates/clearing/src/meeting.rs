@@ -24,6 +24,9 @@ const TABLE: &str = "shuffled records";
 ///
 /// No two records of one party may have the same key, on any input: the sort would show the tie.
 pub struct Records {
+    /// A public number that twins have in common, or no columns. It is opened after the shuffle, and
+    /// then only each group needs sorting.
+    pub group: Vec<Bits>,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
     pub party: Bits,
@@ -43,6 +46,7 @@ pub struct Twins {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Meeting {
     records: usize,
+    group_bits: usize,
     payload_bits: usize,
     sort: Sort,
 }
@@ -50,9 +54,8 @@ pub struct Meeting {
 impl Meeting {
     /// Fingerprints the records and shuffles them.
     pub fn convene(machine: &mut Machine, vault: &mut Vault, records: Records) -> Result<Self, Abort> {
-        let Records { key, party, terms, payload } = records;
-        let meeting =
-            Self { records: party.span().len(), payload_bits: payload.len(), sort: Sort::default() };
+        let Records { group, key, party, terms, payload } = records;
+        let (records, group_bits, payload_bits) = (party.span().len(), group.len(), payload.len());
 
         // A random linear map is a universal hash, and on shares it is free. It is drawn now, after
         // the books are fixed, so that nobody can aim at a collision.
@@ -66,7 +69,7 @@ impl Meeting {
                 .filter(|(_, coin)| coin & 1 == 1)
                 .fold(start.clone(), |sum, (bit, _)| sum ^ bit)
         };
-        let mut table = vec![party.clone()];
+        let mut table = [group, vec![party.clone()]].concat();
         table.extend(key[..KEY_BITS].iter().map(&mut fingerprint));
         let zero = Bits::constant(party.span(), false);
         table.extend((0..CHECK_BITS).map(|i| fingerprint(terms.get(i).unwrap_or(&zero))));
@@ -74,8 +77,15 @@ impl Meeting {
         table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
-        vault.put_rows(TABLE, machine.shuffle(table)?);
-        Ok(Self { sort: Sort::new(meeting.records), ..meeting })
+        let (table, mut groups) = (machine.shuffle(table)?, vec![0; records]);
+        for (digit, bits) in table.pick(party.span(), group_bits, |row| row).iter().enumerate() {
+            groups
+                .iter_mut()
+                .zip(machine.open(bits)?)
+                .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
+        }
+        vault.put_rows(TABLE, table);
+        Ok(Self { records, group_bits, payload_bits, sort: Sort::new(&groups) })
     }
 
     /// Roughly how far the sort has come, from 0 to 1.
@@ -90,18 +100,20 @@ impl Meeting {
         vault: &mut Vault,
         span: &Span,
     ) -> Result<Option<Twins>, Abort> {
+        // A row is its group, party, key, check, payload and position.
+        let party = self.group_bits;
+        let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
         let Some(order) = self.sort.sorted() else {
-            self.sort.advance(machine, &vault.rows(TABLE), SORT_BITS)?;
+            self.sort.advance(machine, &vault.rows(TABLE), party..party + SORT_BITS)?;
             return Ok(None);
         };
-        let payload = SORT_BITS + CHECK_BITS..SORT_BITS + CHECK_BITS + self.payload_bits;
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
         let [this, next] = neighbours(machine.lanes(), &vault.rows(TABLE), width, order);
         vault.remove(TABLE);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
-        let first_twin =
-            !&this[0] & &next[0] & !Bits::differ(&this[1..payload.start], &next[1..payload.start]);
+        let name = party + 1..payload.start;
+        let first_twin = !&this[party] & &next[party] & !Bits::differ(&this[name.clone()], &next[name]);
         let (position, mut answer) = (Int::unsigned(&this[payload.end..]), next[payload].to_vec());
         drop((this, next));
         let second_twin = machine.regroup(std::slice::from_ref(&first_twin), -1, position.span())?.remove(0);

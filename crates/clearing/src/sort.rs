@@ -4,12 +4,14 @@
 //! permutation whatever the keys are. We depart from the paper's quicksort by first sorting a sample
 //! of each bucket and splitting at its medians (Frazer and McKellar, 1970).
 
+use std::ops::Range;
+
 use gridlock_circuit::{Abort, Int, Machine, Rows, Span};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// A sort in progress. All of it is public.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sort {
     /// The rows of the table, in the order found so far.
     order: Vec<u32>,
@@ -37,13 +39,17 @@ enum Move {
 }
 
 impl Sort {
-    pub fn new(rows: usize) -> Self {
-        let whole = Bucket { start: 0, len: rows as u32, sample: 0 };
-        Self {
-            order: (0..whole.len).collect(),
-            buckets: Vec::from_iter((rows > 1).then_some(whole)),
-            level: 0,
+    /// Each row has a public group, and the groups come in ascending order.
+    pub fn new(groups: &[u32]) -> Self {
+        let group = |row: &u32| groups[*row as usize];
+        let mut order: Vec<u32> = (0..groups.len() as u32).collect();
+        order.par_sort_by_key(group);
+        let (mut buckets, mut start) = (Vec::new(), 0);
+        for len in order.chunk_by(|a, b| group(a) == group(b)).map(|rows| rows.len() as u32) {
+            buckets.extend((len > 1).then_some(Bucket { start, len, sample: 0 }));
+            start += len;
         }
+        Self { order, buckets, level: 0 }
     }
 
     /// The rows in ascending order, once that is known.
@@ -51,8 +57,8 @@ impl Sort {
         self.buckets.is_empty().then_some(&self.order)
     }
 
-    /// One level of comparisons. A row's key is its first `key_bits` columns.
-    pub fn advance(&mut self, machine: &mut Machine, table: &Rows, key_bits: usize) -> Result<(), Abort> {
+    /// One level of comparisons. A row's key is in the `key` columns.
+    pub fn advance(&mut self, machine: &mut Machine, table: &Rows, key: Range<usize>) -> Result<(), Abort> {
         // When few rows are left, a level's round trips cost more than its gates: finish them off.
         let unsorted: usize = self.buckets.iter().map(|bucket| bucket.len as usize).sum();
         let small = (self.order.len() / 2).max(1 << 14).div_ceil(unsorted).max(3);
@@ -62,10 +68,10 @@ impl Sort {
             self.buckets.par_iter().flat_map_iter(|bucket| plan(bucket).pairs(&order[bucket.range()]));
         let pairs: Vec<[u32; 2]> = pairs.collect();
         let span = Span::even(machine.lanes(), pairs.len());
-        let [left, right] =
-            [0, 1].map(|end| Int::unsigned(&table.pick(&span, key_bits, |i| pairs[i][end] as usize)));
-        let below = left.is_below(&right);
-        drop((left, right, pairs));
+        let rows = table.pick(&span, key.end, |i| pairs[i][0] as usize);
+        let pivots = table.pick_runs(&span, key.end, |i| pairs[i][1] as usize);
+        let below = Int::unsigned(&rows[key.clone()]).is_below(&Int::unsigned(&pivots[key]));
+        drop((rows, pivots, pairs));
         let below = machine.open(&below)?;
 
         let (mut outcomes, mut rest, mut done) = (&below[..], &mut self.order[..], 0);
@@ -87,7 +93,7 @@ impl Sort {
 }
 
 impl Bucket {
-    fn range(&self) -> std::ops::Range<usize> {
+    fn range(&self) -> Range<usize> {
         self.start as usize..(self.start + self.len) as usize
     }
 
@@ -115,7 +121,7 @@ impl Move {
             Self::Split(sample) => (0, sample),
         };
         let against_median = rows[sample..].iter().map(move |&row| [row, rows[sample / 2]]);
-        all_pairs(ranked).map(|(i, j)| [rows[i], rows[j]]).chain(against_median)
+        all_pairs(ranked).map(|(i, j)| [rows[j], rows[i]]).chain(against_median)
     }
 
     /// Reorders a bucket's rows by the outcomes, and returns the buckets that it falls into.
@@ -125,7 +131,7 @@ impl Move {
                 let mut ranked: Vec<(u32, u32)> = rows[..count].iter().map(|&row| (0, row)).collect();
                 all_pairs(count)
                     .zip(below)
-                    .for_each(|((i, j), &below)| ranked[if below { j } else { i }].0 += 1);
+                    .for_each(|((i, j), &below)| ranked[if below { i } else { j }].0 += 1);
                 ranked.sort_unstable();
                 rows.iter_mut().zip(ranked).for_each(|(row, (_, ranked))| *row = ranked);
                 [Bucket { sample: count as u32, ..*bucket }, Bucket { len: 0, ..*bucket }]

@@ -37,7 +37,7 @@ const FELL_BACK: &str = "fell back";
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
     Read,
-    CatchUp(Meeting),
+    CatchUp { batch: usize, meeting: Option<Meeting> },
     Convene,
     Join(Meeting),
     Merge,
@@ -66,7 +66,7 @@ pub struct Ending {
 impl Stage {
     pub fn phase(&self) -> &'static str {
         match self {
-            Self::Read | Self::CatchUp(_) => "carry forward",
+            Self::Read | Self::CatchUp { .. } => "carry forward",
             Self::Convene | Self::Join(_) | Self::Merge | Self::Pair => "join",
             Self::CutChains | Self::Tighten | Self::Survey | Self::Descend { .. } => "descent",
             Self::Round | Self::Settle { .. } => "settlement",
@@ -83,7 +83,7 @@ impl Stage {
         let rounds = |phases: &[Phase]| phases.iter().map(|phase| phase.rounds as f64 + 2.0).sum::<f64>();
         let between = |start: f64, end: f64, share: f64| start + (end - start) * share;
         match self {
-            Self::Read | Self::CatchUp(_) | Self::Convene => 0.0,
+            Self::Read | Self::CatchUp { .. } | Self::Convene => 0.0,
             Self::Join(meeting) => between(0.05, 0.15, meeting.progress()),
             Self::Merge | Self::Pair => 0.17,
             Self::CutChains | Self::Tighten | Self::Survey => 0.2,
@@ -116,7 +116,7 @@ impl Step<'_, '_> {
     pub fn run(&mut self, stage: Stage, graph: &mut Option<Graph>) -> Result<Stage, Abort> {
         match stage {
             Stage::Read => return self.read(),
-            Stage::CatchUp(meeting) => return self.catch_up(meeting),
+            Stage::CatchUp { batch, meeting } => return self.catch_up(batch, meeting),
             Stage::Convene => return self.convene(),
             Stage::Join(meeting) => return self.join(meeting),
             Stage::Merge => return self.merge(),

@@ -6,7 +6,7 @@ use gridlock_circuit::{Abort, Bits, Int};
 use super::{INPUT, Stage, Step};
 use crate::accounts::{self, Grouping};
 use crate::books::Reader;
-use crate::catch_up::CatchUp;
+use crate::catch_up::{self, CatchUp};
 use crate::graph::Graph;
 use crate::join;
 use crate::layout::Sides;
@@ -25,26 +25,35 @@ pub const MATES: &str = "mates";
 
 impl Step<'_, '_> {
     pub(super) fn read(&mut self) -> Result<Stage, Abort> {
-        let input = self.vault.rows(INPUT);
-        let open = Reader::current(&input, self.layout, self.job).open();
+        let open = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).open();
         self.vault.put(self.machine, &[(OPEN, &open)])?;
-        Ok(match CatchUp::new(self.job, self.machine.lanes()) {
-            Some(catch_up) => {
-                Stage::CatchUp(Meeting::convene(self.machine, self.vault, catch_up.records(&input))?)
-            }
-            None => Stage::Convene,
-        })
+        Ok(self.after_batches(0))
     }
 
-    pub(super) fn catch_up(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let catch_up = CatchUp::new(self.job, self.machine.lanes()).expect("the job has not changed");
+    pub(super) fn catch_up(&mut self, batch: usize, meeting: Option<Meeting>) -> Result<Stage, Abort> {
+        let catch_up = CatchUp::new(self.job, batch, self.machine.lanes());
+        let Some(mut meeting) = meeting else {
+            let records = catch_up.records(&self.vault.rows(INPUT));
+            return Ok(Stage::CatchUp {
+                batch,
+                meeting: Some(Meeting::convene(self.machine, self.vault, records)?),
+            });
+        };
         let Some(twins) = meeting.advance(self.machine, self.vault, catch_up.span())? else {
-            return Ok(Stage::CatchUp(meeting));
+            return Ok(Stage::CatchUp { batch, meeting: Some(meeting) });
         };
         let open = self.open();
-        let open = catch_up.subtract(self.machine, self.job, self.layout, &twins, open)?;
+        let open = catch_up.subtract(self.machine, self.layout, &twins, open)?;
         self.vault.put(self.machine, &[(OPEN, &open)])?;
-        Ok(Stage::Convene)
+        Ok(self.after_batches(batch + 1))
+    }
+
+    fn after_batches(&self, done: usize) -> Stage {
+        if done < catch_up::batches(self.job).len() {
+            Stage::CatchUp { batch: done, meeting: None }
+        } else {
+            Stage::Convene
+        }
     }
 
     pub(super) fn convene(&mut self) -> Result<Stage, Abort> {
