@@ -11,7 +11,7 @@ pub struct Tuning {
     /// The number of threads that carry exchanges.
     pub workers: usize,
     /// A lane's gates are checked in batches of this many words. A lane holds 192 bytes for each.
-    /// It also bounds how far outsiders run ahead: by two batches and a window of a layer.
+    /// It also bounds what an outsider can send ahead: two batches and a window of a layer.
     pub batch_words: usize,
     /// A layer of up to this many words skips the king: half a round trip, for a third more traffic.
     pub one_trip_words: usize,
@@ -31,7 +31,7 @@ impl Tuning {
             lanes,
             workers: 4,
             batch_words: 1 << 18,
-            one_trip_words: 12_288,
+            one_trip_words: 20_480,
             direct_words: 2048,
             term_layers: 64,
             chunk_words: 8192,

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
 use gridlock_committee::testing::{Fate, Harness, Message, Secret};
-use gridlock_committee::{Committee, Fault, MAX_UNREAD_BYTES, Member, PLANES, Step, Tuning};
+use gridlock_committee::{Committee, Fault, Member, PLANES, Step, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 
 /// Small enough that short tests go through kings, chunks and many batches.
@@ -150,20 +149,19 @@ fn a_very_wide_layer_stays_within_what_a_transport_must_buffer() {
     assert!(all_zero && opened == and(&bits(1, len), &bits(2, len)));
 }
 
-/// Outsiders wait for no layer. Only the checker holds them back, and that must be soon enough.
+/// The trio is stuck in its first layer, for it hears nobody.
 #[test]
-fn outsiders_stay_within_what_a_transport_must_buffer() {
-    let (mut harness, slow) = (Harness::new(1), Harness::new(1).committee.members()[2]);
-    harness.tuning.term_layers = usize::MAX;
-    let zeros = Column::zeros(PLANES, 64 * harness.tuning.one_trip_words);
-    let layers = MAX_UNREAD_BYTES / (8 * zeros.plane_words()) + 2;
-    harness.run_honestly(|me, member| {
-        if me == slow {
-            thread::sleep(Duration::from_secs(1));
-        }
-        (0..layers).try_for_each(|_| member.lanes()[0].and(&[(&zeros, &zeros)]).map(drop))?;
-        member.open(&Column::zeros(PLANES, 1))
+fn outsiders_run_three_layers_ahead_and_no_further() {
+    let senders = Arc::new(Mutex::new(Vec::new()));
+    let sink = senders.clone();
+    let harness = Harness::new(1).tap(move |message| {
+        sink.lock().unwrap().extend((message.tag.step == Step::And).then_some(message.from));
+        if message.tag.step == Step::And { Fate::Withhold } else { Fate::Deliver }
     });
+    let _ = harness
+        .run(|_, member| scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 1)), 9));
+    let sent = |server| senders.lock().unwrap().iter().filter(|&&sender| sender == server).count();
+    assert_eq!(harness.committee.members().map(sent), [4, 0, 2, 0, 4]);
 }
 
 #[test]

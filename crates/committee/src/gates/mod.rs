@@ -70,11 +70,11 @@ impl gridlock_circuit::Lane for Lane {
         let is_even =
             |gate: &&[Product]| gate.iter().all(|(x, y)| [x.len(), y.len()] == [gate[0].0.len(); 2]);
         assert!(gates.iter().all(is_even), "the columns of a gate differ in length");
+        self.rota.begin_layer(&mut self.party.wire)?;
         let mut sums = vec![Vec::new(); gates.len()];
         for window in windows(gates) {
             self.evaluate(gates, &window, &mut sums)?;
         }
-        self.rota.end_layer();
         let column = |(gate, words): (&&[Product], _)| Column::from_words(PLANES, gate[0].0.len(), words);
         Ok(gates.iter().zip(sums).map(column).collect())
     }
@@ -144,6 +144,7 @@ impl Lane {
 
     /// Hands in every gate that is not yet with the checker.
     fn flush(&mut self) -> Result<(), Fault> {
+        self.rota.wait_for_trio(&mut self.party.wire)?;
         let mut trays = std::mem::take(&mut self.trays);
         for tray in trays.values_mut() {
             tray.empty_into(&mut self.batch);

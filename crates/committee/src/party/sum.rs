@@ -66,14 +66,10 @@ impl Party {
     /// the outsiders are ahead.
     fn sum_within_trio(&mut self, step: Step, circle: Circle, words: &mut [u64]) -> Result<(), Fault> {
         self.add_zero(words);
-        for (outsider, proxy) in circle.proxies() {
-            if self.me() == outsider {
-                return self.wire.send(proxy, step, words);
-            }
-            if self.me() == proxy {
-                self.collect(step, [outsider], words)?;
-            }
+        if let Some(proxy) = circle.proxy_of(self.me()) {
+            return self.wire.send(proxy, step, words);
         }
+        self.collect(step, circle.spoken_for_by(self.me()), words)?;
         self.swap_parts(step, Audience::Trio(circle), words)
     }
 
