@@ -141,6 +141,18 @@ impl Int {
         })
     }
 
+    /// The value of the case whose condition is set, or zero. At most one may be set in each position.
+    /// It costs one gate for each bit, however many cases there are.
+    pub fn select<'a>(cases: impl IntoIterator<Item = (&'a Bits, Self)>) -> Self {
+        let cases: Vec<_> = cases.into_iter().collect();
+        let (min, max) =
+            cases.iter().fold((0, 0), |(min, max), (_, case)| (case.min.min(min), case.max.max(max)));
+        let zero = Bits::constant(cases[0].0.span(), false);
+        Self::from_fn(min..=max, |i| {
+            cases.iter().fold(zero.clone(), |bit, (is, case)| bit ^ (*is & case.bit(i)))
+        })
+    }
+
     /// The bitwise XOR, which is free. Where one of the two is zero, it is their sum.
     pub fn merge(&self, other: &Self) -> Self {
         Self::from_fn(self.min.min(other.min)..=self.max.max(other.max), |i| self.bit(i) ^ other.bit(i))
@@ -192,19 +204,30 @@ impl Int {
         self + Self::constant(self.span(), value)
     }
 
+    /// The value plus `other / 2^shift`, rounded to the nearest, for the price of one addition.
+    pub fn plus_rounded(&self, other: &Self, shift: usize) -> Self {
+        self.add_with_carry(&(other >> shift), &other.bit(shift - 1))
+    }
+
     /// The value, or zero if it is negative.
     pub fn positive_part(&self) -> Self {
         self.when(&!self.is_negative()).within(0..=self.max.max(0))
     }
 
-    /// The nearest value that fits in `width` bits with a sign, or without if none is negative.
+    /// Where it does not fit in `width` bits with a sign, or without if none is negative.
+    pub fn overflows(&self, width: usize) -> Bits {
+        let (negative, magnitude) = (self.is_negative(), width - usize::from(self.min < 0));
+        let lost: Vec<Bits> = self.bits.iter().skip(magnitude).map(|bit| bit ^ &negative).collect();
+        Bits::any(self.span(), &lost)
+    }
+
+    /// The nearest value that does not [overflow](Int::overflows).
     pub fn saturate(&self, width: usize) -> Self {
         if width >= self.bits.len() {
             return self.clone();
         }
         let (negative, magnitude) = (self.is_negative(), width - usize::from(self.min < 0));
-        let lost: Vec<Bits> = self.bits[magnitude..].iter().map(|bit| bit ^ &negative).collect();
-        let overflows = Bits::any(self.span(), &lost);
+        let overflows = self.overflows(width);
         let range = self.min.max(-1 << magnitude)..=self.max.min((1 << magnitude) - 1);
         Self::from_fn(range, |i| match i < magnitude {
             true => overflows.choose(&!&negative, &self.bits[i]),

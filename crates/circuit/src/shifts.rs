@@ -26,6 +26,29 @@ impl Int {
         Self::unsigned(&bits)
     }
 
+    /// [`Int::thermometer`] for the output of an adder, whose bits come one a layer. It ends about three
+    /// layers after the last of them, for twice the gates.
+    pub fn prompt_thermometer(&self) -> Self {
+        // The sooner a block of bits is complete, the longer it may be.
+        let (mut bits, mut higher_blocks) = (self.bits().to_vec(), Vec::new());
+        let mut rest = &mut bits[..];
+        while !rest.is_empty() {
+            let block;
+            (rest, block) = rest.split_at_mut(rest.len().saturating_sub(1 << higher_blocks.len()));
+            let (own, higher) = (Self::unsigned(block).thermometer(), Bits::any(self.span(), &higher_blocks));
+            block.iter_mut().zip(own.bits()).for_each(|(bit, own)| *bit = own | &higher);
+            higher_blocks.push(own.bit(0));
+        }
+        Self::unsigned(&bits)
+    }
+
+    /// For a thermometer, vector `k` is `condition` where it has `k` ones, and zero elsewhere.
+    pub fn readings(&self, condition: &Bits) -> Vec<Bits> {
+        let never = Bits::constant(self.span(), false);
+        let at_least = [std::slice::from_ref(condition), self.when(condition).bits(), &[never]].concat();
+        at_least.windows(2).map(|pair| &pair[0] ^ &pair[1]).collect()
+    }
+
     /// The number of ones in a thermometer: bits of which none is set after one is clear. This is free.
     pub fn reading(thermometer: &[Bits]) -> Self {
         Self::from_fn(0..=thermometer.len() as i128, |digit| {
@@ -56,11 +79,11 @@ impl Int {
     /// `self * 2^amount`.
     pub fn shifted_left(&self, amount: &Self) -> Self {
         let (most, (min, max)) = (*amount.range().end(), self.range().into_inner());
-        let stage = |value: Self, (j, bit): (usize, &Bits)| {
-            let far = most.min((2 << j) - 1);
-            Self::choose(bit, &(&value << (1 << j)), &value).within(min.min(0) << far..=max.max(0) << far)
-        };
-        amount.bits().iter().enumerate().fold(self.clone(), stage)
+        amount.digits().iter().fold(self.clone(), |value, (place, cases)| {
+            let far = most.min((place * cases.len() - 1) as i128);
+            Self::select(cases.iter().enumerate().map(|(digit, is)| (is, &value << (digit * place))))
+                .within(min.min(0) << far..=max.max(0) << far)
+        })
     }
 
     /// `self / 2^amount`, rounded down, and then [saturated](Int::saturate) to `width` bits.
@@ -70,17 +93,42 @@ impl Int {
         let (negative, is_signed) = (self.is_negative(), *self.range().start() < 0);
         let magnitude = width - usize::from(is_signed);
         // A negative number is shifted as its complement, so that zeros come in from the top.
-        let mut bits: Vec<Bits> = self.bits().iter().map(|bit| bit ^ &negative).collect();
-        let mut lost = bits.split_off(bits.len().min(magnitude + (1 << amount.bits().len()) - 1));
-        let zero = Bits::constant(self.span(), false);
-        for (j, shift) in amount.bits().iter().enumerate().rev() {
-            let kept = bits.len().min(magnitude + (1 << j) - 1);
-            lost.push(Bits::any(self.span(), &bits[kept..]) & !shift);
-            bits =
-                (0..kept).map(|i| shift.choose(bits.get(i + (1 << j)).unwrap_or(&zero), &bits[i])).collect();
+        let mut value =
+            Self::from_fn(0..=*self.range().end().max(&!self.range().start()), |i| self.bit(i) ^ &negative);
+        let mut overflows = Bits::constant(self.span(), false);
+        for (place, cases) in amount.digits().iter().rev() {
+            let kept = value.bits().len().min(magnitude + place - 1);
+            // What one digit loses, every smaller digit loses too.
+            let (mut loses, mut end) = (Bits::constant(self.span(), false), value.bits().len());
+            let shifts = cases.iter().enumerate().rev().map(|(digit, is)| {
+                let start = end.min(kept + digit * place);
+                (loses, end) = (&loses | Bits::any(self.span(), &value.bits()[start..end]), start);
+                (
+                    is,
+                    Self::unsigned(
+                        &[(&value >> (digit * place)).low_bits(kept), vec![loses.clone()]].concat(),
+                    ),
+                )
+            });
+            let shifted = Self::select(shifts);
+            (value, overflows) = (shifted.within(0..=(1 << kept) - 1), overflows | shifted.bit(kept));
         }
-        let overflows = Bits::any(self.span(), &lost);
-        let range = if is_signed { -1 << bits.len() } else { 0 }..=(1 << bits.len()) - 1;
-        Self::from_fn(range, |i| bits.get(i).map_or(negative.clone(), |bit| (bit | &overflows) ^ &negative))
+        let len = value.bits().len().min(magnitude);
+        let range = if is_signed { -1 << len } else { 0 }..=(1 << len) - 1;
+        Self::from_fn(
+            range,
+            |i| if i < len { (value.bit(i) | &overflows) ^ &negative } else { negative.clone() },
+        )
+    }
+
+    /// The octal digits, lowest first: each one's place value, and where it has each of its values.
+    /// A shift by a digit costs the traffic of a shift by a bit. Larger digits cost too many products.
+    fn digits(&self) -> Vec<(usize, Vec<Bits>)> {
+        let digit = |place: usize| {
+            let high = self >> place.ilog2() as usize;
+            let digit = high.within(0..=7.min(*high.range().end()));
+            (place, digit.one_hot(&Bits::constant(self.span(), true)))
+        };
+        (0..self.bits().len()).step_by(3).map(|bit| digit(1 << bit)).collect()
     }
 }

@@ -41,6 +41,10 @@ proptest! {
         check(Int::reading(x.abs().thermometer().bits()), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(x.shifted_left(&y.abs()), &|x, y| x << y.abs());
         check(x.shifted_right(&y.abs(), 4), &|x, y| if signed { (x >> y.abs()).clamp(-8, 7) } else { (x >> y.abs()).min(15) });
+        check(x.plus_rounded(&y, 2), &|x, y| x + ((y + 2) >> 2));
+        check(Int::from(&x.overflows(5)), &|x, _| i64::from(if signed { !(-16..16).contains(&x) } else { x > 31 }));
+        let lengths = x.abs().prompt_thermometer().readings(&y.is_positive());
+        check(Int::select(lengths.iter().enumerate().map(|(k, is)| (is, &y << k))), &|x, y| y.max(0) << (64 - x.abs().leading_zeros()));
         check(x.shallow_add(&y), &|x, y| x + y);
         check(x.abs(), &|x, _| x.abs());
         check(x.positive_part(), &|x, _| x.max(0));

@@ -5,7 +5,7 @@
 //! 2. [`settlement`] pushes what imbalance is left along arcs that cost little at those prices.
 //! 3. [`islands`] keeps what it can if the rounds run out.
 //!
-//! The first two touch only a narrow [`window`] of each flow. Before all three, [`chains`] cuts loose
+//! The first two touch only a narrow window of each flow. Before all three, [`chains`] cuts loose
 //! what no schedule could balance, [`tightening`] lowers the capacities, and [`giants`] takes the bulk
 //! out of the very largest.
 
@@ -16,4 +16,3 @@ pub mod islands;
 pub mod schedule;
 pub mod settlement;
 pub mod tightening;
-mod window;

@@ -17,8 +17,17 @@ pub struct Epoch {
     pub fall: i128,
     /// Passes are numbered across all epochs.
     pub passes: Range<usize>,
-    /// In each pass a price goes back towards its slow average, by the distance over 2 to this power.
-    pub lean: Option<usize>,
+    pub anchor: Anchor,
+}
+
+/// What a price's slow average does in an epoch.
+#[derive(Clone, Copy)]
+pub enum Anchor {
+    /// It is not kept. Early on, prices have far to travel and it would only hold them back.
+    Stowed,
+    Follows,
+    /// In each pass the price goes back towards it, by the distance over 2 to this power.
+    Pulls(usize),
 }
 
 /// The settlement in one direction.
@@ -75,9 +84,14 @@ impl Schedule {
             height: 6 - 2 * j as i128,
             step_bits,
             step_bits_lost: STEP_BITS[j.saturating_sub(1)] - step_bits,
-            fall: 3 * j as i128,
+            fall: 1 + 3 * j as i128,
             passes: j * passes..(j + 1) * passes,
-            lean: j.checked_sub(first_to_lean).map(|later| if later == 0 { 4 } else { 3 }),
+            anchor: match (j + 1).checked_sub(first_to_lean) {
+                None => Anchor::Stowed,
+                Some(0) => Anchor::Follows,
+                Some(1) => Anchor::Pulls(4),
+                Some(_) => Anchor::Pulls(3),
+            },
         };
         let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
             vec![Phase { weight, first_labels, rounds }; count]

@@ -1,0 +1,129 @@
+//! A primal-dual descent (Chambolle and Pock, 2011) in fixed point, from coarse scales to fine.
+//!
+//! Every firm has a price. An account *gains* 1 a cent, plus its creditor's price, less its debtor's.
+//! In each pass every flow moves along its gain, within a narrow [`window`], and every firm moves its
+//! price against its imbalance ([`prices`]). Each epoch opens a new window, at a finer scale.
+//!
+//! We depart from the paper in the step sizes. An account's step follows its size. A firm's is a
+//! Newton step: its imbalance over its *stiffness*, the sum of the steps of its accounts that are free
+//! to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
+
+mod prices;
+mod window;
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Int, Machine};
+
+pub use self::prices::PRICE;
+use self::prices::Prices;
+use self::window::Window;
+use super::schedule::Epoch;
+use crate::graph::Graph;
+use crate::vault::Vault;
+
+/// Fraction bits of a flow, of a price, and of a price as the accounts see it.
+pub const FLOW_FRACTION: usize = 4;
+pub const PRICE_FRACTION: usize = 8;
+pub const GAIN_FRACTION: usize = 5;
+/// At a gain of 1, the shortest step is 2 to this power units of the window.
+const LEAST_STEP_BITS: usize = 2;
+/// A step of the run has about this many passes times accounts, which takes a few seconds.
+const STEP_WORK: usize = 32_000_000;
+
+/// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
+pub struct Descent {
+    pub capacity: Int,
+    pub flow: Int,
+    /// What each firm's receivables carry beyond its payables.
+    pub inflow: Int,
+    pub price: Int,
+    /// Scalars: the bit length that one account in eight reaches, and that of the largest.
+    typical: Int,
+    largest: Int,
+}
+
+impl Descent {
+    pub fn start(
+        machine: &mut Machine,
+        vault: &mut Vault,
+        graph: &Graph,
+        capacity: &Int,
+        typical: &Int,
+    ) -> Result<(), Abort> {
+        let (capacity, typical) = (capacity << FLOW_FRACTION, typical.plus(FLOW_FRACTION as i128));
+        let largest = machine.union(&capacity)?.bit_length();
+        let flow = Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end());
+        let inflow = Int::constant(&graph.firms, 0);
+        let parts = [
+            (CAPACITY, &capacity),
+            (FLOW, &flow),
+            (INFLOW, &inflow),
+            (TYPICAL, &typical),
+            (LARGEST, &largest),
+        ];
+        vault.put(machine, &[&parts[..], &Prices::new(&graph.firms).parts()].concat())
+    }
+
+    /// Runs a few passes from `first` on, within one epoch, and returns the number of the next.
+    pub fn advance(
+        machine: &mut Machine,
+        vault: &mut Vault,
+        graph: &Graph,
+        epoch: &Epoch,
+        first: usize,
+    ) -> Result<usize, Abort> {
+        let steps = (epoch.passes.len() * graph.accounts(Payable).inner().len()).div_ceil(STEP_WORK);
+        let end = epoch.passes.end.min(first + epoch.passes.len().div_ceil(steps));
+
+        let descent = Self::load(machine, vault, graph);
+        if first == epoch.passes.start {
+            Window::open(machine, vault, graph, &descent, epoch)?;
+        }
+        let (mut window, mut prices) = (Window::load(vault, graph), Prices::load(vault, &graph.firms));
+        for pass in first..end {
+            let gain = gain(machine, graph, &prices.price)?;
+            let stiffness = window.pass(machine, graph, &gain)?;
+            prices.pass(epoch, pass, &window.imbalance(), &stiffness);
+        }
+
+        if end < epoch.passes.end {
+            vault.put(machine, &[&prices.parts()[..], &window.moving_parts()].concat())?;
+        } else {
+            let (flow, inflow) = window.close(vault, graph, &descent, epoch);
+            vault.put(machine, &[&prices.parts()[..], &[(FLOW, &flow), (INFLOW, &inflow)]].concat())?;
+        }
+        Ok(end)
+    }
+
+    /// A scalar: the exponent of an epoch's unit.
+    fn unit(&self, epoch: &Epoch) -> Int {
+        let longest_step = self.typical.plus(epoch.height).max(&self.largest.plus(-epoch.fall));
+        longest_step.plus(-((LEAST_STEP_BITS + epoch.step_bits) as i128)).positive_part()
+    }
+
+    pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
+        let [capacity, flow] = [CAPACITY, FLOW].map(|name| vault.get(name, graph.accounts(Payable).inner()));
+        let [inflow, price] = [INFLOW, PRICE].map(|name| vault.get(name, &graph.firms));
+        let [typical, largest] = [TYPICAL, LARGEST].map(|name| vault.get_scalar(name, machine.lanes()));
+        Self { capacity, flow, inflow, price, typical, largest }
+    }
+
+    /// Forgets all but the prices.
+    pub fn retire(vault: &mut Vault) {
+        let names = [CAPACITY, FLOW, INFLOW, TYPICAL, LARGEST].into_iter().chain(prices::PARTS);
+        names.filter(|&name| name != PRICE).for_each(|name| vault.remove(name));
+    }
+}
+
+const CAPACITY: &str = "descent: capacities";
+const FLOW: &str = "descent: flows";
+const INFLOW: &str = "descent: inflows";
+const TYPICAL: &str = "descent: typical size";
+const LARGEST: &str = "descent: largest size";
+
+/// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
+pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {
+    let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
+    let creditors = graph.of_creditors(machine, &price)?;
+    Ok(creditors - graph.accounts(Payable).spread(&price.plus(-1 << GAIN_FRACTION)))
+}
