@@ -12,21 +12,11 @@ use std::{
 use gridlock_charter::Digest;
 
 use crate::{
-    BlobRef, Outcome, RunState, Stage, Vote, checkpoint, context::Context, links::Wanted, repair::Fetcher,
-    results, store::Store,
+    Holding, Outcome, checkpoint, context::Context, links::Wanted, repair::Fetcher, results, store::Store,
 };
 
 /// How often it looks for missing files when the log has not moved, or after a failure to get one.
 const PATROL: Duration = Duration::from_secs(1);
-
-/// Something that the log names by the hash of its manifest.
-#[derive(Clone, PartialEq)]
-pub(crate) enum Holding {
-    Checkpoint(BlobRef),
-    /// A fixed result, with the seeds of its release pad.
-    Unreleased(Outcome),
-    Published(Outcome),
-}
 
 pub(crate) fn run(cx: &Context) {
     let mut fetcher = Fetcher::default();
@@ -37,7 +27,7 @@ pub(crate) fn run(cx: &Context) {
             continue;
         }
         // Erasing comes first, because a full disk is one reason for a file to be missing.
-        if let Err(error) = cx.store.sweep(|| names(&cx.store, &worth_keeping(cx)?)) {
+        if let Err(error) = cx.store.sweep(|| names(&cx.store, &cx.host.state()?.worth_keeping(cx.me))) {
             tracing::warn!(%error, "cannot erase old files of runs");
         }
         for holding in &due {
@@ -56,32 +46,7 @@ pub(crate) fn holds_all(cx: &Context) -> bool {
 }
 
 fn holdings_now(cx: &Context) -> Option<Vec<Holding>> {
-    Some(holdings(&*cx.host.state()?))
-}
-
-/// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a restart,
-/// and outlives our patience: the last member can complete the five at any moment of the attempt.
-fn worth_keeping(cx: &Context) -> Option<Vec<Holding>> {
-    let state = cx.host.state()?;
-    let vouched = state.active().and_then(|active| match &active.stage {
-        Stage::Computing(attempt) => match attempt.vouched.get(&cx.me)? {
-            Vote::Checkpoint { checkpoint, .. } => Some(Holding::Checkpoint(checkpoint.manifest)),
-            Vote::Finish(outcome) => Some(Holding::Unreleased((**outcome).clone())),
-            _ => None,
-        },
-        _ => None,
-    });
-    Some(holdings(&state).into_iter().chain(vouched).collect())
-}
-
-/// The most urgent first.
-fn holdings(state: &RunState) -> Vec<Holding> {
-    let active = state.active().and_then(|active| match &active.stage {
-        Stage::Releasing(release) => Some(Holding::Unreleased((*release.outcome).clone())),
-        _ => active.checkpoint.map(|checkpoint| Holding::Checkpoint(checkpoint.manifest)),
-    });
-    let published = state.published().values().rev().map(|run| Holding::Published(run.outcome.clone()));
-    active.into_iter().chain(published).collect()
+    Some(cx.host.state()?.holdings())
 }
 
 /// The names of all files that are needed, unless a missing manifest leaves that unknown.
@@ -99,7 +64,7 @@ fn names(store: &Store, holdings: &[Holding]) -> Option<BTreeSet<Digest>> {
 
 impl Holding {
     /// Whether all of it is on disk.
-    pub fn is_complete(&self, store: &Store) -> bool {
+    pub(crate) fn is_complete(&self, store: &Store) -> bool {
         self.files(store).is_ok_and(|files| files.iter().all(|file| has(store, file)))
     }
 
@@ -108,13 +73,6 @@ impl Holding {
         if obtain(&Wanted::Blob(self.manifest())) {
             // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
             self.files(&cx.store).unwrap_or_default().iter().all(obtain);
-        }
-    }
-
-    fn manifest(&self) -> BlobRef {
-        match self {
-            Self::Checkpoint(manifest) => *manifest,
-            Self::Unreleased(outcome) | Self::Published(outcome) => outcome.manifest,
         }
     }
 

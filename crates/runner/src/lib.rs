@@ -7,6 +7,7 @@
 //! | Module | Its part |
 //! |---|---|
 //! | `state` | Roll calls, strikes, checkpoints and release, as entries of the log |
+//! | `duty` | What a server should say and keep, given the log |
 //! | `worker` | Gets ready, answers the roll call, releases the result |
 //! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
@@ -16,6 +17,7 @@
 mod attempt;
 mod checkpoint;
 mod context;
+mod duty;
 mod host;
 mod input;
 mod keeper;
@@ -54,6 +56,7 @@ use gridlock_charter::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey
 
 use self::{context::Context, links::Port, repair::Source, store::Store};
 pub use self::{
+    duty::Holding,
     host::{HeldBook, Host, Roster, Sources},
     state::{
         ActiveRun, Attempt, BlobRef, CallForRelief, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome,

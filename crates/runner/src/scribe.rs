@@ -8,7 +8,7 @@ use std::{io, sync::mpsc::Receiver, time::Instant};
 use gridlock_charter::encode;
 
 use crate::{
-    Checkpoint, Complaint, Fault, Timing, Vote,
+    Checkpoint, Complaint, Timing, Vote,
     attempt::{Office, computing},
     checkpoint::{self, SealedPart},
     keys::Keys,
@@ -84,8 +84,7 @@ impl<'a> Scribe<'a> {
             if !attempt.vouched.contains_key(&cx.me) {
                 ballot.cast();
             } else if counted_at.get_or_insert_with(Instant::now).elapsed() > now.timeout() * VOUCH_TIMEOUTS {
-                let accused = attempt.members().iter().find(|member| !attempt.vouched.contains_key(member));
-                self.office.meter.halt(Complaint { fault: Fault::DidNotVouch, accused });
+                self.office.meter.halt(attempt.complaint_of_delay());
             }
             cx.pause();
         }

@@ -2,7 +2,9 @@
 //! roll call, serve if seated, and release the result.
 
 use std::{
+    collections::HashMap,
     io::{self, ErrorKind},
+    mem::discriminant,
     time::{Duration, Instant},
 };
 
@@ -12,20 +14,13 @@ use gridlock_clearing::PartId;
 use gridlock_sharing::{HeldSeeds, Seed};
 
 use crate::{
-    ActiveRun, Attempt, Checkpoint, Fault, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote, attempt,
+    ActiveRun, Attempt, Checkpoint, Fault, Holding, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote,
+    attempt,
     checkpoint::{Manifest, SealedPart},
     context::Context,
-    input,
-    keeper::Holding,
-    results,
+    input, results,
 };
 
-/// Once five are ready, the others get this part of a timeout to make a better committee.
-const GRACE: f64 = 0.2;
-/// After a failed check they get more: nobody need have crashed, and haste would seat the liar again.
-const GRACE_AFTER_A_LIE: f64 = 1.0;
-/// After a swap, the stand-bys have said that they will come. They may have one checkpoint to fetch.
-const GRACE_AFTER_A_SWAP: f64 = 2.0;
 /// How long to wait for files or books that are still being repaired, or as long as looking took.
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -48,8 +43,7 @@ pub(crate) fn run(cx: &Context) {
     while cx.pause() {
         let Some(state) = cx.host.state() else { continue };
         cx.report.follow(&state, cx);
-        let is_seated = |stage: &Stage| matches!(stage, Stage::Computing(it) if it.members().contains(cx.me));
-        if !state.active().is_some_and(|active| is_seated(&active.stage)) {
+        if !state.seats(cx.me) {
             cx.store.allow_sweeps();
         }
         let Some(active) = state.active() else {
@@ -60,7 +54,7 @@ pub(crate) fn run(cx: &Context) {
         let outcome = match &active.stage {
             Stage::RollCall(_) => take_part(cx, &state, active, &mut books),
             // Whatever we knew of this attempt is gone. To join it again could reuse its masks.
-            stage if is_seated(stage) => {
+            _ if state.seats(cx.me) => {
                 attempt::complain(cx, active, Fault::Restarted.by(cx.me));
                 Ok(())
             }
@@ -100,9 +94,8 @@ fn stand_by(cx: &Context, active: &ActiveRun, books: &mut Option<Books>) -> io::
     cx.report.set_obstacle(None);
     let mut offer = None;
     while let Some((now, attempt)) = attempt::computing(cx, active) {
-        let is_asked = attempt.call_for_relief.is_some_and(|call| !call.volunteers.contains(cx.me));
         let is_held = |last: &Checkpoint| Holding::Checkpoint(last.manifest).is_complete(&cx.store);
-        match now.checkpoint.filter(|_| is_asked) {
+        match now.checkpoint.filter(|_| attempt.wants_volunteer(cx.me)) {
             Some(last) if offer.is_some() || is_held(&last) => {
                 offer.get_or_insert_with(|| cx.ballot(active.entry(Vote::Volunteer))).cast();
             }
@@ -155,14 +148,7 @@ fn answer_roll_call(
     nonce: Nonce,
     our_delay: Duration,
 ) -> Option<(ActiveRun, Attempt)> {
-    let [mut ready, mut proceed, mut refill] =
-        [Vote::Ready { nonce }, Vote::Proceed, Vote::Refill].map(|vote| cx.ballot(active.entry(vote)));
-    let mut five_ready_at = None;
-    let grace = match active.last_strike().map(|strike| strike.complaint.fault) {
-        Some(Fault::CheckFailed | Fault::Disagreed) => GRACE_AFTER_A_LIE,
-        None if active.round > 0 => GRACE_AFTER_A_SWAP,
-        _ => GRACE,
-    };
+    let (mut ballots, mut five_ready_at) = (HashMap::new(), None);
     loop {
         let now = cx.same_round(active)?;
         let call = match &now.stage {
@@ -170,21 +156,12 @@ fn answer_roll_call(
             Stage::Computing(attempt) => return Some((now.clone(), attempt.clone())),
             Stage::Releasing(_) => return None,
         };
-        if call.ready.get(&cx.me) != Some(&nonce) {
-            ready.cast();
-        }
         if call.ready.len() >= MEMBERS {
-            let waited =
-                five_ready_at.get_or_insert_with(Instant::now).elapsed().saturating_sub(our_delay / 2);
-            if waited > now.timeout().mul_f64(grace) && !call.proceed.contains(cx.me) {
-                proceed.cast();
-            }
-            if waited > now.timeout()
-                && !now.has_untried_among(call.present())
-                && !call.refill.contains(cx.me)
-            {
-                refill.cast();
-            }
+            five_ready_at.get_or_insert_with(Instant::now);
+        }
+        let waited = five_ready_at.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(our_delay / 2));
+        for vote in now.roll_call_votes(call, cx.me, nonce, waited) {
+            ballots.entry(discriminant(&vote)).or_insert_with(|| cx.ballot(active.entry(vote))).cast();
         }
         cx.pause();
     }

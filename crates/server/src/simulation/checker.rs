@@ -30,6 +30,9 @@ struct Record {
     /// By any honest server's receipt.
     admitted: BTreeMap<BookId, Admission>,
     rosters: BTreeMap<RunId, Roster>,
+    wished_abandoned: BTreeSet<RunId>,
+    abandoned: BTreeSet<RunId>,
+    results: BTreeMap<RunId, Digest>,
 }
 
 impl Checker {
@@ -89,6 +92,15 @@ impl Checker {
             digest,
             "ledgers differ at {height}"
         );
+        let (ledger, mut record) = (node.core.replica.ledger.read(), self.0.lock());
+        record.abandoned.extend(ledger.abandoned());
+        record
+            .results
+            .extend(ledger.runs().published().iter().map(|(&run, it)| (run, it.outcome.publication.root)));
+    }
+
+    pub fn saw_wish_to_abandon(&self, run: RunId) {
+        self.0.lock().wished_abandoned.insert(run);
     }
 
     pub fn saw_book(&self, book: &SealedBook) {
@@ -113,6 +125,12 @@ impl Checker {
     /// was cleared net of exactly the runs that it did not account for.
     pub fn check_rosters(&self, expiry_runs: u32) {
         let record = self.0.lock();
+        assert!(record.abandoned.is_subset(&record.wished_abandoned), "the liars abandoned a run");
+        for (&run, &result) in &record.results {
+            assert!(!record.abandoned.contains(&run), "run {run} is both abandoned and published");
+            assert_eq!(result, model::result(run, &record.rosters[&run]), "run {run} has a wrong result");
+        }
+        let was_cleared = |run: &RunId| !record.abandoned.contains(run);
         let entry_in = |run: RunId, firm: FirmTag| {
             let roster = record.rosters.get(&run)?;
             let place = roster.job.firms.iter().position(|participant| participant.tag == firm)?;
@@ -136,10 +154,10 @@ impl Checker {
                     record.sent.get(&sources.book).expect("a book that no firm sent is in a run").header();
                 assert_eq!((header.firm, header.shape), (firm.tag, firm.shape));
                 assert!(record.admitted.get(&sources.book).is_none_or(|admission| admission.run <= run));
-                let previous = RunId(run.0 - 1);
+                let previous = (0..run.0).map(RunId).rfind(was_cleared).unwrap();
                 let is_standing =
                     entry_in(previous, firm.tag).is_some_and(|(_, old)| old.book == sources.book);
-                let unaccounted = (RunId::after(header.accounts_for).0..run.0).map(RunId);
+                let unaccounted = (RunId::after(header.accounts_for).0..run.0).map(RunId).filter(was_cleared);
                 let missed = unaccounted.filter(|&old| entry_in(old, firm.tag).is_some()).collect();
                 assert_eq!(sources.earlier, if is_standing { vec![previous] } else { missed });
                 assert_eq!(firm.history == History::Standing, is_standing);
@@ -150,7 +168,7 @@ impl Checker {
     /// A server at rest has on its disk every book that the ledger needs, whole, and no other.
     pub fn has_the_right_books(&self, world: &World, node: &Node) -> bool {
         let (me, ledger) = (node.core.me, node.core.replica.ledger.read());
-        let [_, disk] = world.disks(me);
+        let [_, disk, _] = world.disks(me);
         let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(|deposit| deposit.check(me).is_ok());
         let headers: Option<Vec<_>> =
             disk.lock().records.values().map(|it| Some(whole(it)?.signed.header)).collect();
@@ -165,4 +183,11 @@ impl Checker {
         let record = self.0.lock();
         (record.admitted.len(), record.rosters.len())
     }
+}
+
+/// A server at rest has on its disk every result that is kept, whole, and no other file of a run.
+pub fn has_the_right_files(world: &World, node: &Node) -> bool {
+    let ([.., disk], due) = (world.disks(node.core.me), node.core.replica.runs.read().holdings());
+    let count = disk.lock().records.len();
+    count == due.len() && due.iter().all(|holding| model::file_on(&disk, holding.manifest()).is_some())
 }

@@ -61,6 +61,17 @@ pub async fn close(world: &World, run: RunId) {
     while insist(world, &ServerId::ALL, |_| Request::Close(wish.clone())).await.is_err() {}
 }
 
+/// Operators ask once to abandon the run in progress, of a server that may be down or behind.
+pub async fn abandon(world: &World) {
+    let server = world.dice.pick(&world.honest().collect::<Vec<_>>());
+    let active = world.api(server).and_then(|api| Some(api.node.core.replica.runs.read().active()?.run));
+    if let Some(run) = active {
+        world.checker.saw_wish_to_abandon(run);
+        let request = Request::Abandon(fixtures::abandonment(&world.charter, run));
+        world.dice.0.within(std::time::Duration::from_millis(100), world.call(server, request)).await;
+    }
+}
+
 /// The open run and the latest published one, by the honest server that is furthest on.
 pub fn runs(world: &World) -> (RunId, Option<RunId>) {
     let of = |server| {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlock_charter::{EarlyClose, Enrolment, ScheduleMode, decode, encode};
+use gridlock_charter::{Abandonment, EarlyClose, Enrolment, ScheduleMode, decode, encode};
 
 use super::Dice;
 use super::world::World;
@@ -24,12 +24,17 @@ pub fn hide_stamp(query: &[u8], answer: Bytes) -> Bytes {
     encode(&log::Report { your_stamp: None, ..decode(&answer).unwrap() }).into()
 }
 
+/// The saboteur, who now and then vouches for a wrong checkpoint or result.
+pub fn spoils_a_segment(dice: &Dice) -> bool {
+    dice.one_in(8)
+}
+
 /// The censor: as a leader it has heard of no entry from an odd-numbered server.
 pub fn censors(message: &[u8]) -> bool {
     matches!(decode(message), Ok(Gossip::Entry(entry)) if entry.author.get() % 2 == 1)
 }
 
-/// The forger: books that nobody holds, a stolen enrolment, an early close and a false time.
+/// The forger: books that nobody holds, a stolen enrolment, an early close, an abandonment and a false time.
 pub async fn make_false_motions(world: Arc<World>, node: Node) {
     let (charter, dice) = (&world.charter, &world.dice);
     loop {
@@ -51,5 +56,13 @@ pub async fn make_false_motions(world: Arc<World>, node: Node) {
             _ => Motion::Clock(dice.pick(&[i64::MIN, 0, i64::MAX])),
         };
         node.core.submit(&motion);
+        let active = node.core.replica.runs.read().active().map(|active| active.run);
+        if let Some(run) = active.filter(|_| dice.one_in(8)) {
+            node.core.submit(&Motion::Abandon(fixtures::endorsed(
+                charter,
+                Abandonment { run },
+                &world.liars,
+            )));
+        }
     }
 }

@@ -86,6 +86,9 @@ fn storm(seed: u64) -> String {
                 faults.strike(world).await;
             }
             for _ in 0..ROLLBACKS {
+                if world.dice.one_in(3) {
+                    clients::abandon(world).await;
+                }
                 faults.roll_back(world).await;
             }
         };
@@ -117,6 +120,8 @@ async fn settle(world: &Arc<World>) {
         is_true_of_all(&|node| world.checker.has_the_right_books(world, node))
     })
     .await;
+    until(world, "the right files", || is_true_of_all(&|node| checker::has_the_right_files(world, node)))
+        .await;
     world.checker.check_rosters(LIMITS.book_expiry_runs);
     let (books, runs) = world.checker.tally();
     tracing::info!(books, runs, equivocations = world.checker.equivocations(), "settled");

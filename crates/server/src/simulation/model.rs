@@ -1,69 +1,196 @@
-//! Stands in for the runner. It casts the same votes, and needs the same books, but its "result" is a hash
-//! of the run's input. So a run is published only if five servers agree on that input and hold all of it.
+//! Stands in for the runner's threads, files and gate engine. What to say at a roll call, when to volunteer,
+//! and which files to fetch and erase are the runner's own decisions, and so are all rules of the log.
+//!
+//! A segment is one step of a hash chain that starts from the run's input. So a run is published with the
+//! right result only if five servers agree on that input and hold it, and no checkpoint is lost or mixed up.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, join, ready};
 use gridlock_book::FirmTag;
-use gridlock_charter::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle};
-use gridlock_runner::{Fault, Host, Roster, Stage, Vote};
+use gridlock_charter::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
+use gridlock_runner::{
+    ActiveRun, Attempt, BlobRef, Checkpoint, Fault, Holding, Host, MEMBERS, Nonce, Outcome, Roster, Servers,
+    Stage, Timing, Vote,
+};
+use parking_lot::Mutex;
 
+use super::disk::{Disk, Mounted};
+use super::liar;
 use super::world::World;
 use crate::api::Worker;
 use crate::fixtures;
 use crate::node::Node;
+use crate::store::{Batch, Store};
 
-const IMPATIENCE: Duration = Duration::from_secs(1);
+/// A member complains after this long without a checkpoint.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-pub async fn take_part(world: Arc<World>, node: Node) {
-    let (platform, me) = (&node.core.platform, node.core.me);
-    let (nonce, mut since, mut last_stage) = (platform.random(), platform.now(), None);
-    loop {
-        world.dice.pause(150..300).await;
-        let Some(active) = node.state().and_then(|state| state.active().cloned()) else { continue };
-        let stage = Some((active.run, active.round, std::mem::discriminant(&active.stage)));
-        if std::mem::replace(&mut last_stage, stage) != stage {
-            since = platform.now();
-        }
-        let roster = node.roster(active.run).unwrap();
-        world.checker.saw_roster(active.run, &roster);
-        let waited = platform.since(since);
-        let vote = match &active.stage {
-            Stage::Releasing(release) => fixtures::release(&world.charter, me, &release.outcome),
-            Stage::RollCall(call) if !call.ready.contains_key(&me) && holds_input(&node, &roster) => {
-                Vote::Ready { nonce }
-            }
-            Stage::RollCall(_) if waited > TIMEOUT => Vote::Refill,
-            Stage::RollCall(_) if waited > IMPATIENCE => Vote::Proceed,
-            Stage::Computing(attempt) if attempt.members().contains(me) => match attempt.nonces[&me] == nonce
-            {
-                false => Vote::Complain(Fault::Restarted.by_someone()),
-                true if waited > TIMEOUT => Vote::Complain(Fault::Silent.by_someone()),
-                true => Vote::Finish(fixtures::outcome(active.run, digest(&roster))),
-            },
-            _ => continue,
-        };
-        node.submit(active.entry(vote));
-    }
+struct Model {
+    world: Arc<World>,
+    node: Node,
+    files: Arc<Mounted>,
+    /// The files that it has written for its votes. `None` while votes of an earlier life may still count.
+    pinned: Mutex<Option<Vec<BlobRef>>>,
 }
 
-fn holds_input(node: &Node, roster: &Roster) -> bool {
-    roster.job.firms.iter().zip(&roster.sources).all(|(firm, sources)| {
-        let earlier = sources.earlier.iter().map(|&run| {
-            assert!(node.state().unwrap().published().contains_key(&run), "run {run} was erased too early");
-            let ledger = node.core.replica.ledger.read();
-            ledger.firm(firm.tag).unwrap().book_in(run).expect("a book was erased too early").summary.id
-        });
-        earlier.chain([sources.book]).all(|book| node.book(firm.tag, book).is_ok())
-    })
+/// A run, its round, the checkpoint that this server works on, and whether the roll call lacks five.
+type Moment = (RunId, u32, u32, bool);
+
+pub async fn take_part(world: Arc<World>, node: Node, disk: Disk) {
+    let files = Mounted::new(&disk, &node.core.platform);
+    let model = Model { world, node, files, pinned: Mutex::default() };
+    join(model.work(), model.keep()).await;
+}
+
+/// So many checkpoints come before the result.
+fn checkpoints_of(run: RunId) -> u32 {
+    (run.0 % 3) as u32
+}
+
+fn step(state: Digest) -> Digest {
+    Digest::of("segment", &state)
+}
+
+/// What a run must come to.
+pub fn result(run: RunId, roster: &Roster) -> Digest {
+    (0..=checkpoints_of(run)).fold(digest(roster), |state, _| step(state))
 }
 
 pub fn digest(roster: &Roster) -> Digest {
     let sources: Vec<_> = roster.sources.iter().map(|sources| (sources.book, &sources.earlier)).collect();
     Digest::of("roster", &(&roster.job, sources))
+}
+
+fn key(file: BlobRef) -> Vec<u8> {
+    [b"run/", &file.digest.0[..]].concat()
+}
+
+/// A file, if it is on `disk` and whole.
+pub fn file_on(disk: &Disk, file: BlobRef) -> Option<Bytes> {
+    disk.lock().records.get(&key(file)).filter(|bytes| Digest::of_bytes(bytes) == file.digest).cloned()
+}
+
+impl Model {
+    async fn work(&self) {
+        let (platform, me) = (&self.node.core.platform, self.node.core.me);
+        let nonce: Nonce = platform.random();
+        let mut last: Option<(Moment, SystemTime)> = None;
+        loop {
+            self.world.dice.pause(150..300).await;
+            let Some(state) = self.node.state() else { continue };
+            if !state.seats(me) {
+                *self.pinned.lock() = Some(Vec::new());
+            }
+            let Some(active) = state.active() else { continue };
+            let lacks_five = matches!(&active.stage, Stage::RollCall(call) if call.ready.len() < MEMBERS);
+            let number = if state.seats(me) { active.next_checkpoint() } else { 0 };
+            let moment = (active.run, active.round, number, lacks_five);
+            last.take_if(|(earlier, _)| *earlier != moment);
+            let waited = platform.since(last.get_or_insert((moment, platform.now())).1);
+            for vote in self.votes(active, nonce, waited).await {
+                self.node.submit(active.entry(vote));
+            }
+        }
+    }
+
+    async fn votes(&self, active: &ActiveRun, nonce: Nonce, waited: Duration) -> Vec<Vote> {
+        let (me, roster) = (self.node.core.me, self.node.roster(active.run).unwrap());
+        self.world.checker.saw_roster(active.run, &roster);
+        let start = || match active.checkpoint {
+            Some(checkpoint) => self.read(checkpoint.manifest),
+            None => self.holds_input(&roster).then(|| digest(&roster)),
+        };
+        let vote = match &active.stage {
+            Stage::RollCall(call) if start().is_some() => {
+                return active.roll_call_votes(call, me, nonce, waited);
+            }
+            Stage::RollCall(_) => None,
+            Stage::Computing(attempt) => match (attempt.nonces.get(&me), start()) {
+                (None, start) => start.filter(|_| attempt.wants_volunteer(me)).map(|_| Vote::Volunteer),
+                (Some(&seated), _) if seated != nonce => Some(Vote::Complain(Fault::Restarted.by(me))),
+                _ if waited > TIMEOUT => Some(Vote::Complain(attempt.complaint_of_delay())),
+                (_, Some(state)) if !attempt.vouched.contains_key(&me) => {
+                    Some(self.compute(active, attempt, state, waited).await)
+                }
+                _ => None,
+            },
+            Stage::Releasing(release) => self
+                .read(release.outcome.manifest)
+                .map(|_| fixtures::release(&self.world.charter, me, &release.outcome)),
+        };
+        vote.into_iter().collect()
+    }
+
+    /// One segment. Like a sealed one, its file differs from attempt to attempt.
+    async fn compute(&self, active: &ActiveRun, attempt: &Attempt, start: Digest, took: Duration) -> Vote {
+        let (world, me, number) = (&self.world, self.node.core.me, active.next_checkpoint());
+        let is_lie = world.liars.contains(&me) && liar::spoils_a_segment(&world.dice);
+        let state = if is_lie { start } else { step(start) };
+        let bytes = Bytes::from(encode(&(attempt.id, state)));
+        let manifest = BlobRef { digest: Digest::of_bytes(&bytes), bytes: bytes.len() as u64 };
+        self.pinned.lock().get_or_insert_default().push(manifest);
+        self.files.write(Batch::put(key(manifest), bytes)).await.unwrap();
+        if number > checkpoints_of(active.run) {
+            return Vote::Finish(Outcome { manifest, ..*fixtures::outcome(active.run, state) }.into());
+        }
+        let stragglers: Servers = world.weather.lock().slow.iter().copied().collect();
+        Vote::Checkpoint {
+            checkpoint: Checkpoint { number, manifest, progress_ppm: number * 250_000 },
+            stragglers: stragglers.without(me),
+            saw_pauses: !stragglers.is_empty(),
+            timing: Timing { took_ms: took.as_millis() as u32, par_ms: 500 },
+        }
+    }
+
+    fn read(&self, file: BlobRef) -> Option<Digest> {
+        let bytes =
+            self.files.get(&key(file)).unwrap().filter(|bytes| Digest::of_bytes(bytes) == file.digest)?;
+        Some(decode::<(Digest, Digest)>(&bytes).unwrap().1)
+    }
+
+    fn holds_input(&self, roster: &Roster) -> bool {
+        let (node, state) = (&self.node, self.node.state().unwrap());
+        roster.job.firms.iter().zip(&roster.sources).all(|(firm, sources)| {
+            let holds = |book| node.book(firm.tag, book).is_ok();
+            let holds_earlier = |run: &RunId| {
+                let published = state.published().get(run).expect("a run was erased too early");
+                let book = node.core.replica.ledger.read().firm(firm.tag).unwrap().book_in(*run).copied();
+                holds(book.expect("a book was erased too early").summary.id)
+                    && self.read(published.outcome.manifest).is_some()
+            };
+            sources.earlier.iter().all(holds_earlier) && holds(sources.book)
+        })
+    }
+
+    /// Makes the disk match the log.
+    async fn keep(&self) {
+        let (core, world) = (&self.node.core, &self.world);
+        loop {
+            world.dice.pause(100..200).await;
+            let Some(state) = self.node.state() else { continue };
+            if let Some(pinned) = self.pinned.lock().clone() {
+                let needed = state.worth_keeping(core.me).into_iter().map(|holding| holding.manifest());
+                let kept: Vec<_> = needed.chain(pinned).map(key).collect();
+                let mut stale = self.files.keys(&[]).unwrap();
+                stale.retain(|name| !kept.contains(name));
+                if !stale.is_empty() {
+                    drop(self.files.write(Batch::remove(stale)));
+                }
+            }
+            for file in
+                state.holdings().iter().map(Holding::manifest).filter(|&file| self.read(file).is_none())
+            {
+                let peer = world.dice.pick(&core.peers.all().collect::<Vec<_>>());
+                if let Some(bytes) = world.copy_file(core.me, peer, file).await {
+                    self.files.write(Batch::put(key(file), bytes)).await.unwrap();
+                }
+            }
+        }
+    }
 }
 
 /// The model has no statements to give.

@@ -9,6 +9,7 @@ use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOption
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_charter::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
+use gridlock_runner::BlobRef;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -50,7 +51,7 @@ pub struct Weather {
 struct Machine {
     server: ServerId,
     skew_s: i64,
-    disks: [Disk; 2],
+    disks: [Disk; 3],
     lives: u32,
     process: Option<Handle<()>>,
     api: Option<Api>,
@@ -59,7 +60,7 @@ struct Machine {
 /// A copy of all that a server stores.
 #[derive(Clone, Default)]
 pub struct Image {
-    platters: [Platter; 2],
+    platters: [Platter; 3],
     journal: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -70,21 +71,23 @@ pub enum Part {
     Journal,
     Log,
     Books,
+    Runs,
 }
 
 impl Part {
-    pub const EACH: [Self; 4] = [Self::All, Self::Journal, Self::Log, Self::Books];
+    pub const EACH: [Self; 5] = [Self::All, Self::Journal, Self::Log, Self::Books, Self::Runs];
 }
 
 impl Image {
     /// This image, with `part` of an older one.
     pub fn with(mut self, part: Part, old: Self) -> Self {
-        let [log, books] = old.platters.clone();
+        let [log, books, runs] = old.platters.clone();
         match part {
             Part::All => self = old,
             Part::Journal => self.journal = old.journal,
             Part::Log => self.platters[0] = log,
             Part::Books => self.platters[1] = books,
+            Part::Runs => self.platters[2] = runs,
         }
         self
     }
@@ -96,7 +99,7 @@ impl World {
         let dice = Dice(Platform::new(context.child("world")));
         let mut machines = Vec::new();
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
-            let disks: [Disk; 2] = Default::default();
+            let disks: [Disk; 3] = Default::default();
             log::found(&*Mounted::new(&disks[0], &dice.0)).await.unwrap();
             let skew_s = dice.below(21) as i64 - 10;
             machines.push(Mutex::new(Machine { server, skew_s, disks, lives: 0, process: None, api: None }));
@@ -114,8 +117,8 @@ impl World {
         self.machines[server.index()].lock().api.clone()
     }
 
-    /// The disks of its log and of its books.
-    pub fn disks(&self, server: ServerId) -> [Disk; 2] {
+    /// The disks of its log, of its books and of its runs.
+    pub fn disks(&self, server: ServerId) -> [Disk; 3] {
         self.machines[server.index()].lock().disks.clone()
     }
 
@@ -163,7 +166,7 @@ impl World {
             });
             world.machines[place].lock().api =
                 Some(Api { node: node.clone(), worker: Arc::new(model::NoResults) });
-            drop(platform.spawn(model::take_part(world.clone(), node.clone())));
+            drop(platform.spawn(model::take_part(world.clone(), node.clone(), disks[2].clone())));
             if world.liars.contains(&me) {
                 drop(platform.spawn(liar::make_false_motions(world.clone(), node.clone())));
                 // A liar does not stop when it finds that it has a twin.
@@ -220,6 +223,14 @@ impl World {
         let platform = api.node.core.platform.clone();
         drop(platform.spawn(async move { drop(reply.send(api.handle(Session([0; 32]), request).await)) }));
         response.await.ok()
+    }
+
+    /// Fetches a file of a run from `peer`. Liars have none.
+    pub async fn copy_file(&self, asker: ServerId, peer: ServerId, file: BlobRef) -> Option<Bytes> {
+        let is_served =
+            self.travel(asker, peer).await && self.api(peer).is_some() && !self.liars.contains(&peer);
+        let bytes = model::file_on(&self.disks(peer)[2], file).filter(|_| is_served)?;
+        self.travel(peer, asker).await.then_some(bytes)
     }
 
     /// Waits while a message travels. False if it is lost.
