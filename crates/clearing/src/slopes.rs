@@ -67,7 +67,7 @@ impl<'a> Slopes<'a> {
         self.lift_carrying(machine, firms, Sides::default()).map(drop)
     }
 
-    /// [`Slopes::lift`], with other tables riding along to their mates. Returns what arrives.
+    /// [`Slopes::lift`], with other tables going ahead of it to their mates. Returns what arrives.
     pub fn lift_carrying(
         &mut self,
         machine: &mut Machine,
@@ -75,11 +75,12 @@ impl<'a> Slopes<'a> {
         mut tables: Sides<Vec<Bits>>,
     ) -> Result<Sides<Vec<Bits>>, Abort> {
         let own = Sides::from_fn(|side| self.graph.accounts(side).spread_bits(firms));
-        Side::BOTH.into_iter().for_each(|side| tables[side].insert(0, own[side].clone()));
+        Side::BOTH.into_iter().for_each(|side| tables[side].push(own[side].clone()));
         let mut arrived = self.graph.swap(machine, &tables)?;
         for side in Side::BOTH {
             let (slack, minus_own) = (&mut self.slack[side], Int::from_fn(-1..=0, |_| own[side].clone()));
-            *slack = slack.add_with_carry(&minus_own, &arrived[side].remove(0)).within(slack.range());
+            let theirs = arrived[side].pop().expect("it was sent last");
+            *slack = slack.add_with_carry(&minus_own, &theirs).within(slack.range());
         }
         Ok(arrived)
     }

@@ -22,70 +22,86 @@ pub struct Arcs {
     delay: Int,
 }
 
-/// An arc is thin if its room has no more bits than this scalar: about those of the mean excess.
-pub fn enough_room(machine: &mut Machine, excess: &Int) -> Result<Int, Abort> {
-    let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
-    let mean = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part();
-    Ok(mean.min(&Int::constant(mean.span(), AMOUNT_BITS as i128 - 1)))
+/// The start of one phase.
+pub struct Flood<'a> {
+    pub graph: &'a Graph,
+    pub phase: &'a Phase,
+    pub direction: Direction,
 }
 
-pub fn arcs(
-    machine: &mut Machine,
-    graph: &Graph,
-    rooms: &Sides<Int>,
-    gains: &Sides<Int>,
-    enough: &Int,
-    weight: usize,
-    direction: Direction,
-) -> Result<Sides<Arcs>, Abort> {
-    let reaches = Sides::from_fn(|side| rooms[side].thermometer());
-    let mate_has_room = graph.swap(machine, &Sides::from_fn(|side| vec![reaches[side].bit(0)]))?;
-    let levels = enough.one_hot(&Bits::constant(enough.span(), true));
-    Ok(Sides::from_fn(|side| {
-        let span = rooms[side].span();
-        let at_level = levels.iter().enumerate().map(|(i, level)| level.fill(span) & reaches[side].bit(i));
-        let mut delay = Int::constant(span, THIN_PENALTY).when(&!Bits::parity_of(span, at_level));
-        if let Some(unit) = MAX_WEIGHT.checked_div(weight) {
-            // To lower a flow loses what to raise it gains. If that gain could still be had, the
-            // prices are off there, and we do not trust them.
-            let loses = gains[side].bit(0) ^ Bits::constant(span, side == direction.lowering_side());
-            let loss = (&gains[side] >> (1 + unit.ilog2() as usize)).saturate(LOSS_BITS);
-            delay = delay + loss.when(&(loses & !&mate_has_room[side][0]));
-        }
-        Arcs { has_room: reaches[side].bit(0), delay }
-    }))
-}
-
-/// Labels each firm with its distance to the nearest of `targets`, or the number of passes if that is
-/// less (Dial, 1969).
-///
-/// In each pass an arc hears whether its far end has been reached, and passes on what it heard its
-/// delay ago. A firm that [`Graph::likely_any`] misses gets too high a label, which only makes its
-/// arcs steeper.
-pub fn slopes<'a>(
-    machine: &mut Machine,
-    graph: &'a Graph,
-    arcs: &Sides<Arcs>,
-    targets: &Bits,
-    phase: &Phase,
-) -> Result<Slopes<'a>, Abort> {
-    let taps = Sides::from_fn(|side| arcs[side].delay.one_hot(&arcs[side].has_room));
-    Side::BOTH.into_iter().for_each(|side| machine.hurry(&taps[side]));
-    let (mut reached, mut told, mut heard) = (targets.clone(), Vec::new(), Sides::<Vec<Bits>>::default());
-    for _ in 0..phase.first_labels {
-        let mut news = graph.neighbours(machine, std::slice::from_ref(&reached))?;
-        Side::BOTH.into_iter().for_each(|side| heard[side].append(&mut news[side]));
-        told.push(reached.clone());
-        reached = graph.likely_any(&reached, |side| {
-            let delayed = taps[side].iter().zip(heard[side].iter().rev()).map(|(tap, heard)| tap & heard);
-            Bits::parity_of(arcs[side].delay.span(), delayed)
-        });
+impl<'a> Flood<'a> {
+    /// Measures the arcs. `excess` is that of the firms which set the scale.
+    pub fn arcs(
+        &self,
+        machine: &mut Machine,
+        rooms: &Sides<Int>,
+        gains: &Sides<Int>,
+        excess: &Int,
+    ) -> Result<Sides<Arcs>, Abort> {
+        let Self { graph, phase, direction } = *self;
+        let reaches = Sides::from_fn(|side| rooms[side].thermometer());
+        let mate_has_room = graph.swap(machine, &Sides::from_fn(|side| vec![reaches[side].bit(0)]))?;
+        let levels = thin_bits(machine, excess)?;
+        Ok(Sides::from_fn(|side| {
+            let span = rooms[side].span();
+            let at_level =
+                levels.iter().enumerate().map(|(i, level)| level.fill(span) & reaches[side].bit(i));
+            let mut delay = Int::constant(span, THIN_PENALTY).when(&!Bits::parity_of(span, at_level));
+            if let Some(unit) = MAX_WEIGHT.checked_div(phase.weight) {
+                // To lower a flow loses what to raise it gains. If that gain could still be had, the
+                // prices are off there, and we do not trust them.
+                let loses = gains[side].bit(0) ^ Bits::constant(span, side == direction.lowering_side());
+                let loss = (&gains[side] >> (1 + unit.ilog2() as usize)).saturate(LOSS_BITS);
+                delay = delay + loss.when(&(loses & !&mate_has_room[side][0]));
+            }
+            Arcs { has_room: reaches[side].bit(0), delay }
+        }))
     }
 
-    // A label is the number of passes before its firm was reached, so the arcs know both already.
-    let label = |history: &[Bits]| Int::reading(&history.iter().map(|reached| !reached).collect::<Vec<_>>());
-    let slack = Sides::from_fn(|side| {
-        &arcs[side].delay + label(&heard[side]) - graph.accounts(side).spread(&label(&told))
-    });
-    Ok(Slopes::new(graph, Sides::from_fn(|side| arcs[side].has_room.clone()), slack, LIFTS * phase.rounds))
+    /// Labels each firm with its distance to the nearest of `targets`, or the number of passes if that is
+    /// less (Dial, 1969).
+    ///
+    /// In each pass an arc hears whether its far end has been reached, and passes on what it heard
+    /// `delay` passes ago, which is one gate. A firm that [`Graph::likely_any`] misses gets too high
+    /// a label, which only makes its arcs steeper.
+    pub fn slopes(
+        &self,
+        machine: &mut Machine,
+        arcs: &Sides<Arcs>,
+        targets: &Bits,
+    ) -> Result<Slopes<'a>, Abort> {
+        let Self { graph, phase, .. } = *self;
+        let taps = Sides::from_fn(|side| arcs[side].delay.one_hot(&arcs[side].has_room));
+        let (mut reached, mut told, mut heard) = (targets.clone(), Vec::new(), Sides::<Vec<Bits>>::default());
+        for _ in 0..phase.first_labels {
+            let mut news = graph.neighbours(machine, std::slice::from_ref(&reached))?;
+            Side::BOTH.into_iter().for_each(|side| heard[side].append(&mut news[side]));
+            told.push(reached.clone());
+            reached = graph.likely_any(&reached, |side| {
+                let delayed = taps[side].iter().zip(heard[side].iter().rev()).map(|(tap, heard)| tap & heard);
+                Bits::parity_of(arcs[side].delay.span(), delayed)
+            });
+        }
+
+        // A label is the number of passes before its firm was reached, so the arcs know both already.
+        let label =
+            |history: &[Bits]| Int::reading(&history.iter().map(|reached| !reached).collect::<Vec<_>>());
+        let slack = Sides::from_fn(|side| {
+            &arcs[side].delay + label(&heard[side]) - graph.accounts(side).spread(&label(&told))
+        });
+        Ok(Slopes::new(
+            graph,
+            Sides::from_fn(|side| arcs[side].has_room.clone()),
+            slack,
+            LIFTS * phase.rounds,
+        ))
+    }
+}
+
+/// An arc is thin if its room has no more bits than the mean excess. Returns that number, one-hot.
+fn thin_bits(machine: &mut Machine, excess: &Int) -> Result<Vec<Bits>, Abort> {
+    let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
+    let mean = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part();
+    let bits = mean.min(&Int::constant(mean.span(), AMOUNT_BITS as i128 - 1));
+    Ok(bits.one_hot(&Bits::constant(bits.span(), true)))
 }

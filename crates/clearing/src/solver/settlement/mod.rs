@@ -13,6 +13,7 @@ mod push;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 
+use self::flood::Flood;
 use self::push::Pusher;
 use super::descent::{Descent, FLOW_FRACTION, GAIN_FRACTION, gain};
 use super::schedule::{MAX_WEIGHT, Phase};
@@ -69,7 +70,6 @@ impl<'a, 'b> Settlement<'a, 'b> {
             cents.shifted_right(&grain.fill(span), ROOM_BITS - 1).within(0..=(1 << ROOM_BITS) - 1)
         };
         let (below, above) = (room(&flow), room(&(&capacity - &flow).within(capacity.range())));
-        self.machine.hurry(below.bits());
         let above = graph.share(self.machine, &above)?;
         let imbalance = graph.imbalance(&graph.share(self.machine, &flow)?);
         let excess = imbalance.shifted_right(&grain.fill(&graph.firms), EXCESS_BITS);
@@ -99,6 +99,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         for part in part..=until {
             match part {
                 0 => self.flood(phase, direction, mainland)?,
+                // The rounds are shared evenly among the parts.
                 _ => self.push((phase.rounds + part - 1) / last, part == 1, part == last)?,
             }
         }
@@ -107,10 +108,9 @@ impl<'a, 'b> Settlement<'a, 'b> {
 
     fn flood(&mut self, phase: &Phase, direction: Direction, mainland: &Bits) -> Result<(), Abort> {
         let (rooms, gains, excess) = (self.accounts(ROOM), self.accounts(GAIN), self.excess());
-        let enough = flood::enough_room(self.machine, &excess.when(mainland))?;
-        let arcs = flood::arcs(self.machine, self.graph, &rooms, &gains, &enough, phase.weight, direction)?;
-        let slopes = flood::slopes(self.machine, self.graph, &arcs, &excess.is_negative(), phase)?;
-        slopes.store(self.machine, self.vault)
+        let flood = Flood { graph: self.graph, phase, direction };
+        let arcs = flood.arcs(self.machine, &rooms, &gains, &excess.when(mainland))?;
+        flood.slopes(self.machine, &arcs, &excess.is_negative())?.store(self.machine, self.vault)
     }
 
     fn push(&mut self, rounds: usize, is_first: bool, is_last: bool) -> Result<(), Abort> {
@@ -123,6 +123,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         if is_last { self.turn(&left, &excess) } else { self.pause(&slopes, &left, &excess) }
     }
 
+    /// Keeps the state of a phase that has rounds to go.
     fn pause(&mut self, slopes: &Slopes, left: &Sides<Int>, excess: &Int) -> Result<(), Abort> {
         let mut parts = vec![(EXCESS, excess)];
         parts.extend(Side::BOTH.map(|side| (ROOM_LEFT[side], &left[side])));

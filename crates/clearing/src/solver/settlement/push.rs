@@ -32,32 +32,34 @@ impl<'a> Pusher<'a> {
     }
 
     pub fn round(&mut self, machine: &mut Machine) -> Result<(), Abort> {
-        let (graph, excess) = (self.graph, &self.excess);
-        let (chosen, can_drain) = first_downhill(graph, &self.slopes, &excess.is_positive());
-        let room = self.rooms.read(&chosen);
+        let graph = self.graph;
+        let (is_sink, has_excess) = (self.excess.is_negative(), !self.excess.plus(-1).is_negative());
+        let (chosen, can_drain) = first_downhill(graph, &self.slopes, &has_excess);
         let offers = Sides::from_fn(|side| vec![graph.blocks(side).marked(&chosen[side])]);
-        let offers = self.slopes.lift_carrying(machine, &!(excess.is_negative() | can_drain), offers)?;
+        let offers = self.slopes.lift_carrying(machine, &!(&is_sink | can_drain), offers)?;
         let accepted = Sides::from_fn(|side| graph.blocks(side).first_in_each(&offers[side][0]));
 
         // A firm that made no offer gets some amount too, which nobody reads.
-        let fits = excess.shallow_is_below(&room);
-        let amount = Int::choose(&fits, excess, &room).within(room.range()).saturate(AMOUNT_BITS);
-        let fills = !fits & !(&room >> AMOUNT_BITS).is_nonzero();
+        let wish = self.excess.within(0..=*self.excess.range().end()).saturate(AMOUNT_BITS);
+        let room = self.rooms.read(&chosen);
+        let fills = !wish.shallow_is_below(&room);
+        let amount = Int::choose(&fills, &room, &wish).within(wish.range());
 
-        let stuck = !graph.likely_any(&excess.is_negative(), |side| self.slopes.downhill(side));
         let replies = Sides::from_fn(|side| {
             let acceptance = graph.blocks(side).marked(&accepted[side]);
             [&[acceptance], graph.accounts(side).spread(&amount).bits()].concat()
         });
-        let replies = self.slopes.lift_carrying(machine, &stuck, replies)?;
+        let is_stuck = !graph.likely_any(&is_sink, |side| self.slopes.downhill(side));
+        let replies = self.slopes.lift_carrying(machine, &is_stuck, replies)?;
 
         let used = Sides::from_fn(|side| replies[side][0].clone());
-        let [payables, receivables] = Side::BOTH.map(|side| {
-            let blocks = graph.blocks(side);
-            blocks.by_segment().sum(&accepted[side].pick(&blocks.split(&Int::unsigned(&replies[side][1..]))))
-        });
-        let was_accepted = graph.lone(|side| graph.accounts(side).xor(&Int::from(&used[side]))).bit(0);
-        self.excess = (excess - amount.when(&was_accepted) + payables + receivables).within(excess.range());
+        let sent = amount.when(&graph.lone(|side| graph.accounts(side).xor(&Int::from(&used[side]))).bit(0));
+        let received = |side| {
+            let (blocks, amounts) = (graph.blocks(side), Int::unsigned(&replies[side][1..]));
+            blocks.by_segment().sum(&accepted[side].pick(&blocks.split(&amounts)))
+        };
+        self.excess =
+            (received(Payable) + received(Receivable) - sent + &self.excess).within(self.excess.range());
         for side in Side::BOTH {
             let filled = &used[side] & graph.accounts(side).spread_bits(&fills);
             self.slopes.has_room[side] = &self.slopes.has_room[side] ^ filled;
