@@ -8,6 +8,8 @@ use crate::tally::EXCHANGE_LAYERS;
 
 /// The links carry about this many bits of parcels, beside the gates, while a wide layer runs.
 const PARCEL_BITS_A_LAYER: usize = 5 << 20;
+/// A layer of up to this many gates takes little more than its round trip.
+const LAYER_GATES: usize = 7 << 20;
 
 pub(crate) enum Step {
     Linear(usize),
@@ -17,7 +19,12 @@ pub(crate) enum Step {
 
 /// Also returns the length of the critical path, in layers.
 pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
-    let (deadlines, depth) = deadlines(gates);
+    let earliest = earliest(gates);
+    let depth = earliest.iter().copied().max().unwrap_or(0);
+    let deadlines = latest(gates, |_| depth);
+    // A long parcel takes more than its layers, so no gate may put off its departure.
+    let is_parcel = |register: usize| matches!(gates[register], Gate::Parcel { .. });
+    let limits = latest(gates, |register| if is_parcel(register) { earliest[register] } else { depth });
     let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
     by_deadline.sort_by_key(|&register| deadlines[register]);
 
@@ -25,12 +32,19 @@ pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
     // but if nothing needs it yet, it is expected only once those ahead of it have had the links.
     let mut stages: Vec<(Vec<usize>, Vec<usize>)> = vec![Default::default(); depth];
     let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
+    let mut loads = vec![0; depth];
     for register in by_deadline {
         let gate = &gates[register];
         let start = gate.operands().map(|operand| done[operand]).max().unwrap_or(0);
         done[register] = start + layers(gate);
         match gate {
-            Gate::Sum { .. } => stages[start].1.push(register),
+            Gate::Sum { len, .. } => {
+                let has_room = |&stage: &usize| loads[stage] + len <= LAYER_GATES;
+                let stage = (start..limits[register]).find(has_room).unwrap_or(start);
+                stages[stage].1.push(register);
+                loads[stage] += len;
+                done[register] = stage + 1;
+            }
             Gate::Parcel { rows, columns, .. } => {
                 stages[start].0.push(register);
                 queued_until_bit = (start * PARCEL_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
@@ -54,15 +68,23 @@ fn layers(gate: &Gate) -> usize {
     }
 }
 
-/// By when each gate must be done if the whole is to have the least depth, and that depth.
-fn deadlines(gates: &[Gate]) -> (Vec<usize>, usize) {
-    let mut after = vec![0; gates.len()];
-    for (register, gate) in gates.iter().enumerate().rev() {
-        let with_this = after[register] + layers(gate);
-        gate.operands().for_each(|operand| after[operand] = after[operand].max(with_this));
+/// When each gate is done at the earliest.
+fn earliest(gates: &[Gate]) -> Vec<usize> {
+    let mut done: Vec<usize> = Vec::with_capacity(gates.len());
+    for gate in gates {
+        done.push(gate.operands().map(|operand| done[operand]).max().unwrap_or(0) + layers(gate));
     }
-    let depth = after.iter().copied().max().unwrap_or(0);
-    (after.into_iter().map(|after| depth - after).collect(), depth)
+    done
+}
+
+/// By when each gate must be done, for all to be done when they are `due`.
+fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
+    let mut done: Vec<usize> = (0..gates.len()).map(due).collect();
+    for (register, gate) in gates.iter().enumerate().rev() {
+        let start = done[register] - layers(gate);
+        gate.operands().for_each(|operand| done[operand] = done[operand].min(start));
+    }
+    done
 }
 
 /// Linear gates run as late as they can, so that a value spread over many slots takes memory only
