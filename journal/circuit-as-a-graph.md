@@ -24,8 +24,8 @@ Only the last was built; the others' figures are arithmetic. A test pins its dep
 ## What we chose
 
 `Bits` is a handle on a node of a graph. It holds no value, so there is nothing to branch on, and the
-clearing crate has no generics. The graph runs when something must cross the network as a whole (an
-exchange, an opening, the end of a step). AND gates run as early as they can. Linear gates run as late as they can,
+clearing crate has no generics. The graph runs when a value must leave it (an
+opening, a shuffle, the end of a step). Gates and exchanges run in [as few layers as they can](overlap.md). Linear gates run as late as they can,
 so that a firm's value spread over its slots lives only briefly.
 
 Three things came free. Constants fold, so adding a short number to a long one costs what it should.
@@ -49,5 +49,5 @@ randomness after every step and gets the same bytes.
   run of 8 firms it is nearly everything: about 0.4 s in the clear.
 - We first let every small rearrangement use the thread pool. On a busy machine, at 4,000 firms, about 40% of
   the samples were idle workers spinning and being switched. Small columns now stay on the calling thread.
-- An exchange does not overlap with gates. We expected to need that, and to count 6 round trips for one. The
-  committee's exchange turned out to take five one-way trips, and keeps all links busy by itself.
+- At first an exchange did not overlap with gates, since we took it to keep all links busy by itself. On separate
+  machines it did not, and [it is now a node of the graph](overlap.md).

@@ -1,7 +1,7 @@
 //! Vectors of secret bits, as handles on a graph of gates.
 //!
 //! An operation computes nothing: it adds a node. The graph runs only when a [`crate::Machine`]
-//! needs a value, and then every gate runs in the earliest layer that its inputs allow. So plain
+//! needs a value, and then the gates run in as few layers as their inputs allow. So plain
 //! ripple adders, written one after another, overlap by themselves, and unused gates never run.
 //! ANDs that are only ever XORed together become one gate, which costs the traffic of one.
 

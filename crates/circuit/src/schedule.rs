@@ -28,8 +28,9 @@ pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
     let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
     by_deadline.sort_by_key(|&register| deadlines[register]);
 
-    // Time is counted in layers. A gate runs as soon as it can. A parcel leaves as soon as it can,
-    // but if nothing needs it yet, it is expected only once those ahead of it have had the links.
+    // Time is counted in layers. A gate that can wait takes the first layer with room to spare, and
+    // any other runs as soon as it can. A parcel leaves as soon as it can, but if nothing needs it
+    // yet, it is expected only once those ahead of it have had the links.
     let mut stages: Vec<(Vec<usize>, Vec<usize>)> = vec![Default::default(); depth];
     let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
     let mut loads = vec![0; depth];

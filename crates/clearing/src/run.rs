@@ -113,6 +113,11 @@ impl Run {
         matches!(self.stage, Some(Stage::Done(_)))
     }
 
+    /// Whether the next step is one of the solver's many like it. These need far less memory than the join.
+    pub fn is_iterating(&self) -> bool {
+        matches!(self.stage, Some(Stage::Descend { .. } | Stage::Settle { .. }))
+    }
+
     /// The share of the work that is done, roughly.
     pub fn progress(&self) -> f64 {
         self.stage.as_ref().map_or(0.0, |stage| stage.progress(&self.schedule))

@@ -6,6 +6,8 @@
 pub mod gather;
 pub mod gf64;
 pub mod gram;
+#[cfg(feature = "memory")]
+pub mod memory;
 pub mod planes;
 pub mod select;
 pub mod simd;

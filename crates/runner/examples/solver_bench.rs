@@ -14,6 +14,7 @@ use gridlock_charter::{decode, encode};
 use gridlock_circuit::{Abort, Backend, Column, Lane, Post, RouteId};
 use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
 use gridlock_committee::{Member, PLANES, Tuning};
+use gridlock_kernels::memory::KeepFreedPages;
 
 use self::common::{Seat, cpu_ns, job};
 
@@ -91,6 +92,7 @@ fn resume(job: &Job, (cursor, parts): Checkpoint) -> Result<Run, gridlock_cleari
 }
 
 fn measure(mut run: Run, steps: usize, mut watch: Stopwatch) -> Result<String, Box<dyn Error>> {
+    let _pages = KeepFreedPages::for_now();
     let layers_before = run.cost().layers();
     (0..steps).try_for_each(|_| run.step(&mut watch))?;
     let (all, began) = (watch.now() - watch.began, Instant::now());

@@ -10,6 +10,7 @@ use std::{
 use gridlock_charter::WITNESSES;
 use gridlock_clearing::{Job, PartId, Run, lanes_for};
 use gridlock_committee::{self as committee, Committee, Member, Tuning};
+use gridlock_kernels::memory::KeepFreedPages;
 
 use crate::{
     Complaint, Fault, Servers,
@@ -92,6 +93,7 @@ impl Computer<'_> {
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
     fn step(&mut self, run: &mut Run) -> Result<(), Complaint> {
         let (phase, began) = (run.phase(), Instant::now());
+        let _pages = run.is_iterating().then(KeepFreedPages::for_now);
         run.step(&mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.office.meter.bytes_sent());

@@ -1,16 +1,19 @@
 //! Sends sheets of any size without running too far ahead of the receiver.
 
+use std::ops::Range;
+
 use gridlock_kernels::planes::xor;
 
-use super::sheet::{BLOCK_WORDS, Sheet};
+use super::sheet::{BLOCK_ROWS, BLOCK_WORDS, Sheet, block_words};
 use crate::party::Party;
 use crate::seating::{Seat, Trio};
-use crate::{Fault, MAX_UNREAD_BYTES, Step, Tag};
+use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag};
 
 /// A pass sends at most two sheets from one member to another, and this much of each may be unread.
 const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
 /// What may be unread from earlier passes when one starts.
 const BACKLOG_BYTES: usize = MAX_UNREAD_BYTES / 8;
+const WINDOW_MESSAGES: usize = WINDOW_BYTES / MAX_MESSAGE_BYTES;
 const PROGRESS: [u64; 1] = [0];
 
 /// One worker's end of its channel.
@@ -18,6 +21,38 @@ pub struct Courier {
     pub party: Party,
     /// The most that anyone has sent anyone since all five last reported. It is the same for all.
     backlog_bytes: usize,
+}
+
+/// How a sheet is cut into messages. Each has as many whole blocks as fit, since small packets are
+/// slow, and open TCP's window slowly.
+#[derive(Clone, Copy)]
+pub struct Packing {
+    pub width: usize,
+    pub rows: usize,
+}
+
+impl Packing {
+    fn blocks_a_message(self) -> usize {
+        MAX_MESSAGE_BYTES / (8 * BLOCK_WORDS * self.width)
+    }
+
+    fn messages(self) -> usize {
+        self.rows.div_ceil(BLOCK_ROWS * self.blocks_a_message())
+    }
+
+    fn blocks(self, message: usize) -> Range<usize> {
+        let first = message * self.blocks_a_message();
+        first..self.rows.div_ceil(BLOCK_ROWS).min(first + self.blocks_a_message())
+    }
+
+    fn words(self, message: usize) -> usize {
+        self.blocks(message).map(|block| block_words(block, self.width, self.rows)).sum()
+    }
+
+    /// The blocks in a message.
+    fn unpack(self, words: &[u64]) -> std::slice::Chunks<'_, u64> {
+        words.chunks(BLOCK_WORDS * self.width)
+    }
 }
 
 impl Courier {
@@ -49,69 +84,79 @@ impl Courier {
     /// Hands a share on while taking over another, from a third member.
     pub fn relay(
         &mut self,
-        mut out: Option<(Seat, Sheet)>,
-        mut into: Option<(Seat, &mut Sheet)>,
-    ) -> Result<(), Fault> {
-        let either = out.as_ref().map(|(_, sheet)| sheet).or(into.as_ref().map(|(_, sheet)| &**sheet));
-        let Some((blocks, window)) = either.map(|sheet| (sheet.blocks.len(), window_blocks(sheet))) else {
-            return Ok(());
-        };
+        packing: Packing,
+        out: Option<(Seat, Sheet)>,
+        from: Option<Seat>,
+    ) -> Result<Option<Sheet>, Fault> {
         // Once a window has been sent, each further stride waits for the receiver to have read one.
-        let stride = window / 6;
-        let needs_leave =
-            |block: usize| (window..blocks).contains(&block) && (block - window).is_multiple_of(stride);
+        let (messages, window, stride) = (packing.messages(), WINDOW_MESSAGES, WINDOW_MESSAGES / 6);
+        let needs_leave = |message: usize| {
+            (window..messages).contains(&message) && (message - window).is_multiple_of(stride)
+        };
         // Sending leads, so that a late sender upstream does not hold up the receiver downstream.
-        let (lead, wire) = (blocks.min(window / 2), &mut self.party.wire);
-        for turn in 0..blocks + lead {
-            if let (Some(block), Some((from, sheet))) = (turn.checked_sub(lead), &mut into) {
-                wire.recv(*from, Step::ExchangeHop, &mut sheet.blocks[block])?;
-                if needs_leave(block + 1 + window - stride) {
-                    wire.send(*from, Step::ExchangeProgress, &PROGRESS)?;
+        let (lead, wire) = (messages.min(window / 2), &mut self.party.wire);
+        let (mut blocks, mut words) = (Vec::new(), Vec::new());
+        for turn in 0..messages + lead {
+            if let (Some(message), Some(from)) = (turn.checked_sub(lead), from) {
+                words.resize(packing.words(message), 0);
+                wire.recv(from, Step::ExchangeHop, &mut words)?;
+                blocks.extend(packing.unpack(&words).map(<[u64]>::to_vec));
+                if needs_leave(message + 1 + window - stride) {
+                    wire.send(from, Step::ExchangeProgress, &PROGRESS)?;
                 }
             }
-            if let (true, Some((to, sheet))) = (turn < blocks, &mut out) {
+            if let (true, Some((to, sheet))) = (turn < messages, &out) {
                 if needs_leave(turn) {
                     wire.recv(*to, Step::ExchangeProgress, &mut [0])?;
                 }
-                wire.send(*to, Step::ExchangeHop, &std::mem::take(&mut sheet.blocks[turn]))?;
+                wire.send(*to, Step::ExchangeHop, &sheet.blocks[packing.blocks(turn)].concat())?;
             }
         }
-        Ok(())
+        Ok(from.map(|_| Sheet { width: packing.width, blocks }))
     }
 
-    /// Replaces the XOR share of each of three holders with their sum. The first is the king.
-    pub fn sum(&mut self, holders: [Seat; 3], sheet: &mut Sheet) -> Result<(), Fault> {
+    /// Adds up the XOR shares of three holders, of whom the first is the king. `learn` gets each
+    /// block of the sum, with its number, while later ones are still on their way.
+    pub fn sum(
+        &mut self,
+        packing: Packing,
+        holders: [Seat; 3],
+        share: &Sheet,
+        mut learn: impl FnMut(usize, &[u64]),
+    ) -> Result<(), Fault> {
         let ([king, others @ ..], trio, party) = (holders, Trio::new(holders), &mut self.party);
-        let answer = Tag { step: Step::ExchangeReturn, from_king: true };
+        let (answer, mut words) = (Tag { step: Step::ExchangeReturn, from_king: true }, Vec::new());
+        let mine = |message: usize| share.blocks[packing.blocks(message)].concat();
+        let mut heard = |party: &mut Party, message: usize, sum: &[u64]| {
+            party.record(trio, sum);
+            packing.blocks(message).zip(packing.unpack(sum)).for_each(|(block, words)| learn(block, words));
+        };
         if party.me() == king {
-            let mut part = Vec::new();
-            for words in &mut sheet.blocks {
-                part.resize(words.len(), 0);
+            for message in 0..packing.messages() {
+                let mut sum = mine(message);
+                words.resize(sum.len(), 0);
                 for other in others {
-                    party.wire.recv(other, Step::ExchangeReturn, &mut part)?;
-                    xor(words, &part);
+                    party.wire.recv(other, Step::ExchangeReturn, &mut words)?;
+                    xor(&mut sum, &words);
                 }
-                others.into_iter().try_for_each(|other| party.wire.send(other, answer, words))?;
-                party.record(trio, words);
+                others.into_iter().try_for_each(|other| party.wire.send(other, answer, &sum))?;
+                heard(party, message, &sum);
             }
         } else {
-            let lead = sheet.blocks.len().min(window_blocks(sheet));
-            for turn in 0..sheet.blocks.len() + lead {
+            let lead = packing.messages().min(WINDOW_MESSAGES);
+            for turn in 0..packing.messages() + lead {
                 if let Some(answered) = turn.checked_sub(lead) {
-                    party.wire.recv(king, answer, &mut sheet.blocks[answered])?;
-                    party.record(trio, &sheet.blocks[answered]);
+                    words.resize(packing.words(answered), 0);
+                    party.wire.recv(king, answer, &mut words)?;
+                    heard(party, answered, &words);
                 }
-                if let Some(words) = sheet.blocks.get(turn) {
-                    party.wire.send(king, Step::ExchangeReturn, words)?;
+                if turn < packing.messages() {
+                    party.wire.send(king, Step::ExchangeReturn, &mine(turn))?;
                 }
             }
         }
         Ok(())
     }
-}
-
-fn window_blocks(sheet: &Sheet) -> usize {
-    WINDOW_BYTES / (8 * BLOCK_WORDS * sheet.width)
 }
 
 #[cfg(test)]
@@ -119,7 +164,6 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::exchange::sheet::BLOCK_ROWS;
     use crate::testing::{Fate, Harness};
 
     /// A ring of relays and a sum, twice over, with sheets larger than a channel may hold. The test
@@ -135,14 +179,14 @@ mod tests {
                 if me.index() == 0 {
                     std::thread::sleep(Duration::from_millis(100));
                 }
-                let (from, mut got) = (me.after(4), Sheet::zeros(width, rows));
-                courier.relay(Some((me.after(1), sheet(me.index()))), Some((from, &mut got)))?;
-                assert!(got.blocks == sheet(from.index()).blocks);
+                let (packing, from) = (Packing { width, rows }, me.after(4));
+                let got = courier.relay(packing, Some((me.after(1), sheet(me.index()))), Some(from))?;
+                assert!(got.unwrap().blocks == sheet(from.index()).blocks);
                 let holders = [0, 3, 4].map(|seat| Seat::ALL[seat]);
                 if holders.contains(&me) {
-                    let mut part = sheet(usize::from(me.index() == 3));
-                    courier.sum(holders, &mut part)?;
-                    assert!(part.blocks == sheet(1).blocks);
+                    let (part, mut sum) = (sheet(usize::from(me.index() == 3)), Vec::new());
+                    courier.sum(packing, holders, &part, |block, words| sum.push((block, words.to_vec())))?;
+                    assert!(sum.into_iter().eq(sheet(1).blocks.into_iter().enumerate()));
                 }
                 courier.end_pass(width * rows.div_ceil(64))?;
             }

@@ -131,7 +131,7 @@ impl Exchanges {
     fn make_tags(&mut self, hops: &mut Hops) -> Result<Ledger, Fault> {
         let form = self.party().seating().product_form();
         let mut ledger = Ledger::new(None);
-        let tags = Pads::draw(self.party()).into_random_table(TAG_COLUMNS, hops.rows);
+        let tags = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
         let output = Tags::new(&tags, form);
         hops.reverse();
         let input = Tags::new(&self.carry_one(hops, &mut ledger, tags, true)?, form);
@@ -139,7 +139,7 @@ impl Exchanges {
         hops.reverse();
 
         ledger.ends = Some(Ends { input, output });
-        let probe = Pads::draw(self.party()).into_random_table(TAG_COLUMNS, hops.rows);
+        let probe = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
         self.carry_one(hops, &mut ledger, probe, true)?;
         // Long ones went as two batches: the low and the high half of each field element.
         let halves = [1, 1 << (TAG_COLUMNS / 2)];

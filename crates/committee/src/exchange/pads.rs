@@ -33,8 +33,8 @@ impl Pads {
         keystream(self.pairs[peer.index()].as_ref().expect("another member"), hop, block)
     }
 
-    /// Shamir shares of a table that no two members know.
-    pub fn into_random_table(self, width: usize, rows: usize) -> Vec<Column> {
+    /// Shamir shares of a table that no two members know. There is only one.
+    pub fn random_table(&self, width: usize, rows: usize) -> Vec<Column> {
         let random_column = |column| {
             let mut shares = Column::zeros(PLANES, rows);
             blocks_of(&mut shares).enumerate().for_each(|(block, mut planes)| {

@@ -6,16 +6,15 @@ use gridlock_circuit::{Column, PARCEL_COLUMNS};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
-use rayon::prelude::*;
 
-use super::courier::Courier;
+use super::courier::{Courier, Packing};
 use super::hops::Hops;
 use super::pads::Pads;
-use super::path::{HOPS, LEGS};
+use super::path::HOPS;
 use super::pipeline::Baton;
-use super::sheet::{Sheet, block_of, blocks_of, planes_mut};
+use super::sheet::{BLOCK_WORDS, Sheet, block_of, planes_mut};
 use crate::Fault;
-use crate::seating::{Seating, Trio, add_plane, add_weighted, planes};
+use crate::seating::{self, Seating, Trio, add_plane, add_weighted, planes};
 
 /// Some columns to be moved.
 pub struct Pass<'a> {
@@ -44,47 +43,68 @@ impl Pass<'_> {
         let mut entering = [const { None }; HOPS];
         courier.begin_pass()?;
 
-        let mut share = legs[0].as_ref().map(|_| {
-            Sheet::build(width, rows, |block, words| {
-                add_xor_share(words, &self.input, block, path.trio(0), &seating)
-            })
-        });
+        let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
         for (round, leg) in legs.iter().enumerate() {
+            // The output's mask is drawn while I have no share that anyone could be waiting for.
+            if leg.is_none() && mask.is_none() {
+                mask = Some(pads.random_table(width, rows));
+            }
+            let _turn = (round == 0).then(|| baton.take());
+            if round == 0 && leg.is_some() {
+                share = Some(Sheet::build(width, rows, |block, words| {
+                    add_xor_share(words, &self.input, block, path.trio(0), &seating)
+                }));
+            }
             for hop in leg.iter().flat_map(|leg| leg.hops.clone()) {
                 entering[hop] = share.take();
-                share = entering[hop].as_ref().map(|share| self.hop(hop, share, &pads, &seating));
+                share = entering[hop]
+                    .as_ref()
+                    .map(|share| self.hop(hop, share, &pads, mask.as_deref(), &seating));
             }
-            if round + 1 < LEGS {
+            if let Some(next) = legs.get(round + 1) {
                 let (to, from) =
-                    (leg.as_ref().and_then(|leg| leg.to), legs[round + 1].as_ref().and_then(|leg| leg.from));
-                let leaving = std::mem::replace(&mut share, from.map(|_| Sheet::zeros(width, rows)));
-                let relay = || courier.relay(to.zip(leaving), from.zip(share.as_mut()));
-                if round == 0 { baton.in_turn(relay) } else { relay() }?;
+                    (leg.as_ref().and_then(|leg| leg.to), next.as_ref().and_then(|leg| leg.from));
+                share = courier.relay(packing, to.zip(share), from)?;
             }
         }
 
-        // The last trio learns the output plus a random table, and corrects its shares of that table.
-        let (mut output, last) = (pads.into_random_table(width, rows), path.trio(HOPS - 1));
-        if let Some(mut share) = share {
-            let blocks = share.blocks.par_iter_mut().enumerate();
-            blocks.for_each(|(block, words)| add_xor_share(words, &output, block, last, &seating));
-            courier.sum(path.holders(HOPS - 1), &mut share)?;
-            add_to_shares(&mut output, seating.weight(last), &share);
+        // The last trio learns the output plus the mask, and corrects its shares of the mask.
+        let mut output = mask.expect("every member sits out a round");
+        if let Some(share) = share {
+            let weight = seating.weight(path.trio(HOPS - 1));
+            courier.sum(packing, path.holders(HOPS - 1), &share, |block, words| {
+                for (column, bits) in output.iter_mut().zip(words.chunks(words.len() / width)) {
+                    add_weighted(&mut seating::planes_mut(column), block * BLOCK_WORDS, weight, bits);
+                }
+            })?;
+            output.iter_mut().for_each(Column::clear_tail);
         }
         courier.end_pass(width * rows.div_ceil(64))?;
         Ok(Trace { input: self.input, entering, output: output.into() })
     }
 
-    /// Permutes my share, and pads it for the change of holders that follows.
-    fn hop(&self, hop: usize, share: &Sheet, pads: &Pads, seating: &Seating) -> Sheet {
+    /// Permutes my share, and pads it for the change of holders that follows. After the last hop it
+    /// also takes my part of the output's mask.
+    fn hop(
+        &self,
+        hop: usize,
+        share: &Sheet,
+        pads: &Pads,
+        mask: Option<&[Column]>,
+        seating: &Seating,
+    ) -> Sheet {
         let (hops, me) = (self.hops, seating.me());
         let partners = hops.path.pad_partners(hop, me);
         // One of the three adds the offsets. They take turns, to share the work.
         let offset_byte = self.offset_byte.filter(|_| hops.path.holders(hop)[hop % 3] == me);
+        let mask = (hop == HOPS - 1).then(|| mask.expect("the last holders have sat out an earlier round"));
         hops.plan(hop).apply(share, |block, words| {
             partners.iter().for_each(|&partner| pads.pair(partner, hop, block).mask(words));
             if let Some(byte) = offset_byte {
                 add_offsets(words, hops.offsets(hop, hops.direction, block), byte);
+            }
+            if let Some(mask) = mask {
+                add_xor_share(words, mask, block, hops.path.trio(hop), seating);
             }
         })
     }
@@ -95,20 +115,6 @@ fn add_xor_share(words: &mut [u64], table: &[Column], block: usize, trio: Trio, 
     let factor = seating.lagrange(trio, seating.me(), Gf8::ZERO);
     for (target, column) in planes_mut(words, table.len()).into_iter().zip(table) {
         add_plane(target, 0, factor, planes(column).map(|plane| block_of(plane, block)));
-    }
-}
-
-fn add_to_shares(table: &mut [Column], weight: Gf8, sheet: &Sheet) {
-    for (index, column) in table.iter_mut().enumerate() {
-        blocks_of(column).enumerate().for_each(|(block, mut shares)| {
-            add_weighted(
-                &mut shares,
-                0,
-                weight,
-                sheet.planes(block).nth(index).expect("one for each column"),
-            );
-        });
-        column.clear_tail();
     }
 }
 

@@ -157,18 +157,12 @@ impl Plan {
     pub fn apply(&self, input: &Sheet, finish: impl Fn(usize, &mut [u64]) + Sync) -> Sheet {
         let (width, rows) = (input.width, self.sort.len());
         let blocks = self.sort.par_chunks(BLOCK_ROWS).enumerate();
-        // Three planes moved one by one cost as much as eight moved as bytes.
-        if width < 3 {
-            let sorted: Vec<Vec<Vec<u64>>> = (0..width)
-                .map(|column| {
-                    let plane = |block| input.planes(block).nth(column).expect("one for each column");
-                    blocks.clone().map(|(block, sort)| sort_bits(plane(block), sort)).collect()
-                })
-                .collect();
+        // Two planes moved one by one cost at least as much as eight moved as bytes.
+        if width == 1 {
+            let sorted: Vec<Vec<u64>> =
+                blocks.map(|(block, sort)| sort_bits(&input.blocks[block], sort)).collect();
             Sheet::build(width, rows, |block, words| {
-                for (sorted, plane) in sorted.iter().zip(planes_mut(words, width)) {
-                    place_bits(&self.runs[block], sorted, &self.place[rows_of(block, rows)], plane);
-                }
+                place_bits(&self.runs[block], &sorted, &self.place[rows_of(block, rows)], words);
                 finish(block, words);
             })
         } else {

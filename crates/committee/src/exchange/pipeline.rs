@@ -29,13 +29,20 @@ pub struct Baton {
     to_next: Sender<()>,
 }
 
+/// Passes the baton on when it is dropped.
+pub struct Turn<'a>(&'a Baton);
+
+// Either neighbour may be missing or may have failed, and then there is nobody to wait for.
 impl Baton {
-    pub fn in_turn<T>(&self, round: impl FnOnce() -> T) -> T {
-        // Either neighbour may be missing or may have failed, and then there is nobody to wait for.
+    pub fn take(&self) -> Turn<'_> {
         let _ = self.from_previous.recv();
-        let result = round();
-        let _ = self.to_next.send(());
-        result
+        Turn(self)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.to_next.send(());
     }
 }
 

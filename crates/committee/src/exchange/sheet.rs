@@ -14,7 +14,7 @@ pub const BLOCK_WORDS: usize = BLOCK_ROWS / 64;
 
 /// One bit-plane for each of a few columns, cut into blocks of rows.
 ///
-/// A block is a core's unit of work and also one message. Its planes lie end to end, and their bits
+/// A block is a core's unit of work. Its planes lie end to end, and their bits
 /// past the last row mean nothing. Each block is allocated by the core that fills it: one large
 /// allocation would be zeroed by a single thread, and often by the operating system too.
 pub struct Sheet {
@@ -26,15 +26,11 @@ impl Sheet {
     /// Calls `fill` on every block, in parallel, with its number and its words, which are zero.
     pub fn build(width: usize, rows: usize, fill: impl Fn(usize, &mut [u64]) + Sync) -> Self {
         let blocks = (0..rows.div_ceil(BLOCK_ROWS)).into_par_iter().map(|block| {
-            let mut words = vec![0; width * rows_of(block, rows).len().div_ceil(64)];
+            let mut words = vec![0; block_words(block, width, rows)];
             fill(block, &mut words);
             words
         });
         Self { width, blocks: blocks.collect() }
-    }
-
-    pub fn zeros(width: usize, rows: usize) -> Self {
-        Self::build(width, rows, |_, _| ())
     }
 
     /// The planes of one block.
@@ -46,6 +42,11 @@ impl Sheet {
 /// Which of `rows` rows lie in `block`.
 pub fn rows_of(block: usize, rows: usize) -> Range<usize> {
     block * BLOCK_ROWS..rows.min((block + 1) * BLOCK_ROWS)
+}
+
+/// The length of one block of a sheet.
+pub fn block_words(block: usize, width: usize, rows: usize) -> usize {
+    width * rows_of(block, rows).len().div_ceil(64)
 }
 
 /// Cuts the words of a block into its planes.
