@@ -31,7 +31,7 @@ pub struct Parcel {
 }
 
 /// Takes delivery of a parcel's columns.
-pub type Recipient = Box<dyn FnOnce(Arc<[Column]>) + Send>;
+pub type Recipient = Box<dyn FnOnce(Arc<Vec<Column>>) + Send>;
 
 /// Cuts a table into parcels of about equal width. Few parcels take the least CPU. But a long table
 /// spends its time on the links, and it takes several parcels to keep them all busy.
@@ -44,7 +44,7 @@ pub(crate) fn parcel_ranges(rows: usize, columns: usize) -> impl Iterator<Item =
 }
 
 /// A whole table that is on its way in parcels.
-pub struct Shipment(Vec<Receiver<Arc<[Column]>>>);
+pub struct Shipment(Vec<Receiver<Arc<Vec<Column>>>>);
 
 impl Shipment {
     /// Cuts up a table, and hands the contents of each parcel to `send`.
@@ -62,7 +62,7 @@ impl Shipment {
 
     /// The table, once every parcel has been delivered.
     pub fn arrived(self) -> Vec<Column> {
-        self.0.into_iter().flatten().flat_map(|parcel| parcel.to_vec()).collect()
+        self.0.into_iter().flatten().flat_map(Arc::unwrap_or_clone).collect()
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct Deposit {
     pub route: RouteId,
     pub rows: usize,
     pub pieces: Vec<Column>,
-    pub reply: Sender<Arc<[Column]>>,
+    pub reply: Sender<Arc<Vec<Column>>>,
 }
 
 /// Puts together the deposits of all lanes, in their order.
@@ -82,6 +82,6 @@ pub(crate) fn assemble(planes: usize, deposits: Vec<Deposit>) -> (Parcel, Recipi
     let replies: Vec<_> = deposits.into_iter().map(|deposit| deposit.reply).collect();
     // A lane has stopped listening only if it has failed, and then it says so itself.
     let deliver =
-        move |arrived: Arc<[Column]>| replies.iter().for_each(|reply| drop(reply.send(arrived.clone())));
+        move |arrived: Arc<Vec<Column>>| replies.iter().for_each(|reply| drop(reply.send(arrived.clone())));
     (Parcel { route, table }, Box::new(deliver))
 }

@@ -195,8 +195,8 @@ struct Registers<'a> {
 }
 
 struct Expected {
-    arrival: Receiver<Arc<[Column]>>,
-    arrived: Option<Arc<[Column]>>,
+    arrival: Receiver<Arc<Vec<Column>>>,
+    arrived: Option<Arc<Vec<Column>>>,
 }
 
 impl Registers<'_> {

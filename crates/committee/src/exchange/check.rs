@@ -121,7 +121,7 @@ impl Ledger {
         }
         let Some(ends) = &self.ends else { return claim };
         let inputs: Vec<&Column> = self.batch.iter().flat_map(|trace| &trace.input).collect();
-        let outputs: Vec<&Column> = self.batch.iter().flat_map(|trace| &*trace.output).collect();
+        let outputs: Vec<&Column> = self.batch.iter().flat_map(|trace| trace.output.iter()).collect();
         for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
             for (plane, tags) in tags.0.iter().enumerate() {
                 let planes = table.iter().map(|column| block_of(column.plane(plane), block));

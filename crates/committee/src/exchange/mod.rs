@@ -120,53 +120,56 @@ impl Exchanges {
         let id = RouteId(self.serial);
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
         let mut hops = Hops::derive(&self.keys, id.0, table.first().map_or(0, Column::len));
-        let mut ledger = self.make_tags(&mut hops)?;
-        let table = self.carry_one(&hops, &mut ledger, table, false)?;
-        self.claims.extend(ledger.take_claims(&hops));
-        Ok((id, Route { hops, ledger }, table))
+        let (ends, backward) = self.make_tags(&mut hops)?;
+
+        // A random probe checks the tags, since wrong ones would make the claims about real data depend
+        // on that data. No claim is opened alone, so the table can follow on the probe's heels.
+        let (mut ledger, mut errands) = (Ledger::new(Some(ends)), Vec::new());
+        let probe = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
+        drop(ship(&hops, probe, true, &mut errands));
+        let table = ship(&hops, table, false, &mut errands);
+        carry(&mut self.couriers, errands.into_iter(), &mut [&mut ledger])?;
+
+        // Long tags and probes fill two batches: the low and the high half of each field element.
+        let (claims, halves) = (ledger.take_claims(&hops), [1, 1 << (TAG_COLUMNS / 2)]);
+        let (forward, of_table) = claims.split_at(backward.len());
+        self.claims.push(dot(&halves, &backward) ^ dot(&halves, forward));
+        self.claims.extend(of_table);
+        Ok((id, Route { hops, ledger }, table.arrived()))
     }
 
-    /// Runs random tags backward, and then a random probe forward to check them: wrong tags would
-    /// make the claims about real data depend on that data.
-    fn make_tags(&mut self, hops: &mut Hops) -> Result<Ledger, Fault> {
+    /// Runs random tags backward. Also returns that journey's part of the claim about them.
+    fn make_tags(&mut self, hops: &mut Hops) -> Result<(Ends, Vec<u64>), Fault> {
         let form = self.party().seating().product_form();
-        let mut ledger = Ledger::new(None);
         let tags = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
         let output = Tags::new(&tags, form);
         hops.reverse();
-        let input = Tags::new(&self.carry_one(hops, &mut ledger, tags, true)?, form);
-        let backward = ledger.take_claims(hops);
+        let (mut ledger, mut errands) = (Ledger::new(None), Vec::new());
+        let tags = ship(hops, tags, true, &mut errands);
+        carry(&mut self.couriers, errands.into_iter(), &mut [&mut ledger])?;
+        let claims = ledger.take_claims(hops);
         hops.reverse();
-
-        ledger.ends = Some(Ends { input, output });
-        let probe = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
-        self.carry_one(hops, &mut ledger, probe, true)?;
-        // Long ones went as two batches: the low and the high half of each field element.
-        let halves = [1, 1 << (TAG_COLUMNS / 2)];
-        self.claims.push(dot(&halves, &backward) ^ dot(&halves, &ledger.take_claims(hops)));
-        Ok(ledger)
-    }
-
-    /// `with_offsets` is for the 64 columns of the tags or the probe, to which every hop adds its own.
-    fn carry_one(
-        &mut self,
-        hops: &Hops,
-        ledger: &mut Ledger,
-        table: Vec<Column>,
-        with_offsets: bool,
-    ) -> Result<Vec<Column>, Fault> {
-        let mut errands = Vec::new();
-        let shipment = Shipment::new(table, |input, recipient| {
-            let pass = Pass { hops, input, offset_byte: with_offsets.then_some(errands.len()) };
-            errands.push(Errand { pass, ledger: 0, recipient });
-        });
-        carry(&mut self.couriers, errands.into_iter(), &mut [ledger])?;
-        Ok(shipment.arrived())
+        Ok((Ends { input: Tags::new(&tags.arrived(), form), output }, claims))
     }
 
     fn party(&mut self) -> &mut Party {
         &mut self.couriers[0].party
     }
+}
+
+/// Adds the passes of a table to the errands for one ledger. `with_offsets` is for the 64 columns of
+/// the tags or the probe, to which every hop adds its own.
+fn ship<'a>(
+    hops: &'a Hops,
+    table: Vec<Column>,
+    with_offsets: bool,
+    errands: &mut Vec<Errand<'a>>,
+) -> Shipment {
+    let mut bytes = 0..;
+    Shipment::new(table, |input, recipient| {
+        let pass = Pass { hops, input, offset_byte: bytes.next().filter(|_| with_offsets) };
+        errands.push(Errand { pass, ledger: 0, recipient });
+    })
 }
 
 impl Post for Exchanges {

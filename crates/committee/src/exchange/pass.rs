@@ -29,7 +29,7 @@ pub struct Trace {
     pub input: Vec<Column>,
     /// My XOR share on entering each hop that I took part in.
     pub entering: [Option<Sheet>; HOPS],
-    pub output: Arc<[Column]>,
+    pub output: Arc<Vec<Column>>,
 }
 
 impl Pass<'_> {
