@@ -56,4 +56,4 @@ in the circuit.
 A statement holds each slot's open amount and setoff, so it *is* the state that is carried forward. A
 standing book takes its amounts from its last statement. A new book that ignores published runs meets
 each statement that it missed in one more sort, by the same routine as the join, and the setoffs found are subtracted. That sort
-covers only the firms that are behind, which is public, and on most nights does not run.
+covers only the firms that are behind, which is public. [It has since become cheaper](around-the-solver.md), as have the join and the ending.

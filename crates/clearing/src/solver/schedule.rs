@@ -59,7 +59,6 @@ const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
 type Phases = &'static [[usize; 4]];
 const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
 const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
-const MEDIUM: Phases = &[[6, 8, 12, 2], [6, 4, 20, 2], [4, 2, 20, 3], [2, 0, 24, 8], [6, 0, 32, 14]];
 /// Ordinary economies balance within 70 rounds. The rest is for long, thin ones, like a ring of towns.
 const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
 
@@ -76,8 +75,8 @@ impl Schedule {
     pub fn for_firms(firms: usize) -> Self {
         let (passes, first_to_lean, phases) = match firms {
             0..=16 => (26, 6, TINY),
-            17..=512 => (16, 6, SMALL),
-            513..=8192 => (22, 6, MEDIUM),
+            17..=63 => (16, 6, SMALL),
+            64..=8192 => (26, 6, FULL),
             _ => (26, 8, FULL),
         };
         let epoch = |(j, step_bits): (usize, usize)| Epoch {
@@ -98,7 +97,8 @@ impl Schedule {
         };
         Self {
             longest_chain: firms.min(32),
-            tightenings: 4,
+            // Sparse trade has long dead ends, and a small run can afford to follow them.
+            tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
             phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
