@@ -29,7 +29,7 @@ of one account ever meet. So the network run backward gives an account's value t
 eight use the three-layer OR that may miss a firm, and the last is exact, so "at rest" is still certain. The mainland's floods run on capacities, which need not balance, and stay two-way.
 
 **Memory.** The last step held the shuffled table, two copies of it in sorted order, and then a route of 26 million rows beside the table. It now picks one copy and frees the table first.
-A level of the sort picks each pivot once.
+A level of the sort picks each pivot once, and a narrow level compares by a tree.
 
 ## A second night
 

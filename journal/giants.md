@@ -32,7 +32,7 @@ against what they get in one optimal result. That is not unique, so differences 
 | Ten triangles | 1e-3 | 8e-3, and the bulk was given up | none | none | none |
 | A tangle of six | **everything** | none | 4e-4 | 7e-3 | 2e-4 |
 
-We took 14. The rings were then cleared too, all but 1e-12 of the total. The tangle's bulk is lost, where before it was cleared two times in three: we prefer that
+We took 14. The rings were then cleared too, all but 1e-12 of the total (6e-9 in one later test). The tangle's bulk is lost, where before it was cleared two times in three: we prefer that
 its makers bear the cost. Sarafu, `wild` and the market with six giant invoices lost exactly what they did before.
 
 **A second thought.** An honest economy with a large-scale part 10⁵ times above the rest used to clear, and would have been cut down to tips. So a size that more than 100 accounts reach

@@ -70,7 +70,10 @@ impl Sort {
         let span = Span::even(machine.lanes(), pairs.len());
         let rows = table.pick(&span, key.end, |i| pairs[i][0] as usize);
         let pivots = table.pick_runs(&span, key.end, |i| pairs[i][1] as usize);
-        let below = Int::unsigned(&rows[key.clone()]).is_below(&Int::unsigned(&pivots[key]));
+        let [rows, pivots] = [rows, pivots].map(|columns| Int::unsigned(&columns[key.clone()]));
+        // The same goes for a narrow level: it is quicker to spend gates than layers.
+        let is_narrow = pairs.len() <= (self.order.len() / 8).max(1 << 16);
+        let below = if is_narrow { rows.shallow_is_below(&pivots) } else { rows.is_below(&pivots) };
         drop((rows, pivots, pairs));
         let below = machine.open(&below)?;
 
