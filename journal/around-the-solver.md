@@ -7,16 +7,16 @@ We counted each step's gates, and profiled five members on one machine. All figu
 |---|---|---|---|
 | Reading | 84 | 0 | Only standing books subtract a setoff |
 | Names and shuffle | 1,767 | 1,745 | |
-| Sort, about 33 steps | 3,560 | 3,560 | |
+| Sort, about 33 steps | 3,560 | 3,600 | 200 layers fewer |
 | Twins go back | 3,710 | 1,041 | Only payables need a payload, and it need not be masked |
 | Merging accounts | in the above | 1,021 | See below |
 | Pairing off the unlinked | in the above | 539 | Three temporary routes, not four: the graph's own gives the way back |
 | Chains, tightening, survey | 2,279 | 897, 853, 618 | Now three steps, with the graph's routes and [the giants](giants.md) |
 | Fallback | 1,206 | 701 | See below |
 | Distribution, final check | 2,432 | 1,192, 375 | See below |
-| In all | 15,040 | 12,540 | The longest step falls from 3,710 to 1,745 |
+| In all | 15,040 | 12,580 | The longest step falls from 3,710 to 1,745 |
 
-**We aimed at half and missed it by far.** The shuffle, the sort and the way back are 6,300, and we found nothing safe that cuts them.
+**We aimed at half and missed it by far.** The shuffle, the sort and the way back are 6,400, and we found nothing safe that cuts them.
 
 ## What changed
 

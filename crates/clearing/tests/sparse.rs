@@ -48,7 +48,8 @@ fn small_sparse_economies_come_within_a_thousandth() {
 fn sweep() {
     for (sizes, graphs) in [(3..=16, 200), (17..=63, 200), (64..=512, 200), (513..=8192, 60)] {
         let losses: Vec<f64> = (1..=graphs).into_par_iter().map(|seed| loss(&sparse(&sizes, seed))).collect();
-        let over = [0.0, 1e-4, 1e-3, 1e-2, 0.5].map(|limit| losses.iter().filter(|&&loss| loss > limit).count());
+        let over =
+            [0.0, 1e-4, 1e-3, 1e-2, 0.5].map(|limit| losses.iter().filter(|&&loss| loss > limit).count());
         println!("{sizes:?} firms: of {graphs}, {over:?} lose more than 0, 1e-4, 1e-3, 1e-2 and a half");
     }
 }
