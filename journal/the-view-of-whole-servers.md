@@ -28,11 +28,13 @@ since the next committee seals the same things again. A kill at a random time al
 
 ## What it found
 
-No leak. Each of three worlds has some 85 MB of views and 70 sealed values. In two goes, the best clue of any pair scored 3.2 and 4.1 standard deviations, where 8 is
+No leak. Each of three worlds has 60 to 85 MB of views and 70 to 90 sealed values. In five goes, across changes to the committee, the best clue of any pair scored 3.2 to 4.1 standard deviations, where 8 is
 proof. Each of the 35 trios reads the books and the statements. Three planted bugs are found: either repair handing over all its seeds, and an attempt
 dealing the last one's seeds again.
 
 One wrong guess: we required every server to have *heard* its seeds on the run port. Server 1 never does, for as the first holder of all its seeds it deals them itself.
+
+It takes about three minutes of CPU. On a machine with two to ten times as many busy threads as cores, that was 63 to 94 s.
 
 ## What it cannot see
 

@@ -4,9 +4,9 @@
 //! | Run | Committee | It ends when |
 //! |---|---|---|
 //! | 1 | 1 2 3 4 5 | 1 dies with the first checkpoint sealed, which is therefore sealed again |
-//! | 1 | 2 3 4 5 6 | 2 dies at the third. Then 1 comes back with an empty disk, and is rebuilt |
-//! | 1 | 3 4 5 6 7 | 3 dies with the result sealed, which is therefore sealed again |
-//! | 1 | 1 4 5 6 7 | the result is published. One firm sends a new book, and the others' stand |
+//! | 1 | 2 3 4 5 6 | 2 dies at the third |
+//! | 1 | 3 4 5 6 7 | 3 holds the sealed result up while 1 is rebuilt from an empty disk, and dies |
+//! | 1 | 1 4 5 6 7 | the result is sealed again, and published. One firm sends a new book, and the others' stand |
 //! | 2 | 1 2 3 6 7 | the result is published, without a checkpoint. Then 4 and 5 copy it |
 
 use std::fs;
@@ -89,11 +89,13 @@ impl Nights {
         }
         self.kill(&[6, 7]);
         self.close(1).await;
-        self.kill_at_its_balk(1).await;
+        self.until_it_balks(1).await;
+        self.kill(&[1]);
         self.start(6, SHORT_SEGMENT_MS, None);
-        self.kill_at_its_balk(2).await;
+        self.until_it_balks(2).await;
+        self.kill(&[2]);
         self.start(7, SHORT_SEGMENT_MS, None);
-        self.until_seated(7).await;
+        self.until_it_balks(3).await;
         self.cluster.wipe(server(1)).unwrap();
         self.start(1, ENDLESS_SEGMENT_MS, None);
         self.until_whole(&[1], None).await;
@@ -102,7 +104,7 @@ impl Nights {
 
     /// Plays the rest.
     pub async fn until_the_end(mut self) -> Self {
-        self.kill_at_its_balk(3).await;
+        self.kill(&[3]);
         self.until_whole(&[1, 4, 5, 6, 7], Some(RunId(1))).await;
         self.fetch(1).await;
         self.send(0, 2, Some(RunId(1))).await;
@@ -183,16 +185,9 @@ impl Nights {
         self.record.cleared_cents.push(both_sides_cents / 2);
     }
 
-    async fn kill_at_its_balk(&mut self, number: u8) {
+    async fn until_it_balks(&self, number: u8) {
         let log = self.cluster.server_dir(server(number)).join("log");
         self.until(async || fs::read_to_string(&log).is_ok_and(|log| log.contains(BALKED))).await;
-        self.kill(&[number]);
-    }
-
-    async fn until_seated(&self, number: u8) {
-        let is_seated =
-            |status: Status| status.run.is_some_and(|run| run.committee.contains(&server(number)));
-        self.until(async || self.client.status(server(number), PATIENCE).await.is_ok_and(is_seated)).await;
     }
 
     async fn until_whole(&self, numbers: &[u8], published: Option<RunId>) {
