@@ -200,3 +200,51 @@ pub fn rehearse(job: &Job, input: &[u8], mut progress: impl FnMut(&Run)) -> Resu
     let audit = Audit::from_bytes(&audit.to_bytes().try_into().expect("the circuit writes a whole audit"));
     Ok(Rehearsal { statements: statements.to_bytes(), audit, cost, blocks, certified })
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+
+    use super::*;
+    use crate::{History, Participant};
+
+    /// Only cooperatives of millions of accounts end a step within an epoch, so no other test does.
+    #[test]
+    fn the_descent_does_not_depend_on_where_its_steps_end() {
+        const FIRMS: u64 = 40;
+        let book = |firm: u64| {
+            let entry = |side, other: u64, debtor: u64, ahead: u64| Entry {
+                side,
+                counterparty: FirmTag(other),
+                reference: ReferenceTag(ahead),
+                amount_cents: (1 + (debtor * 37 + ahead * 101) % 89).pow(4),
+            };
+            let entries = [1, 3, 10].map(|ahead| {
+                let (creditor, debtor) = ((firm + ahead) % FIRMS, (firm + FIRMS - ahead) % FIRMS);
+                [entry(Side::Payable, creditor, firm, ahead), entry(Side::Receivable, debtor, debtor, ahead)]
+            });
+            Book::lay_out(entries.as_flattened(), Padding::default()).unwrap()
+        };
+        let books: Vec<Book> = (0..FIRMS).map(book).collect();
+        let firm = |(tag, book): (u64, &Book)| Participant {
+            tag: FirmTag(tag),
+            shape: book.shape,
+            history: History::New { missed: vec![] },
+        };
+        let job = Job { firms: (0..).zip(&books).map(firm).collect(), mode: Mode::Fixed, audited: false };
+        let input: Vec<u8> = books.iter().flat_map(|book| book.bytes.clone()).collect();
+
+        let [whole_epochs, single_passes] = [usize::MAX, 1].map(|step_work| {
+            let (mut run, mut backend) =
+                (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
+            run.schedule.step_work = step_work;
+            while !matches!(run.stage, Some(Stage::Round)) {
+                run.step(&mut backend).unwrap();
+            }
+            let part = |id: PartId| (run.part(&id).words().to_vec(), id.name);
+            (run.vault.step, run.parts().into_iter().map(part).collect::<Vec<_>>())
+        });
+        assert!(single_passes.0 > whole_epochs.0 + 100);
+        assert_eq!(single_passes.1, whole_epochs.1);
+    }
+}

@@ -170,13 +170,13 @@ impl Step<'_, '_> {
         let (mainland, fell_back) = (Int::from(&mainland), Int::from(&(self.fell_back() | gave_up)));
         self.vault
             .put(self.machine, &[(BULK, &bulk_flow), (MAINLAND, &mainland), (FELL_BACK, &fell_back)])?;
-        Descent::start(self.machine, self.vault, graph, &tips, &typical)?;
+        Descent::start(self.machine, self.vault, graph, self.schedule, &tips, &typical)?;
         Ok(Stage::Descend { pass: 0 })
     }
 
     fn descend(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
-        let pass = Descent::advance(self.machine, self.vault, graph, self.schedule.epoch_of(pass), pass)?;
-        Ok(if pass < self.schedule.passes() { Stage::Descend { pass } } else { Stage::Round })
+        let next = Descent::advance(self.machine, self.vault, graph, self.schedule, pass)?;
+        Ok(next.map_or(Stage::Round, |pass| Stage::Descend { pass }))
     }
 
     fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {

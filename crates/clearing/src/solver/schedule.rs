@@ -43,6 +43,8 @@ pub struct Schedule {
     pub longest_chain: usize,
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
+    /// A step of the descent has about this many passes times accounts, which takes a few seconds.
+    pub step_work: usize,
     /// An even number of them.
     pub phases: Vec<Phase>,
     pub flood_passes: usize,
@@ -68,8 +70,8 @@ impl Schedule {
         self.epochs.last().map_or(0, |epoch| epoch.passes.end)
     }
 
-    pub fn epoch_of(&self, pass: usize) -> &Epoch {
-        &self.epochs[self.epochs.partition_point(|epoch| epoch.passes.end <= pass)]
+    pub fn epoch_of(&self, pass: usize) -> Option<&Epoch> {
+        self.epochs.iter().find(|epoch| epoch.passes.contains(&pass))
     }
 
     pub fn for_firms(firms: usize) -> Self {
@@ -100,6 +102,7 @@ impl Schedule {
             // Sparse trade has long dead ends, and a small run can afford to follow them.
             tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
+            step_work: 32_000_000,
             phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),

@@ -17,7 +17,7 @@ use gridlock_circuit::{Abort, Int, Machine};
 pub use self::prices::PRICE;
 use self::prices::Prices;
 use self::window::Window;
-use super::schedule::Epoch;
+use super::schedule::{Epoch, Schedule};
 use crate::graph::Graph;
 use crate::vault::Vault;
 
@@ -27,8 +27,6 @@ pub const PRICE_FRACTION: usize = 8;
 pub const GAIN_FRACTION: usize = 5;
 /// At a gain of 1, the shortest step is 2 to this power units of the window.
 const LEAST_STEP_BITS: usize = 2;
-/// A step of the run has about this many passes times accounts, which takes a few seconds.
-const STEP_WORK: usize = 32_000_000;
 
 /// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Descent {
@@ -43,56 +41,70 @@ pub struct Descent {
 }
 
 impl Descent {
+    /// Puts the descent in the vault, with the first epoch's window open.
     pub fn start(
         machine: &mut Machine,
         vault: &mut Vault,
         graph: &Graph,
+        schedule: &Schedule,
         capacity: &Int,
         typical: &Int,
     ) -> Result<(), Abort> {
         let (capacity, typical) = (capacity << FLOW_FRACTION, typical.plus(FLOW_FRACTION as i128));
         let largest = machine.union(&capacity)?.bit_length();
+        let prices = Prices::new(&graph.firms);
+        let fixed = [(CAPACITY, &capacity), (TYPICAL, &typical), (LARGEST, &largest)];
+        vault.put(machine, &[&fixed[..], &prices.parts()].concat())?;
+
         let flow = Int::constant(capacity.span(), 0).within(0..=2 * capacity.range().end());
         let inflow = Int::constant(&graph.firms, 0);
-        let parts = [
-            (CAPACITY, &capacity),
-            (FLOW, &flow),
-            (INFLOW, &inflow),
-            (TYPICAL, &typical),
-            (LARGEST, &largest),
-        ];
-        vault.put(machine, &[&parts[..], &Prices::new(&graph.firms).parts()].concat())
+        let descent = Self { capacity, flow, inflow, price: prices.price, typical, largest };
+        descent.begin(machine, vault, graph, schedule.epochs.first())
     }
 
-    /// Runs a few passes from `first` on, within one epoch, and returns the number of the next.
+    /// Runs a few passes from `first` on, within one epoch. Returns the next pass, if there is one.
     pub fn advance(
         machine: &mut Machine,
         vault: &mut Vault,
         graph: &Graph,
-        epoch: &Epoch,
+        schedule: &Schedule,
         first: usize,
-    ) -> Result<usize, Abort> {
-        let steps = (epoch.passes.len() * graph.accounts(Payable).inner().len()).div_ceil(STEP_WORK);
+    ) -> Result<Option<usize>, Abort> {
+        let epoch = schedule.epoch_of(first).expect("no step returns a pass beyond the last");
+        let steps = (epoch.passes.len() * graph.accounts(Payable).inner().len()).div_ceil(schedule.step_work);
         let end = epoch.passes.end.min(first + epoch.passes.len().div_ceil(steps));
 
-        let descent = Self::load(machine, vault, graph);
-        if first == epoch.passes.start {
-            Window::open(machine, vault, graph, &descent, epoch)?;
-        }
         let (mut window, mut prices) = (Window::load(vault, graph), Prices::load(vault, &graph.firms));
         for pass in first..end {
             let gain = gain(machine, graph, &prices.price)?;
             let stiffness = window.pass(machine, graph, &gain)?;
             prices.pass(epoch, pass, &window.imbalance(), &stiffness);
+            prices.parts().iter().for_each(|(_, part)| machine.hurry(part.bits()));
         }
 
         if end < epoch.passes.end {
-            vault.put(machine, &[&prices.parts()[..], &window.moving_parts()].concat())?;
+            vault.put(machine, &window.moving_parts())?;
         } else {
-            let (flow, inflow) = window.close(vault, graph, &descent, epoch);
-            vault.put(machine, &[&prices.parts()[..], &[(FLOW, &flow), (INFLOW, &inflow)]].concat())?;
+            let mut descent = Self::load(machine, vault, graph);
+            window.close(vault, graph, &mut descent, epoch);
+            descent.begin(machine, vault, graph, schedule.epoch_of(end))?;
         }
-        Ok(end)
+        vault.put(machine, &prices.parts())?;
+        Ok(schedule.epoch_of(end).map(|_| end))
+    }
+
+    /// Keeps the flows, and opens a window on them if there is another epoch.
+    fn begin(
+        &self,
+        machine: &mut Machine,
+        vault: &mut Vault,
+        graph: &Graph,
+        epoch: Option<&Epoch>,
+    ) -> Result<(), Abort> {
+        if let Some(epoch) = epoch {
+            Window::open(machine, vault, graph, self, epoch)?;
+        }
+        vault.put(machine, &[(FLOW, &self.flow), (INFLOW, &self.inflow)])
     }
 
     /// A scalar: the exponent of an epoch's unit.

@@ -47,7 +47,7 @@ impl Window {
         let top = (&position - (flow - capacity).shifted_right(&account_unit, width)).within(range);
 
         // A flow at one of its bounds has half a window at most, and so never the longest step.
-        let size = top.plus(-1).positive_part().thermometer();
+        let size = top.plus(-1).positive_part().shallow_thermometer();
         let thresholds = (LEAST_STEP_BITS + REACH_BITS + 2..width).step_by(2);
         let class = Int::unsigned(&thresholds.map(|bit| size.bit(bit)).collect::<Vec<_>>());
         let (class, sum) = (graph.share(machine, &class)?, net(graph, &graph.share(machine, &position)?));
@@ -89,22 +89,22 @@ impl Window {
 
     /// Each firm's inflow now, in units.
     pub fn imbalance(&self) -> Int {
-        &self.base + &self.sum
+        // No position has moved by more than half a window, so this needs no more bits than the base.
+        let bound = 1 << (self.base.bits().len() - 1);
+        (&self.base + &self.sum).within(-bound..=bound - 1)
     }
 
-    /// Takes the window out of the vault. Returns the wide flows and inflows, with all that has moved.
-    pub fn close(self, vault: &mut Vault, graph: &Graph, descent: &Descent, epoch: &Epoch) -> (Int, Int) {
-        let (Descent { flow, inflow, .. }, unit) = (descent, descent.unit(epoch));
-        let (first_position, first_sum) =
-            (vault.get(FIRST_POSITION, flow.span()), vault.get(FIRST_SUM, &graph.firms));
+    /// Takes the window out of the vault, and adds all that has moved to the wide flows and inflows.
+    pub fn close(self, vault: &mut Vault, graph: &Graph, descent: &mut Descent, epoch: &Epoch) {
+        let first_position = vault.get(FIRST_POSITION, self.position.span());
+        let first_sum = vault.get(FIRST_SUM, &graph.firms);
         PARTS.into_iter().for_each(|name| vault.remove(name));
 
+        let (unit, Descent { flow, inflow, .. }) = (descent.unit(epoch), descent);
         let widened = |moved: Int| moved.shifted_left(&unit.fill(moved.span()));
         let bound = flow.range().end() * graph.most_accounts() as i128;
-        (
-            (flow + widened(self.position - first_position)).within(flow.range()),
-            (inflow + widened(self.sum - first_sum)).within(-bound..=bound),
-        )
+        *flow = (&*flow + widened(self.position - first_position)).within(flow.range());
+        *inflow = inflow.shallow_add(&widened(self.sum - first_sum)).within(-bound..=bound);
     }
 
     pub fn load(vault: &mut Vault, graph: &Graph) -> Self {
