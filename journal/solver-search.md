@@ -6,6 +6,7 @@ cleared. Most comparisons are one run a cell on three to thirteen economies, whe
 
 The search had two parts. The first ended with a short schedule for large cooperatives and a long one for middling ones. We rejected that, and
 [the second part](#one-schedule-for-all-large-cooperatives) describes the schedule that the circuit now has, with counts from the circuit.
+The settlement has since been [made cheaper](a-cheaper-settlement.md).
 
 ## The problem
 

@@ -45,13 +45,15 @@ impl<'a> Pusher<'a> {
         let fills = !wish.shallow_is_below(&room);
         let amount = Int::choose(&fills, &room, &wish).within(wish.range());
 
+        // The second lift can do with a quicker test, since a needless lift only makes arcs steeper.
+        let is_stuck = !graph.likely_any(&is_sink, |side| self.slopes.downhill(side));
         let replies = Sides::from_fn(|side| {
             let acceptance = graph.blocks(side).marked(&accepted[side]);
             [&[acceptance], graph.accounts(side).spread(&amount).bits()].concat()
         });
-        let is_stuck = !graph.likely_any(&is_sink, |side| self.slopes.downhill(side));
         let replies = self.slopes.lift_carrying(machine, &is_stuck, replies)?;
 
+        // Only a firm's chosen arc can hear of an acceptance.
         let used = Sides::from_fn(|side| replies[side][0].clone());
         let sent = amount.when(&graph.lone(|side| graph.accounts(side).xor(&Int::from(&used[side]))).bit(0));
         let received = |side| {
