@@ -31,11 +31,16 @@ impl Tuning {
             lanes,
             workers: 4,
             batch_words: 1 << 18,
-            one_trip_words: 20_480,
+            one_trip_words: 4096,
             direct_words: 2048,
             term_layers: 64,
             chunk_words: 8192,
         }
+    }
+
+    /// The same for members who are some 20 ms apart, where a trip is worth more traffic.
+    pub fn far_apart(self) -> Self {
+        Self { one_trip_words: 20_480, ..self }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then

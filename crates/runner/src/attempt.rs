@@ -53,7 +53,7 @@ pub(crate) fn serve(
         attempt: attempt.id,
         members: attempt.members(),
         channels: segments::tuning(&books.roster.job).connections(),
-        deadline: Instant::now() + active.timeout(),
+        patience: active.timeout(),
         is_wanted: &|| computing(cx, active).is_some(),
     };
     let Links { pulse, control, lanes, sockets: _open } = match Links::connect(&cx.port, &plan, &office.meter)

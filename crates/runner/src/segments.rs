@@ -24,6 +24,9 @@ use crate::{
     worker::Start,
 };
 
+/// From this round trip on, a committee sends more to wait less.
+const FAR_APART: Duration = Duration::from_millis(8);
+
 pub(crate) fn tuning(job: &Job) -> Tuning {
     Tuning::for_lanes(lanes_for(job))
 }
@@ -50,10 +53,12 @@ pub(crate) fn compute(
     let Office { cx, active, attempt, books, .. } = office;
     let job = &books.roster.job;
     let keys = keys::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
+    let seems_far = *cx.round_trip.lock() >= FAR_APART;
+    let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
     let transport = Arc::new(lanes);
     #[cfg(feature = "testing")]
     let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
-    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning(job), transport)
+    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut computer = Computer { office, control, member, sealed, sealings: 0 };
     let mut run = match start {
@@ -68,7 +73,7 @@ pub(crate) fn compute(
         computer.step(&mut run)?;
         cx.report.set_step(active.round, &run);
         let wish = lap.began.elapsed() >= computer.segment() && computer.is_log_up_to_date();
-        if !run.is_done() && computer.agree_on_segment_end(wish)? {
+        if !run.is_done() && agree(&mut computer.control, wish)? {
             let checkpoint = computer.seal_checkpoint(&run, &keys)?;
             let next = Lap::new(Instant::now(), &run, office.meter.bytes_sent());
             let timing = lap.until(&next, *cx.round_trip.lock());
@@ -80,6 +85,19 @@ pub(crate) fn compute(
         }
     }
     scribe.send(Work::Result(computer.seal_result(run)?.into())).map_err(|_| office.local_fault())
+}
+
+/// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
+/// vote is caught there, before honest members can go different ways.
+fn agree(control: &mut Channel, wish: bool) -> Result<bool, Complaint> {
+    let theirs = control.swap(Talk::Wish.step(), &[wish.into()])?;
+    let wishes = usize::from(wish) + theirs.iter().filter(|(_, wish)| wish[0] != 0).count();
+    let is_carried = wishes >= WITNESSES;
+    let conclusions = control.swap(Talk::Conclusion.step(), &[is_carried.into()])?;
+    match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_carried)) {
+        Some((peer, _)) => Err(Fault::CheckFailed.by(*peer)),
+        None => Ok(is_carried),
+    }
 }
 
 impl Computer<'_> {
@@ -99,19 +117,6 @@ impl Computer<'_> {
         let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.office.meter.bytes_sent());
         tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, "stepped");
         Ok(())
-    }
-
-    /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
-    /// vote is caught there, before honest members can go different ways.
-    fn agree_on_segment_end(&mut self, wish: bool) -> Result<bool, Complaint> {
-        let theirs = self.control.swap(Talk::Wish.step(), &[wish.into()])?;
-        let wishes = usize::from(wish) + theirs.iter().filter(|(_, wish)| wish[0] != 0).count();
-        let is_over = wishes >= WITNESSES;
-        let conclusions = self.control.swap(Talk::Conclusion.step(), &[is_over.into()])?;
-        match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_over)) {
-            Some((peer, _)) => Err(Fault::CheckFailed.by(*peer)),
-            None => Ok(is_over),
-        }
     }
 
     /// Whether every checkpoint sealed so far has committed. Until then another would only queue.

@@ -137,8 +137,8 @@ pub(crate) fn connect(
     channels: Vec<usize>,
     meter: &Arc<Meter>,
 ) -> io::Result<Links> {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    let plan = Plan { attempt: Digest([0; 32]), members, channels, deadline, is_wanted: &|| true };
+    let patience = Duration::from_secs(120);
+    let plan = Plan { attempt: Digest([0; 32]), members, channels, patience, is_wanted: &|| true };
     let is_open = AtomicBool::new(true);
     thread::scope(|scope| {
         scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));

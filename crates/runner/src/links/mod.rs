@@ -12,7 +12,12 @@ mod tests;
 mod transport;
 mod wire;
 
-use std::{net::TcpStream, sync::Arc, thread, time::Instant};
+use std::{
+    net::TcpStream,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use gridlock_charter::Digest;
 use gridlock_sharing::ServerId;
@@ -30,14 +35,18 @@ use crate::{Complaint, Fault, Servers};
 /// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
 const DIALLERS: usize = 12;
 
+/// All connections together may take this many times as long as one. So a busy server that is getting
+/// on with them is not called unreachable, and a liar cannot draw them out for long.
+const PATIENCES: u32 = 3;
+
 /// What members say to each other outside the circuit.
 #[derive(Clone, Copy)]
 pub(crate) enum Talk {
     Deal,
     CompareDealings,
-    /// That the segment end.
+    /// A vote: that the segment end, or at first that the committee count as far apart.
     Wish,
-    /// Whether it does.
+    /// Whether it was carried.
     Conclusion,
 }
 
@@ -65,7 +74,8 @@ pub(crate) struct Plan<'a> {
     pub members: Servers,
     /// For each of the circuit's channels, how many connections it has to each member.
     pub channels: Vec<usize>,
-    pub deadline: Instant,
+    /// How long a member may take over one connection.
+    pub patience: Duration,
     /// Whether the attempt still stands.
     pub is_wanted: &'a (dyn Fn() -> bool + Sync),
 }
@@ -75,10 +85,10 @@ impl Links {
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
         let widths = [&[1, 1], &plan.channels[..]].concat();
         let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
-        let count = bundle_of.len();
+        let (count, latest) = (bundle_of.len(), Instant::now() + plan.patience * PATIENCES);
         let link = |peer: ServerId, index| {
-            let wire =
-                if port.me < peer { dial(port, plan, peer, index) } else { claim(port, plan, peer, index) };
+            let obtain = if port.me < peer { dial } else { claim };
+            let wire = obtain(port, plan, peer, index, latest.min(Instant::now() + plan.patience));
             wire.map(|wire| (index, peer, wire)).ok_or(Fault::Unreachable.by(peer))
         };
         let wires = thread::scope(|scope| {
@@ -110,15 +120,15 @@ impl Links {
     }
 }
 
-fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize) -> Option<Wire> {
-    let mut wire = port.dial(peer, plan.deadline).ok()?;
-    wire.send(&Hello::Link { attempt: plan.attempt, index }, plan.deadline).ok().map(|()| wire)
+fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
+    let mut wire = port.dial(peer, deadline).ok()?;
+    wire.send(&Hello::Link { attempt: plan.attempt, index }, deadline).ok().map(|()| wire)
 }
 
-fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize) -> Option<Wire> {
+fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
     loop {
         let wire = port.claim(peer, plan.attempt, index);
-        if wire.is_some() || Instant::now() > plan.deadline || !(plan.is_wanted)() {
+        if wire.is_some() || Instant::now() > deadline || !(plan.is_wanted)() {
             return wire;
         }
     }
