@@ -49,6 +49,7 @@ Both are in the code, and `Tuning::direct_words` chooses. With 20 ms round trips
 
 (`cargo run --release -p gridlock-committee --example gates -- 1 100 200 20`.) The threshold is 131,072 gates. If all 20 lanes
 are just under it, a layer sends 390 KB more, or 1.3 ms of a 300 MB/s link, so it pays on any network with round trips above 3 ms.
+That form has since given way to [a cheaper one](layers.md), whose threshold is `ONE_TRIP_WORDS` in the example.
 
 ## Keys without a dealer
 

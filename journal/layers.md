@@ -1,0 +1,82 @@
+# Layers at the speed of the links
+
+**Problem.** At 20 ms and 1 Gbit/s, the gates of a pass of the descent took 3.7 s, where their bytes need 1.9 s.
+
+**How we looked.** `solver_bench` runs real steps of the solver at 400,000 firms on five machines. It starts from a mock-up of the
+state after the join, so a trial takes a minute and not an hour. A scratch build logged each layer of each lane, sampled the link
+every 25 ms, and could change its settings between steps. The machines were shared, and drifted by up to a factor of two within
+minutes. **Only alternating trials are compared, and a difference under 5% means nothing.**
+
+The log showed that a typical layer has 6 to 20 million gates, or 7 to 25 ms of the link. That is the worst size. It was too wide to skip
+the king at 12 bits a gate, and too narrow to hide the king's two trips.
+
+## A lane keeps its trio
+
+The two members outside a gate's trio never hear its result. With a new trio for each chunk that bought only bytes. If the trio stays,
+they depend on no message at all, and can send their parts early. Then the trio alone is on the critical path. Each outsider gives
+its part to one of the three, and those swap theirs: 8 bits in one trip, not 12. That pays for ten times wider layers.
+
+Gates alone, two passes, far apart, one trial each:
+
+| | Seconds | MB a server |
+|---|---|---|
+| Before | 7.4 | 483 |
+| One trip up to 20,000 words a lane, a new trio for each layer | 7.8 | 568 |
+| The same, a new trio every 64 layers | **6.4** | 568 |
+| The same trio throughout | 6.3 | 568 |
+| Every 64 layers, one trip up to 8,192 words | 6.8 | 505 |
+
+So the gain is the outsiders' lead, and not the threshold. Trios still change now and then. With one lane, two members would otherwise
+never wait, and the watchdog would take them for the ones who set the pace.
+
+No proof had to change. Lemma 1 allows any order of messages, and the comparison before each coin was a barrier already.
+
+## But not too far ahead
+
+At first (`b8d2d82`) only the checker held outsiders back. After each exchange they sent all they could, some 30 MB. The trio's messages
+waited up to 500 ms behind that, packets were dropped, and later the link idled. Since `a7457fe` an outsider is told as each layer begins,
+and stays within three. Two whole passes, with their exchanges, in three rounds:
+
+| One trip up to | Lead | Seconds | Packets sent again |
+|---|---|---|---|
+| 12,288 words | any | 11.0, 10.1, 12.2 | 719, 511, 595 |
+| 12,288 | 6 | 9.9, 9.6, 11.6 | 267, 177, 202 |
+| 20,000 | any | 10.5, 10.2, 12.0 | 279, 428, 332 |
+| 20,000 | 6 | 9.4, 9.3, 11.3 | 256, 92, 95 |
+| **20,000** | **3** | **9.3, 9.2, 11.1** | 81, 53, 93 |
+| 40,000 | 6 | 9.6, 11.3, 11.1 | 208, 125, 82 |
+
+The 11.0 includes warming up. A lead of 2 was no different from 3.
+
+## Near or far
+
+We hoped that one threshold would do, since near links are both quicker and wider. Then the near machines had a bad hour, at 100 to 170 MB/s, and
+the far threshold's 14% more bytes cost what it saved: 30.8, 25.3 and 18.2 s against 26.0, 17.3 and 21.4 s before. So a committee votes on whether its
+round trips reach 8 ms, and otherwise skips the king only up to 4,096 words. Two liars cannot carry that vote, and it depends on no secret.
+
+
+## What did not help
+
+| Guess | What we saw |
+|---|---|
+| Fewer lanes, so fewer small messages | Far apart, 6.4 s with 20 lanes, 6.7 with 10 and 7.9 with 5. Nearby no different, with an eighth less CPU for 10 |
+| The checker's round trips stall the lanes | Once outsiders are paced, a lane waits for it about 1% of the time. Four batches for two, or batches of twice the size, changed nothing |
+| A lower priority for the checkers | Nearby 5.9, 5.6, 5.4 s against 5.4, 5.2 |
+| Chunks of half or twice the size | Nothing |
+| TCP's windows: losses leave them at 7 to 22 packets. Use BBR, or four connections for a worker | 9.4 and 9.7 s with BBR for workers, 9.9 and 10.3 with BBR for all, and about 10 with four connections, against 9.1 to 9.5 |
+| Shorten the 30 trips of a verification | Not tried. One takes 0.3 to 0.6 s far apart, which is 2% of a segment |
+
+## A fault test that failed
+
+With the machine's load above 200, two of the runner's tests found one strike more than they had caused. We printed the strikes and ran
+them again under load, and one failed again: its first committee had been struck as unreachable before any gate. All connections of an attempt had
+one timeout between them. Now each has its own, and all together three. So a starved server that is getting on with them is not blamed, and a liar
+can draw a set-up out to 15 s and not 5. A server that stands still for a whole timeout is still struck, and those tests would still count that.
+
+## What is left
+
+- Far apart, the link is now busy for about four fifths of the gates' time. The rest is the narrow layers at the top of each firm's sums.
+- When we measured, the lanes waited for exchanges for two fifths of a pass, with the link idle for most of that.
+- Nearby, the slowest machine had seven of its eight cores busy during wide layers. The check of the gates was 30% of that.
+- A far member's delay would vanish from narrow layers if it were always an outsider. The trios do not yet take distance into account.
+- The tunnel between these machines had packets of 60 KB. With 1,500 bytes, TCP's windows may matter more.
