@@ -34,6 +34,7 @@ against what they get in one optimal result. That is not unique, so differences 
 
 We took 14. The rings were then cleared too, all but 1e-12 of the total (6e-9 in one later test). The tangle's bulk is lost, where before it was cleared two times in three: we prefer that
 its makers bear the cost. Sarafu, `wild` and the market with six giant invoices lost exactly what they did before.
+At 20,000 firms, on the later solver, pairs, triangles and a tangle of six cost the others at most 4e-5.
 
 **A second thought.** An honest economy with a large-scale part 10⁵ times above the rest used to clear, and would have been cut down to tips. So a size that more than 100 accounts reach
 (and more than one in 1,024) is never giant. That gives the attack back to a clique of eleven or more, as a long band of colluders had it anyway.
@@ -58,4 +59,4 @@ The schedules for up to 8,192 firms had been tuned on models with 30 invoices a 
 
 We had guessed that the rounds were too few. It was mostly the descent: too few passes where amounts are very uneven, and dead ends that four tightenings leave standing,
 which make the typical account look far larger than any that can be cleared. From 64 firms up there is now one schedule, but for the tightenings. What still fails is
-thousands of firms that trade with their neighbours on a circle, and amounts of about a hundred cents lose 1e-3 to rounding. `docs/clearing.md` has the same sweep on fresh graphs.
+thousands of firms that trade with their neighbours on a circle, and amounts of about a hundred cents lose 1e-3 to rounding. [The same sweep on fresh graphs](../docs/clearing.md#how-much-it-clears) still has two failures in 660.

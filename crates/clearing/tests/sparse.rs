@@ -44,12 +44,14 @@ fn small_sparse_economies_come_within_a_thousandth() {
 }
 
 #[test]
-#[ignore = "prints the table in docs/clearing.md, in about ten minutes of one core"]
+#[ignore = "prints the table in docs/clearing.md, which takes minutes"]
 fn sweep() {
     for (sizes, graphs) in [(3..=16, 200), (17..=63, 200), (64..=512, 200), (513..=8192, 60)] {
         let losses: Vec<f64> = (1..=graphs).into_par_iter().map(|seed| loss(&sparse(&sizes, seed))).collect();
         let over =
             [0.0, 1e-4, 1e-3, 1e-2, 0.5].map(|limit| losses.iter().filter(|&&loss| loss > limit).count());
+        let worst = (1..).zip(&losses).filter(|(_, loss)| **loss > 1e-3);
+        worst.for_each(|(seed, loss)| println!("seed {seed} loses {loss:.1e}"));
         println!("{sizes:?} firms: of {graphs}, {over:?} lose more than 0, 1e-4, 1e-3, 1e-2 and a half");
     }
 }
