@@ -70,3 +70,6 @@ and the test asked whether it *is* full when the server stops. The storm's last 
 the end of the storm had emptied the disk in between. The test now asks whether the disk really refused a write in that life, and
 whether that is the reason given.
 With that check, and the cap on a run's slots added, seeds 1400 to 1999 were run again, and all passed.
+
+With witnesses, rollbacks, twins that equivocate, checkpoints and abandonment, seeds 0 to 1999 all passed at the first try, in 24 minutes on six threads
+of a busy machine. They held 3893 rollbacks. That was the code of 8e8affa, less a few lines of `runner/src/state/pace.rs` that came in meanwhile.
