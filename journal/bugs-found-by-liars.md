@@ -78,8 +78,21 @@ One answer is too much for a block. With every lie at once, the honest committee
 not call in time, and the night took 27 strikes. The jammers may have done that, but so can a dripper who sits on a withheld
 block for 4.7 s of the 5 s. A second peer is now asked after 400 ms. With both fixes the test took 15 strikes.
 
+## 6. The honest five were struck once more while connecting
+
+Found when the whole campaign was repeated, with twelve times more work than cores. With every lie at once the night took 21
+strikes: the seventh committee was the honest one, and the censors' victim did not call a jammed member within 5 s. One miss puts that committee behind
+all the others, so the limit was in the wrong place. Members have only just reported ready, and patience then is cheap: connecting, and a member's first
+heartbeat, now get four timeouts, and a call that hangs is made afresh. The price is 20 s and not 5 for a server that freezes at just that moment.
+
+That was not enough: the unchanged test failed again, this time with the caller giving up. We had not logged why. Any error but a timeout ended a
+call for good, and the listener's backlog was the default. Now only a refusal does, the reason is logged, and the backlog is 4,096. We changed both
+at once, so we do not know which mattered.
+
 ## Mistakes in the tests
 
+- The `dripper` test demanded a strike by the throughput floor. Once slow committees were relieved at a checkpoint, the drippers were gone
+  before that, with no strike at all, and the test failed. It now accepts either reason. A new one, in which they never vouch, demands the floor.
 - The first `two-faced` liar lied only as the king of a layer of gates. A small run has no such kings, so it never lied,
   and the test failed for want of a strike. It now lies in any king's answer. The test is unchanged.
 - The port's own test waited for the flood's *first* call to be hung up on, which only the first fix does. It now waits

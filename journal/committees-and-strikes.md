@@ -114,6 +114,9 @@ often seated the same five again at the price of a set-up. Now the log *calls fo
 that are needed say that they hold the checkpoint. So there is no set-up to cache: if the same five go on, they never stopped.
 A stand-by that volunteers and does not come is believed half as much each time.
 
+The benchmark found one more fault, on a machine so busy that every committee lagged. In looking for a better one the log seated a known
+pauser again, two rounds after swapping it out. Pausing now outranks what lags suggest.
+
 **Distance.** The first committee was the first five to be ready, and one far machine made an epoch take 54 s for 41. Servers
 now time six calls to each other as a run begins, and one that three find far stands by. That has not been tried on unequal machines.
 The first version cast that vote in any round, and the test in which all seven lose power failed on it: a restarted server may do nothing

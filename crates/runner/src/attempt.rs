@@ -21,6 +21,10 @@ use crate::{
     worker::{Books, Start},
 };
 
+/// Members read of their seats at different moments, and then make hundreds of connections through ports
+/// that liars may be flooding. All have only just reported ready, so patience here is cheap.
+const CONNECT_TIMEOUTS: u32 = 4;
+
 /// What the three threads share.
 pub(crate) struct Office<'a> {
     pub cx: &'a Context,
@@ -53,7 +57,7 @@ pub(crate) fn serve(
         attempt: attempt.id,
         members: attempt.members(),
         channels: segments::tuning(&books.roster.job).connections(),
-        patience: active.timeout(),
+        patience: active.timeout() * CONNECT_TIMEOUTS,
         is_wanted: &|| computing(cx, active).is_some(),
     };
     let Links { pulse, control, lanes, sockets: _open } = match Links::connect(&cx.port, &plan, &office.meter)
@@ -101,14 +105,17 @@ impl Office<'_> {
     }
 
     fn watch(&self, mut pulse: Pulse) {
-        let mut last = Instant::now();
+        let (mut last, mut connecting) = (Instant::now(), self.attempt.members().without(self.cx.me));
         while let Some((now, _)) = computing(self.cx, self.active) {
-            self.watchdog.lock().timeout = now.timeout();
+            self.watchdog.lock().timeout =
+                now.timeout() * if connecting.is_empty() { 1 } else { CONNECT_TIMEOUTS };
             let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
             let kept_waiting = self.watchdog.lock().kept_waiting();
-            let verdict = pulse
-                .beat(tick, kept_waiting)
-                .and_then(|heard| self.watchdog.lock().tick(tick, &heard, &self.meter));
+            let verdict = pulse.beat(tick, kept_waiting).and_then(|signs| {
+                connecting =
+                    connecting.among(signs.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
+                self.watchdog.lock().tick(tick, &signs, &self.meter)
+            });
             match verdict.and(self.meter.verdict()) {
                 Ok(()) => thread::sleep(TICK),
                 Err(complaint) => complain(self.cx, self.active, self.meter.halt(complaint)),

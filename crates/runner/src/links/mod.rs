@@ -13,6 +13,7 @@ mod transport;
 mod wire;
 
 use std::{
+    io::ErrorKind,
     net::TcpStream,
     sync::Arc,
     thread,
@@ -34,10 +35,9 @@ use crate::{Complaint, Fault, Servers};
 
 /// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
 const DIALLERS: usize = 12;
-
-/// All connections together may take this many times as long as one. So a busy server that is getting
-/// on with them is not called unreachable, and a liar cannot draw them out for long.
-const PATIENCES: u32 = 3;
+/// A call that takes longer is made afresh, unless the attempt is over by then.
+const ONE_CALL: Duration = Duration::from_secs(5);
+const REDIAL: Duration = Duration::from_millis(50);
 
 /// What members say to each other outside the circuit.
 #[derive(Clone, Copy)]
@@ -74,7 +74,7 @@ pub(crate) struct Plan<'a> {
     pub members: Servers,
     /// For each of the circuit's channels, how many connections it has to each member.
     pub channels: Vec<usize>,
-    /// How long a member may take over one connection.
+    /// How long a member may take over its connections.
     pub patience: Duration,
     /// Whether the attempt still stands.
     pub is_wanted: &'a (dyn Fn() -> bool + Sync),
@@ -85,10 +85,10 @@ impl Links {
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
         let widths = [&[1, 1], &plan.channels[..]].concat();
         let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
-        let (count, latest) = (bundle_of.len(), Instant::now() + plan.patience * PATIENCES);
+        let (count, deadline) = (bundle_of.len(), Instant::now() + plan.patience);
         let link = |peer: ServerId, index| {
             let obtain = if port.me < peer { dial } else { claim };
-            let wire = obtain(port, plan, peer, index, latest.min(Instant::now() + plan.patience));
+            let wire = obtain(port, plan, peer, index, deadline);
             wire.map(|wire| (index, peer, wire)).ok_or(Fault::Unreachable.by(peer))
         };
         let wires = thread::scope(|scope| {
@@ -121,8 +121,20 @@ impl Links {
 }
 
 fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
-    let mut wire = port.dial(peer, deadline).ok()?;
-    wire.send(&Hello::Link { attempt: plan.attempt, index }, deadline).ok().map(|()| wire)
+    loop {
+        let due = deadline.min(Instant::now() + ONE_CALL);
+        let hello = Hello::Link { attempt: plan.attempt, index };
+        let error = match port.dial(peer, due).and_then(|mut wire| wire.send(&hello, due).map(|()| wire)) {
+            Ok(wire) => return Some(wire),
+            Err(error) => error,
+        };
+        // A flooded port also resets calls. Only a refusal means that nobody is there.
+        if error.kind() == ErrorKind::ConnectionRefused || Instant::now() >= deadline || !(plan.is_wanted)() {
+            tracing::warn!(%peer, %error, "cannot call a member");
+            return None;
+        }
+        thread::sleep(REDIAL);
+    }
 }
 
 fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {

@@ -32,6 +32,8 @@ const STRANGERS_AN_ADDRESS: usize = 256;
 const HEAD_START: Duration = Duration::from_secs(5);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
+/// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
+const BACKLOG: i32 = 4096;
 /// Threads that take calls. Two liars with a thread each must not outrun them.
 const DOORMEN: usize = 4;
 /// How long the first try to connect gets. Each further one gets a quarter more.
@@ -77,6 +79,7 @@ impl Port {
     pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
         let me = charter.server_with(&key.public());
         listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, BACKLOG)?;
         Ok(Self {
             me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
             listener,

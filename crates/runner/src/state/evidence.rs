@@ -20,6 +20,8 @@ pub(super) struct Evidence {
     failures: BTreeSet<Servers>,
     /// Those whom another member has found gone. A crash is likelier than a false report of one.
     missed: Servers,
+    /// Those whom three members saw pause again and again.
+    pausers: Servers,
     /// Committees that lagged. Each holds a slow server, unless all are slow.
     lags: BTreeSet<Servers>,
     /// The suspects of the latest failure, until the roll call has shown whether one of them is gone.
@@ -39,7 +41,8 @@ pub(super) struct Doubt {
     /// How many of the two could not have told all lies alone. One liar is likelier than two, and this
     /// makes the pairs that are left out disjoint until that is disproved.
     not_the_only_liar: usize,
-    /// The same for all setbacks, and for those that name nobody.
+    pausing_members: usize,
+    /// Like `not_the_only_liar` for all setbacks, and for those that name nobody.
     not_the_only_culprit: usize,
     not_the_only_one_unseen: usize,
     pub hints_unexplained: u64,
@@ -90,6 +93,10 @@ impl Evidence {
         }
     }
 
+    pub fn note_pausers(&mut self, pausers: Servers) {
+        self.pausers = self.pausers.and(pausers);
+    }
+
     pub fn note_lag(&mut self, committee: Servers) {
         self.lags.insert(committee);
     }
@@ -113,6 +120,7 @@ impl Evidence {
             failures_unexplained: self.failures.iter().filter(unexplained).count(),
             missed_members: committee.among(self.missed).len(),
             not_the_only_liar: not_in_all(&mut self.lies.iter()),
+            pausing_members: committee.among(self.pausers).len(),
             not_the_only_culprit: not_in_all(&mut setbacks()),
             not_the_only_one_unseen: not_in_all(&mut setbacks().filter(|set| set.len() == MEMBERS)),
             hints_unexplained: hints.map(|(_, &count)| u64::from(count)).sum(),

@@ -103,6 +103,9 @@ impl ActiveRun {
 
         let lags = attempt.stopwatch.lagging_at().is_some();
         self.committees.evidence.hint(stragglers.iter().map(|straggler| Servers::of([straggler])));
+        if attempt.was_paused() {
+            self.committees.evidence.note_pausers(stragglers);
+        }
         if lags {
             self.committees.evidence.note_lag(sitting);
             self.committees.evidence.hint(attempt.accusations().map(Servers::of));

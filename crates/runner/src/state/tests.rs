@@ -311,6 +311,22 @@ fn three_stragglers_do_not_keep_the_committee_changing() {
 }
 
 #[test]
+fn a_pauser_stays_out_while_other_committees_are_tried() {
+    let mut log = Log::new();
+    let first = log.roll_call(Servers::ALL).unwrap();
+    let mut vote = log.checkpoint(0, servers(&[1]));
+    if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
+        *saw_pauses = true;
+    }
+    log.cast(first, vote);
+    log.cast(Servers::ALL, Vote::Volunteer);
+    for _ in 0..6 {
+        assert!(!log.roll_call(Servers::ALL).unwrap().contains(ServerId::ALL[0]));
+        (0..2).for_each(|_| log.segment(40, 20, Servers::default(), Servers::ALL));
+    }
+}
+
+#[test]
 fn two_who_drip_unseen_cannot_hold_a_run() {
     for honest in Servers::committees() {
         for drip_s in [21, 25, 30, 35, 36, 60] {
