@@ -60,7 +60,8 @@ Twenty for two liars cannot be improved by ordering, so we made each failure che
 | **An eighth of the committee's time in office** | **20 × 10 s, and an eighth of the run** | about 5 more for each strike |
 
 **Timeouts** used to double for everybody at each refill, so a liar among only five servers could carry 640 s into the rest of the
-run. They now belong to the committee that ran out of time, and wear off when it keeps par.
+run. They now belong to the committee that ran out of time, and wear off when it keeps par. That change also stopped the wait
+before a refill from growing, which [was a mistake](protocol-review.md#the-third-review).
 
 A member that gives up keeps its sockets open until the log has its complaint. Otherwise the others would see it hang
 up and accuse it, and operators would read the echo instead of the cause.

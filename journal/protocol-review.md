@@ -216,3 +216,49 @@ scale from the mainland would not help, since one invoice ties the pair in. What
 word that somebody else sent, and now and then each takes the other's. That swaps two terms of a sum, and so changes nothing. We played the
 case 6,000 times: 277 were swaps and none of those aborted, and all 5,723 others did. So the test was wrong, and the protocol right. The second
 liar now never copies the first, here and in the gates' test. Every other copy can still happen, and the cases and assertions are the same.
+
+# The third review
+
+A third reader, who wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `900229b`. Left unread
+were the consensus library, the kernels, the simulator and the test tools. The new arithmetic was read, and not fuzzed.
+
+It found no way to a secret, and none to a wrong run. It found two faults, each first shown by a failing test. Both came from a change
+that was right where it was made, and took away something that other code had quietly relied on.
+
+**Liars could stall a run for ever.** Timeouts used to double at each refill. When they were given to committees instead, the roll call
+was left with a fixed 5 s. Take a liar, a dead server, and an honest one that needs 30 s longer than the others to get ready. The five quick ones
+hold the liar, so they fail, wait 5 s, refill and sit again. The slow one starts anew in each round and is never seated. The search
+of the worst case could not see this, as it assumes that honest servers answer in time.
+
+| Fix | Verdict |
+|---|---|
+| Double the wait at each refill, as before | With two servers dead every hiccup is a refill, and the eighth would cost five minutes. |
+| **Double it while refills bring no checkpoint** | A run always moves on. Liars who let one checkpoint through keep the wait short, but pay with progress. |
+
+**After an abandoned run, a firm could offer a cent twice.** The ledger lets a book stand one run longer. The firm's program still worked
+out the book's last run from its receipt, saw that it had that statement, and took its totals for complete. If the true last statement
+had been erased meanwhile, it sent the old amounts. With both firms doing so, 120 cents were set off against an invoice of 100. The page
+also called a book expired that was still in force. An account now lists the abandoned runs, and both use `Limits::expiry`.
+
+Two statements were corrected. A batch can now overshoot 2²⁴ by one sum of products, which takes a sixth shrink, and batches fill with
+products and not with gates: the bound is (2B + 15) / 2⁶⁴. And a request to abandon a run that has not begun is refused, but stays valid.
+
+## Attacks that failed
+
+All on paper, against the code.
+
+| Attack | Why it fails |
+|---|---|
+| Errors that cancel under the repeated weights | A weight repeats over the products of one gate. The error is in its one output, and no two outputs of a row share a weight. |
+| A gate left in a tray, or a parcel in flight, at an opening | `settle` empties every tray, and a batch takes the lane's whole transcript so far. `carry` returns only when all passes are in a ledger. |
+| A proxy or two that read their outsiders' parts | Each honest part has the pads of two other honest members, wherever it is sent. |
+| An outsider's coin share, sent before its trio has its answer | It first needs the hash of every member, and an honest one sends that only with the whole batch. |
+| False words of progress | They carry no data, and change no message. |
+| Wrong tags with the table right behind the probe | The table's claim then depends on the data, but is only opened in one sum with the tags' claim, which is uniform. |
+| A split vote on the tuning | Members compare conclusions, and the tuning is hashed into the keys. |
+| Learning from the catch-up's opened groups, or making it tie | Each group's size is public and its order shuffled. Within a group a party is one side of one book, ascending or spoilt. |
+| Mates that are no permutation, by way of the base-4 compaction | Positions of different accounts never meet, whatever the ends are. A malformed side has no link. |
+| A flow over its capacity, so that two firms' statements differ | The final check does not compare the two sides, so this matters. But the settlement starts from a clamped flow, an account's two rooms keep their sum, and bulk and tip add up to the capacity. |
+| Read a result, and then have it abandoned | The seed of the release pad that two liars lack is handed in only once the log has fixed the result, and from then on abandoning is void. |
+| Halt a server with a stamp | It believes only its own signature, and signs no stamp beyond its disk, except the first of a new record. |
+| `Far`, `Volunteer` and false timings | Two cannot make a server far or move a median. An offer that is not kept costs one change, and counts against that committee. |

@@ -108,7 +108,7 @@ The list was reordered. That failure had also made a first round of sabotage loo
 
 ## Doubts
 
-- Soundness is 2⁻⁵⁵ an attempt, and not 2⁻⁶⁴, because every merge is another chance for a false claim to turn true. A liar who tried
+- Soundness is about 2⁻⁵⁴ an attempt, and not 2⁻⁶⁴, because every merge is another chance for a false claim to turn true. A liar who tried
   in every one of 200 attempts a night would succeed once in about 10¹¹ years.
 - The order of comparisons and verdicts across lanes and exchanges is the subtlest part, and is argued, not proved.
 - A test without keys cannot tell a sound mask from one that two members could remove together. That needs the distinguisher.

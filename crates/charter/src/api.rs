@@ -193,6 +193,8 @@ pub struct Account {
     pub published: Option<RunId>,
     /// The published runs for which it has a statement that is still kept, oldest first.
     pub statements: Vec<RunId>,
+    /// All runs that the operators have given up, oldest first. They decide which run was a book's last.
+    pub abandoned: Vec<RunId>,
 }
 
 /// Why a server said no.

@@ -5,7 +5,7 @@ use std::{fs, io, path::Path};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PublicKey, SERVERS, Schedule, VERSION, WITNESSES, encoding::fixed_bytes};
+use crate::{Digest, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, encoding::fixed_bytes};
 
 fixed_bytes! {
     /// Names a cooperative: the hash of its terms, leaving out where the servers are to be found, so
@@ -81,6 +81,15 @@ pub struct Limits {
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
     /// can replace a key can read that firm's book.
     pub enrolment_signatures: u8,
+}
+
+impl Limits {
+    /// The first run for which a book that is not replaced no longer stands. The `abandoned` runs, oldest
+    /// first, use up none of its own.
+    pub fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
+        let make_up = |end: RunId, run| if (first_run..end).contains(run) { end.next() } else { end };
+        abandoned.iter().fold(RunId(first_run.0 + u64::from(self.book_expiry_runs)), make_up)
+    }
 }
 
 impl Default for Limits {

@@ -85,11 +85,12 @@ impl ActiveRun {
             None if self.round > 0 => GRACE_AFTER_A_SWAP,
             _ => GRACE,
         };
-        let has_waited = |timeouts| call.ready.len() >= MEMBERS && waited > self.timeout().mul_f64(timeouts);
-        let is_stuck = has_waited(1.0) && !self.has_untried_among(call.present());
+        let has_waited = |time| call.ready.len() >= MEMBERS && waited > time;
+        let is_stuck = has_waited(self.wait_before_refill()) && !self.has_untried_among(call.present());
+        let is_overdue = has_waited(self.timeout().mul_f64(grace));
         let votes = [
             (call.ready.get(&me) != Some(&nonce)).then_some(Vote::Ready { nonce }),
-            (has_waited(grace) && !call.proceed.contains(me)).then_some(Vote::Proceed),
+            (is_overdue && !call.proceed.contains(me)).then_some(Vote::Proceed),
             (is_stuck && !call.refill.contains(me)).then_some(Vote::Refill),
         ];
         votes.into_iter().flatten().collect()

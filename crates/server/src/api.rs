@@ -113,6 +113,7 @@ impl Api {
                 open_run: ledger.open_run(),
                 published: ledger.published(),
                 statements: kept.filter(|&run| firm.book_in(run).is_some()).collect(),
+                abandoned: ledger.abandoned().iter().copied().collect(),
             };
             (account, firm.books.last().map(|book| book.summary.key()))
         };

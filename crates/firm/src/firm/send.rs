@@ -82,11 +82,9 @@ impl Firm {
             account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
         let mut successor: Option<&Admission> = None;
         for Saved { admission, .. } in receipts.iter().rev() {
-            let expires = admission.run.0 + u64::from(limits.book_expiry_runs);
-            let last = RunId(successor.map_or(expires, |next| next.run.0.min(expires)) - 1);
-            if last < admission.run {
-                continue;
-            }
+            let expiry = limits.expiry(admission.run, &account.abandoned);
+            let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
+            let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
             if last.0 <= last_erased && !here.contains(&last) {
                 // The servers took that run's setoffs off the next book, whose statements so include them.
                 let next =

@@ -55,6 +55,7 @@ pub struct Model {
     members: HashMap<FirmTag, PublicKey>,
     books: HashMap<BookId, Stored>,
     closed: u64,
+    abandoned: Vec<RunId>,
     /// For each published run, each firm's statement.
     published: Vec<HashMap<FirmTag, StatementBundle>>,
     /// For each published run, the setoffs in the clear.
@@ -79,8 +80,9 @@ impl Cooperative {
             sockets.push(socket);
         }
         let charter = Charter::new(Terms { limits, ..Terms::new("Model", "EUR", operators) }).unwrap();
-        let (members, books, closed, published, setoffs) = Default::default();
-        let model = Model { conduct: [Conduct::Honest; SERVERS], members, books, closed, published, setoffs };
+        let (members, books, closed, abandoned, published, setoffs) = Default::default();
+        let conduct = [Conduct::Honest; SERVERS];
+        let model = Model { conduct, members, books, closed, abandoned, published, setoffs };
         let this =
             Arc::new(Self { charter, keys, scratch: tempfile::tempdir().unwrap(), model: model.into() });
         for (server, socket) in ServerId::ALL.into_iter().zip(sockets) {
@@ -113,6 +115,15 @@ impl Cooperative {
         self.model().closed += 1;
     }
 
+    /// Closes a run and gives it up. Nobody may ask for an account until a later one is published.
+    pub fn abandoned_night(&self) {
+        let model = &mut *self.model();
+        model.closed += 1;
+        model.abandoned.push(RunId(model.closed));
+        model.published.push(HashMap::new());
+        model.setoffs.push(HashMap::new());
+    }
+
     /// Closes and publishes a run. See [`Self::publish`].
     pub fn night(&self, at_most_cents: u64) -> u64 {
         self.close();
@@ -124,9 +135,8 @@ impl Cooperative {
     pub fn publish(&self, at_most_cents: u64) -> u64 {
         let model = &mut *self.model();
         let run = RunId(model.published.len() as u64 + 1);
-        let expiry = u64::from(self.charter.limits().book_expiry_runs);
         let books: Vec<&Stored> = (model.members.keys().filter_map(|&firm| model.newest(firm, run)))
-            .filter(|book| book.first_run.unwrap().0 + expiry > run.0)
+            .filter(|book| model.lasts_until(book, run.0, self.charter.limits()))
             .collect();
         let slots: Vec<Vec<(Key, u64)>> = books.iter().map(|book| model.open_slots(book)).collect();
         let open: HashMap<Key, u64> =
@@ -247,9 +257,7 @@ impl Cooperative {
         Ok(match asked.question {
             Question::Account(_) => {
                 let newest = model.newest(firm, RunId(u64::MAX));
-                let is_kept = |book: &&Stored| {
-                    book.first_run.unwrap().0 + u64::from(limits.book_expiry_runs) > oldest_kept
-                };
+                let is_kept = |book: &&Stored| model.lasts_until(book, oldest_kept, limits);
                 Response::Account(Box::new(Account {
                     generation: 0,
                     max_slots: u32::MAX,
@@ -261,6 +269,7 @@ impl Cooperative {
                         .filter(|&run| statement(run).is_some())
                         .map(RunId)
                         .collect(),
+                    abandoned: model.abandoned.clone(),
                 }))
             }
             Question::Book(_, id) => {
@@ -283,6 +292,12 @@ impl Model {
         books
             .filter(|book| book.first_run.is_some_and(|first| first <= run))
             .max_by_key(|book| book.header().sequence)
+    }
+
+    /// An abandoned run uses up none of a book's runs.
+    fn lasts_until(&self, book: &Stored, run: u64, limits: &Limits) -> bool {
+        let used = (book.first_run.unwrap().0..run).filter(|&run| !self.abandoned.contains(&RunId(run)));
+        used.count() < limits.book_expiry_runs as usize
     }
 
     /// A book's amounts, less the setoffs of the runs that it does not account for.

@@ -130,6 +130,22 @@ async fn a_firm_that_has_lost_track_must_say_what_is_open() {
     assert_eq!(cooperative.night(1000), 20);
 }
 
+/// The books stand for run 5 too, which the firms cannot tell from their receipts.
+#[tokio::test]
+async fn the_run_that_makes_up_for_an_abandoned_one_is_not_overlooked() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    cooperative.abandoned_night();
+    assert_eq!([20; 3].map(|cents| cooperative.night(cents)), [20; 3]);
+    for firm in &firms {
+        firm.fetch_statements().await.unwrap();
+    }
+    assert_eq!([20; 3].map(|cents| cooperative.night(cents)), [20, 0, 0]);
+    let sent = [firms[0].send(|_| {}).await, firms[1].send(|_| {}).await];
+    assert_eq!(cooperative.night(1000), 0, "only 20 of the 100 were open");
+    assert!(sent.iter().all(|sent| matches!(sent, Err(Error::StatementsLost { run: RunId(5), .. }))));
+}
+
 #[tokio::test]
 async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;

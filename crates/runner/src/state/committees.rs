@@ -9,12 +9,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Fault, Servers, Strike,
+    Fault, MAX_DOUBLINGS, Servers, Strike,
     evidence::{Doubt, Evidence},
     pace::Pace,
 };
-
-const MAX_DOUBLINGS: u32 = 7;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Committees {

@@ -31,7 +31,7 @@ pub enum Vote {
     Far(Servers),
     /// Five are ready and I have waited a moment for the others: seat the best committee on hand.
     Proceed,
-    /// All committees on hand have failed and I have waited a timeout for others: try them again.
+    /// All committees on hand have failed and I have waited long enough for others: try them again.
     Refill,
     /// My committee failed.
     Complain(Complaint),

@@ -32,6 +32,7 @@ pub use tenure::{Attempt, CallForRelief};
 
 /// Anything under the length of a pause that must be survived would livelock on roaming pauses.
 pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 7;
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub struct ActiveRun {
     committees: Committees,
     /// The best that any committee has kept up.
     best_pace: Option<Pace>,
+    /// How often the list of committees was refilled since the last checkpoint.
+    refills_in_vain: u32,
 }
 
 /// What a round has come to.
@@ -144,6 +147,7 @@ impl RunState {
             setbacks: Setbacks::default(),
             committees: Committees::new(),
             best_pace: None,
+            refills_in_vain: 0,
         });
     }
 
@@ -194,6 +198,12 @@ impl ActiveRun {
         }
     }
 
+    /// How long to wait for more servers before trying failed committees again. It grows while that leads
+    /// nowhere, or liars could for ever keep out an honest server that is slow to get ready.
+    pub(crate) fn wait_before_refill(&self) -> Duration {
+        FIRST_TIMEOUT * (1 << self.refills_in_vain.min(MAX_DOUBLINGS))
+    }
+
     /// The number of the checkpoint that is due next.
     pub fn next_checkpoint(&self) -> u32 {
         self.checkpoint.map_or(0, |last| last.number).saturating_add(1)
@@ -238,6 +248,7 @@ impl ActiveRun {
         if self.committees.untried() == 0 || refill && !self.has_untried_among(ready) {
             self.committees.refill();
             self.setbacks.refills = self.setbacks.refills.saturating_add(1);
+            self.refills_in_vain = self.refills_in_vain.saturating_add(1);
         }
         if let Some(committee) = self.committees.seat(ready, refill || call.proceed.len() >= WITNESSES) {
             let mut nonces = call.ready.clone();

@@ -83,7 +83,7 @@ impl ActiveRun {
             let (signatures, seeds) = Default::default();
             self.stage = Stage::Releasing(Release { outcome: outcome.clone(), signatures, seeds });
         } else if let Vote::Checkpoint { checkpoint, .. } = vote {
-            self.checkpoint = Some(*checkpoint);
+            (self.checkpoint, self.refills_in_vain) = (Some(*checkpoint), 0);
             self.review(*checkpoint);
             self.try_to_relieve();
         }

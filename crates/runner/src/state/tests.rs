@@ -402,6 +402,32 @@ fn doubled_timeouts_stay_with_their_committee_and_wear_off() {
     assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
 }
 
+/// The two liars, or the liar while the other is dead, spoil every committee that the quick servers can form.
+#[test]
+fn liars_cannot_keep_out_an_honest_server_that_is_slow_to_get_ready() {
+    let (slow, delay) = (ServerId::ALL[6], Duration::from_secs(30));
+    for (liars, dead) in [(servers(&[1, 2]), servers(&[])), (servers(&[1]), servers(&[2]))] {
+        let (mut log, quick) = (Log::new(), dead.others().without(slow));
+        loop {
+            assert!(log.active().round < 100, "the run goes nowhere");
+            for waited in (0..).map(Duration::from_secs) {
+                for me in (if waited < delay { quick } else { dead.others() }).iter() {
+                    let Stage::RollCall(call) = &log.active().stage else { break };
+                    let claimed = if liars.contains(me) { Duration::MAX } else { waited };
+                    for vote in log.active().roll_call_votes(call, me, [0; 32], claimed) {
+                        log.cast(Servers::of([me]), vote);
+                    }
+                }
+                if log.committee().is_some() {
+                    break;
+                }
+            }
+            let Some(liar) = log.committee().unwrap().among(liars).iter().next() else { break };
+            log.cast(Servers::of([liar]), Vote::Complain(Fault::CheckFailed.by_someone()));
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn one_liar_costs_three_failures_at_most_and_two_cost_twenty(

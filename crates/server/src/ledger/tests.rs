@@ -210,6 +210,8 @@ fn an_abandoned_run_is_missed_by_no_book_and_uses_up_none_of_its_runs() {
     desk.close();
     assert!(desk.abandon(5));
     assert_eq!(desk.ledger.books_in_open_run(), 1);
+    let book = desk.ledger.firms().values().find_map(|firm| firm.books.first()).unwrap();
+    assert_eq!(book.last_run.next(), desk.charter.limits().expiry(book.first_run, &[1, 3, 5].map(RunId)));
     assert_eq!(desk.save(0, 2, 2), Ok(Some(6)));
     desk.close();
     assert!(desk.abandon(6));

@@ -10,7 +10,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use gridlock_book::Side;
 use gridlock_charter::{Refusal, RunId, Saved};
-use gridlock_firm::Error;
+use gridlock_firm::{Error, Firm};
 use gridlock_ledgers::Money;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
@@ -56,15 +56,24 @@ pub async fn standing(State(app): Shared) -> Answer {
         }
     }
 
-    let book = |Saved { admission, receipts }| {
-        let expiry = RunId(admission.run.0 + u64::from(firm.charter().limits().book_expiry_runs));
-        json!({"run": admission.run, "receipts": receipts.len(), "has_expired": outlook.open_run >= Some(expiry)})
-    };
+    let mut book = None;
+    if let Some(Saved { admission, receipts }) = firm.receipts()?.pop() {
+        let has_expired = has_expired(firm, admission.run, outlook.open_run).await;
+        book = Some(json!({"run": admission.run, "receipts": receipts.len(), "has_expired": has_expired}));
+    }
     let mut standing = json!(outlook);
     standing["trouble"] = json!(trouble);
-    standing["book"] = json!(firm.receipts()?.pop().map(book));
+    standing["book"] = json!(book);
     standing["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
     Ok(Json(standing))
+}
+
+/// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.
+async fn has_expired(firm: &Firm, first_run: RunId, open_run: Option<RunId>) -> bool {
+    let is_past =
+        |abandoned: &[RunId]| open_run >= Some(firm.charter().limits().expiry(first_run, abandoned));
+    let impatient = firm.clone().with_patience(PATIENCE);
+    is_past(&[]) && impatient.account().await.is_ok_and(|account| is_past(&account.abandoned))
 }
 
 pub async fn statement(
