@@ -33,7 +33,7 @@ against what they get in one optimal result. That is not unique, so differences 
 | A tangle of six | **everything** | none | 4e-4 | 7e-3 | 2e-4 |
 
 We took 14. The rings were then cleared too, all but 1e-12 of the total (6e-9 in one later test). The tangle's bulk is lost, where before it was cleared two times in three: we prefer that
-its makers bear the cost. Sarafu, `wild` and the market with six giant invoices lost exactly what they did before.
+its makers bear the cost, though honest giants [lose their bulks with it](protocol-review.md#the-third-review). Sarafu, `wild` and the market with six giant invoices lost exactly what they did before.
 At 20,000 firms, on the later solver, pairs, triangles and a tangle of six cost the others at most 4e-5.
 
 **A second thought.** An honest economy with a large-scale part 10⁵ times above the rest used to clear, and would have been cut down to tips. So a size that more than 100 accounts reach

@@ -163,7 +163,7 @@ The threat model also claimed too much for erasure, and left out what a stranger
 
 ## Left open: two firms can spoil everybody's night
 
-The largest account sets the descent's first scale, which falls by 3 bits an epoch. Two firms that confirm 2⁴⁴ cents each way keep
+This has [since been narrowed](giants.md). The largest account sets the descent's first scale, which falls by 3 bits an epoch. Two firms that confirm 2⁴⁴ cents each way keep
 it too coarse to the end. This is the share of their own optimum that the *other* firms then clear, with seed 1 and 30 invoices a firm:
 
 | Economy | As it is | Falling 4 bits an epoch |
@@ -222,7 +222,7 @@ liar now never copies the first, here and in the gates' test. Every other copy c
 A third reader, who wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `900229b`. Left unread
 were the consensus library, the kernels, the simulator and the test tools. The new arithmetic was read, and not fuzzed.
 
-It found no way to a secret, and none to a wrong run. It found two faults, each first shown by a failing test. Both came from a change
+It found no way for servers to a secret, and none to a wrong run. It found one leak to firms, which is left open, and two faults, each first shown by a failing test. Both faults came from a change
 that was right where it was made, and took away something that other code had quietly relied on.
 
 **Liars could stall a run for ever.** Timeouts used to double at each refill. When they were given to committees instead, the roll call
@@ -239,6 +239,12 @@ of the worst case could not see this, as it assumes that honest servers answer i
 out the book's last run from its receipt, saw that it had that statement, and took its totals for complete. If the true last statement
 had been erased meanwhile, it sent the old amounts. With both firms doing so, 120 cents were set off against an invoice of 100. The page
 also called a book expired that was still in force. An account now lists the abandoned runs, and both use `Limits::expiry`.
+
+**Left open: the solver's scale can be read, and giants share one fate.** Three firms that trade only with each other book four invoices
+of the largest amount, whose bulks do not balance. What they get back is a tip, and a tip is set by everybody's typical account: 2²⁵ − 1 cents,
+or 2²⁹ − 1 when the others' amounts are sixteen times as large. The same three make the solver give up *all* bulks, so a market with one honest pair of giants
+cleared 0.8% of what it did without them. Any scale that all firms share shows in a result that is not exact, so we listed the leak in the threat
+model and pinned both in `clearing/tests/quality.rs`. Giving up bulks island by island would take another flood, and the colluders need only one invoice to join an island.
 
 Two statements were corrected. A batch can now overshoot 2²⁴ by one sum of products, which takes a sixth shrink, and batches fill with
 products and not with gates: the bound is (2B + 15) / 2⁶⁴. And a request to abandon a run that has not begun is refused, but stays valid.

@@ -117,6 +117,38 @@ fn a_tangle_of_giants_loses_only_its_own_bulk_and_is_reported() {
     assert!(audit.fell_back && others >= alone - alone / 1000, "{others} of {alone}");
 }
 
+/// The total of `others`, and the largest setoff of three colluders who trade with nobody else, and
+/// whose bulks do not balance.
+fn beside_a_lone_tangle(others: impl Iterator<Item = Row>) -> (u128, u64) {
+    let tangle = [(0, 1), (0, 2), (2, 1), (1, 0)].map(|(from, to)| Row::new(from, to, MAX_AMOUNT_CENTS));
+    let others = others.map(|row| Row::new(row.debtor + 3, row.creditor + 3, row.amount_cents));
+    let setoffs = clear(&Economy::numbered(tangle.into_iter().chain(others).collect()), Mode::Fixed).setoffs;
+    let (own, others) = setoffs.split_at(tangle.len());
+    (others.iter().copied().map(u128::from).sum(), own.iter().copied().max().unwrap())
+}
+
+/// A shortfall that `docs/clearing.md` admits.
+#[test]
+fn a_tangle_of_giants_takes_the_bulk_of_other_giants_with_it() {
+    let ring = [(0, 1), (1, 0)].map(|(from, to)| Row::new(from, to, MAX_AMOUNT_CENTS));
+    let rest = economy(Kind::Market, 40, 1);
+    let rows = [rest.rows(), &ring].concat();
+    let alone = clear(&Economy::numbered(rows.clone()), Mode::Fixed).audit.total_cents;
+    let (beside, _) = beside_a_lone_tangle(rows.into_iter());
+    assert!(beside < alone / 100, "{beside} of {alone}");
+}
+
+/// A leak that `docs/threat-model.md` admits.
+#[test]
+fn a_tangle_of_giants_tells_its_makers_the_size_of_the_typical_account() {
+    let rest = economy(Kind::Market, 40, 1);
+    let [small, large] = [8, 4].map(|shift| {
+        let scaled = |row: &Row| Row::new(row.debtor, row.creditor, (row.amount_cents >> shift).max(1));
+        beside_a_lone_tangle(rest.rows().iter().map(scaled)).1
+    });
+    assert_eq!([small, large], [(1 << 25) - 1, (1 << 29) - 1]);
+}
+
 #[test]
 fn a_second_economy_on_a_far_larger_scale_is_not_taken_for_giants() {
     let (small, large) = (economy(Kind::Market, 500, 1), economy(Kind::Market, 30, 2));
