@@ -87,7 +87,11 @@ heartbeat, now get four timeouts, and a call that hangs is made afresh. The pric
 
 That was not enough: the unchanged test failed again, this time with the caller giving up. We had not logged why. Any error but a timeout ended a
 call for good, and the listener's backlog was the default. Now only a refusal does, the reason is logged, and the backlog is 4,096. We changed both
-at once, so we do not know which mattered.
+at once.
+
+**The test has not passed since, and this is open.** The other 22 of the campaign passed. Two more tries ended before they could show whether the fix holds. In the first,
+an honest server's process vanished without a word seconds after it started, which left three faults and a stalled run. In the second, the test had not
+closed its run after four minutes, and the censors' victim had fallen back on a snapshot. We stopped both, and know the cause of neither.
 
 ## Mistakes in the tests
 

@@ -122,7 +122,7 @@ async fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Gives up if the first committee happens to leave the first culprit out.
+/// Gives up if the first committee happens to leave the first culprit or the victim out.
 async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Night>> {
     let dir = tempfile::tempdir()?;
     let settings = Settings { threads: Some(2), ..Settings::default() };
@@ -148,7 +148,8 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
         sleep(Duration::from_millis(20)).await;
         status = run_status(&client).await?;
     }
-    if status.segments_redone == 0 && !status.committee.contains(&CULPRITS[0]) {
+    let both_sit = [CULPRITS[0], VICTIM].iter().all(|server| status.committee.contains(server));
+    if status.segments_redone == 0 && !both_sit {
         return Ok(None);
     }
     let took = tokio::select! {
