@@ -2,6 +2,9 @@
 
 **Problem.** At 20 ms and 1 Gbit/s, the gates of a pass of the descent took 3.7 s, where their bytes need 1.9 s.
 
+**Outcome.** What follows made the descent's pass of that time about 14% faster far apart. The pass was redesigned in the same hour, and
+**on the new one we measured no gain** ([below](#the-result)).
+
 **How we looked.** `solver_bench` runs real steps of the solver at 400,000 firms on five machines. It starts from a mock-up of the
 state after the join, so a trial takes a minute and not an hour. A scratch build logged each layer of each lane, sampled the link
 every 25 ms, and could change its settings between steps. The machines were shared, and drifted by up to a factor of two within
@@ -51,9 +54,27 @@ The 11.0 includes warming up. A lead of 2 was no different from 3.
 ## Near or far
 
 We hoped that one threshold would do, since near links are both quicker and wider. Then the near machines had a bad hour, at 100 to 170 MB/s, and
-the far threshold's 14% more bytes cost what it saved: 30.8, 25.3 and 18.2 s against 26.0, 17.3 and 21.4 s before. So a committee votes on whether its
+the far threshold sent 14% more bytes for no gain: 30.8, 25.3 and 18.2 s against 26.0, 17.3 and 21.4 s before. So a committee votes on whether its
 round trips reach 8 ms, and otherwise skips the king only up to 4,096 words. Two liars cannot carry that vote, and it depends on no secret.
 
+
+## The result
+
+A step of the redesigned descent with its exchanges, with and without all of the above, in turn:
+
+| Seconds | With | Without |
+|---|---|---|
+| Far apart, at `0273dd2` (1,592 MB against 1,363) | 25.2, 25.5, 24.8 | 25.4, 23.6, 24.3 |
+| Far apart, at `8e8affa`, with one machine starved of CPU | 25.5, 31.4, 30.8 | 29.7, 29.4, 30.6 |
+| Two steps of the settlement in those trials | 14.0, 17.6, 19.6 | 17.6, 18.2, 16.9 |
+| One machine, 20,000 firms, the median of 15 (338 MB against 397) | 6.2 | 5.7 |
+
+On one machine the first trial always had the new code and a cold start. The means of the later ten are 6.5 and 6.4 s.
+The near threshold was not measured on separate near machines.
+
+We did not find out why the gain went. The new pass has a quarter fewer layers, and gates now run beside exchanges and are moved into narrow layers.
+So less time may be left to hide, while skipping the king costs 17% more bytes. The thresholds were tuned on the old pass, and should be tuned again.
+If none gains, the vote and the pacing should go. `b8d2d82` and `a7457fe` revert cleanly after the vote's commit.
 
 ## What did not help
 
@@ -74,6 +95,8 @@ one timeout between them. Now each has its own, and all together three. So a sta
 can draw a set-up out to 15 s and not 5. A server that stands still for a whole timeout is still struck, and those tests would still count that.
 
 ## What is left
+
+These too were seen on the old pass.
 
 - Far apart, the link is now busy for about four fifths of the gates' time. The rest is the narrow layers at the top of each firm's sums.
 - When we measured, the lanes waited for exchanges for two fifths of a pass, with the link idle for most of that.
