@@ -74,7 +74,7 @@ Not built: five rotated copies of each route, which would use all twenty links. 
 
 1. **The schedule.** The descent and the settlement are four fifths of a run.
 2. **Overlap.** A payable's sums do not depend on the exchange that feeds the receivable's, yet they wait for it, as `Backend` does
-   one thing at a time. Exchanges use the links at less than half their rate.
+   one thing at a time. Exchanges use the links at less than half their rate. ([Since done.](overlap.md))
 3. **The choice of committee.** It starts with the first five to be ready, and finds better ones only by swaps. Servers could
    measure their links before the cutoff.
 4. **The join's last step** takes as long as the whole sort: 29 billion gates to merge accounts, and five routes.

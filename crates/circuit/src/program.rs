@@ -12,7 +12,7 @@ use gridlock_kernels::select;
 use crate::bits::{Binary, State, Unary};
 use crate::fusion::fuse;
 use crate::post::Deposit;
-use crate::schedule::{Step, schedule};
+use crate::schedule::{Step, critical_path, schedule};
 use crate::{Abort, Bits, Column, Lane, Product, RouteId, Span, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
@@ -76,8 +76,8 @@ impl Program {
         }
         let gates = fuse(gates, &reads, &mut results);
 
-        let ((order, layers), reads) = (schedule(&gates), count_reads(&gates, &results));
-        let mut cost = Tally { layers: layers as u64, ..Tally::default() };
+        let (order, reads) = (schedule(&gates), count_reads(&gates, &results));
+        let mut cost = Tally { layers: critical_path(&gates, &order) as u64, ..Tally::default() };
         for gate in &gates {
             match gate {
                 Gate::Sum { pairs, len } => {

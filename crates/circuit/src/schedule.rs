@@ -1,13 +1,20 @@
 //! Decides in which layer each gate runs, and between which layers each parcel leaves.
 //!
 //! The order depends on the circuit alone, never on a clock, so it is the same in every lane of
-//! every member. It has the least depth possible. A lane that needs a parcel early just waits.
+//! every member. It takes the least time possible, counted in layers and with a guess for each
+//! parcel's journey. If the guess is short, the lanes just wait.
 
+use std::collections::BTreeMap;
+
+use crate::bits::Unary;
 use crate::program::Gate;
 use crate::tally::EXCHANGE_LAYERS;
 
 /// The links carry about this many bits of parcels, beside the gates, while a wide layer runs.
 const PARCEL_BITS_A_LAYER: usize = 5 << 20;
+/// A long parcel's journey takes the time of a further layer for about this many of its bits. Its hops
+/// count as two more columns.
+const JOURNEY_BITS_A_LAYER: usize = 4 << 20;
 /// A layer of up to this many gates takes little more than its round trip.
 const LAYER_GATES: usize = 7 << 20;
 
@@ -17,12 +24,11 @@ pub(crate) enum Step {
     Layer(Vec<usize>),
 }
 
-/// Also returns the length of the critical path, in layers.
-pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
+pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
     let earliest = earliest(gates);
     let depth = earliest.iter().copied().max().unwrap_or(0);
     let deadlines = latest(gates, |_| depth);
-    // A long parcel takes more than its layers, so no gate may put off its departure.
+    // A long parcel may take longer than we guess, so no gate may put off its departure.
     let is_parcel = |register: usize| matches!(gates[register], Gate::Parcel { .. });
     let limits = latest(gates, |register| if is_parcel(register) { earliest[register] } else { depth });
     let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
@@ -49,7 +55,7 @@ pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
             Gate::Parcel { rows, columns, .. } => {
                 stages[start].0.push(register);
                 queued_until_bit = (start * PARCEL_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
-                let expected = queued_until_bit / PARCEL_BITS_A_LAYER + EXCHANGE_LAYERS;
+                let expected = (queued_until_bit / PARCEL_BITS_A_LAYER + EXCHANGE_LAYERS).max(done[register]);
                 done[register] = expected.min(deadlines[register]);
             }
             _ => {}
@@ -58,13 +64,32 @@ pub(crate) fn schedule(gates: &[Gate]) -> (Vec<Step>, usize) {
     let steps = |(parcels, layer): (Vec<usize>, Vec<usize>)| {
         parcels.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
     };
-    (with_linear_gates(gates, stages.into_iter().flat_map(steps).collect()), depth)
+    with_linear_gates(gates, stages.into_iter().flat_map(steps).collect())
+}
+
+/// The round trips that a lane makes or waits for, one after the other.
+pub(crate) fn critical_path(gates: &[Gate], steps: &[Step]) -> usize {
+    let (mut now, mut arrivals) = (0, BTreeMap::new());
+    for step in steps {
+        match *step {
+            Step::Layer(_) => now += 1,
+            Step::Depart(parcel) => drop(arrivals.insert(parcel, now + EXCHANGE_LAYERS)),
+            Step::Linear(register) => {
+                if let Gate::Unary(Unary::Unpack(..), parcel) = gates[register] {
+                    now = now.max(arrivals[&parcel]);
+                }
+            }
+        }
+    }
+    now
 }
 
 fn layers(gate: &Gate) -> usize {
     match gate {
         Gate::Sum { .. } => 1,
-        Gate::Parcel { .. } => EXCHANGE_LAYERS,
+        Gate::Parcel { rows, columns, .. } => {
+            EXCHANGE_LAYERS + rows * (columns.len() + 2) / JOURNEY_BITS_A_LAYER
+        }
         _ => 0,
     }
 }

@@ -23,7 +23,7 @@ pub struct Tally {
     /// Bits made public.
     pub opened_bits: u64,
     /// Sequential round trips: one for a layer of gates, 3 for an exchange and 40 for an opening.
-    /// Where gates and exchanges run side by side, this counts the longest path through them.
+    /// Layers that run beside an exchange count in full, and it counts only for what they leave of its 3.
     pub layers: u64,
 }
 

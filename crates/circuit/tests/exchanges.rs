@@ -73,3 +73,19 @@ fn a_long_chain_of_gates_that_never_ran_can_be_dropped() {
     let x = secret(&Span::even(1, ROWS), 2, |row| row);
     drop(chain(&x.bit(0), &x.bit(1), 200_000));
 }
+
+/// Long parcels are narrower and are expected later, which must change no result.
+#[test]
+fn long_tables_arrive_right() -> Result<(), Abort> {
+    let (rows, mut backend) = (1 << 21, Clear::new(2));
+    let (mut machine, span) = (Machine::new(&mut backend)?, Span::even(2, rows));
+    let reversal = Int::public(&span, 0..=rows as i128 - 1, |row| (rows - 1 - row) as i64);
+    let route = machine.route(&reversal, &span)?;
+    let there = machine.send(&route, &reversal)?;
+    let back = machine.send(&route, &(&there + (&there << 1)))?;
+    let sum = back + (&there + &there) + there.plus(3);
+    let differ = Bits::differ(&sum.low_bits(24), &Int::constant(&span, 3 * rows as i128).low_bits(24));
+    let differs = machine.any(&differ)?;
+    assert_eq!(machine.open(&differs)?, [false; 2]);
+    Ok(())
+}
