@@ -67,7 +67,7 @@ A step of the redesigned descent with its exchanges, with and without all of the
 | Far apart, at `0273dd2` (1,592 MB against 1,363) | 25.2, 25.5, 24.8 | 25.4, 23.6, 24.3 |
 | Far apart, at `8e8affa`, with one machine starved of CPU | 25.5, 31.4, 30.8 | 29.7, 29.4, 30.6 |
 | Two steps of the settlement in those trials | 14.0, 17.6, 19.6 | 17.6, 18.2, 16.9 |
-| One machine, 20,000 firms, the median of 15 (338 MB against 397) | 6.2 | 5.7 |
+| One machine, 20,000 firms, the median of 15 (338 MB against 397) | 6.2 | 5.5 |
 
 On one machine the first trial always had the new code and a cold start. The means of the later ten are 6.5 and 6.4 s.
 The near threshold was not measured on separate near machines.
