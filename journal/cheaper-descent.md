@@ -84,6 +84,22 @@ control in another experiment.
 So the hard economies gain hundreds of millionths, and **the large ordinary ones lose up to one**, against the ten that we allow. No single change is behind that: on `regions`, the old precision gives 0.4 and the old early steps 0.5.
 **`circle` still has no margin.** Its latest balance is at round 172 of 230, and was 201.
 
+## A correction at full size
+
+The table above is for the pass as it first landed. Then the circuit lost 2.0 on `market` at 400,000 firms (seed 101), where the old one had lost 0.01. The simulator reproduced it, and
+the cause was the shorter early steps: we think that the very largest accounts did not get far enough. So above 8,192 firms the first epoch has its long steps back. That alone
+lost 1,440 on one `deep`, so the next three epochs have windows twice as wide. It costs 1% more gates. **Seed 101 of `market` has now been used for tuning.**
+
+| Economy | First form | Final |
+|---|---|---|
+| market at 400,000, seed 101, in the circuit | 2.0 | 0.27 |
+| regions; nightly at 400,000 | 1.1; 0.5 | 0.66; 0.64 |
+| deep, 16 instances | 5 / 304 | 6 / 279 |
+| circle, 32 instances: worst loss, latest balance | 998, round 172 | about 1,000, round 173 |
+| sarafu, in the circuit | 1.1 | 1.9 |
+
+The worst `circle` is on our limit, and so is its balance. On that `market` the phase now counts **25,977 ANDs an invoice and 20,005 layers**. We aimed at 25,000 and 18,000, and missed both.
+
 ## Wrong guesses
 
 - **We tuned on the hard economies alone, and went over the edge.** The first form used factors of 3/2, 5/4, 1 and 1 for the divisor's two leading fraction bits, and was as good as the last on every economy of 40,000 firms.

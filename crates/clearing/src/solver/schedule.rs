@@ -13,6 +13,10 @@ pub struct Epoch {
     pub step_bits: usize,
     /// By how much it is less than in the epoch before.
     pub step_bits_lost: usize,
+    /// A window reaches 2 to this power of the longest steps each way.
+    pub reach_bits: usize,
+    /// An account takes at least 2 to this power steps to cross its window, unless they are the shortest.
+    pub stride_bits: usize,
     /// The longest step is at least the largest account over 2 to this power.
     pub fall: i128,
     /// Passes are numbered across all epochs.
@@ -85,6 +89,9 @@ impl Schedule {
             height: 6 - 2 * j as i128,
             step_bits,
             step_bits_lost: STEP_BITS[j.saturating_sub(1)] - step_bits,
+            // The largest accounts of a large cooperative have far to go before the steps shrink.
+            reach_bits: if firms > 8192 && (1..4).contains(&j) { 3 } else { 2 },
+            stride_bits: if firms > 8192 && j == 0 { 1 } else { 2 },
             fall: 1 + 3 * j as i128,
             passes: j * passes..(j + 1) * passes,
             anchor: match (j + 1).checked_sub(first_to_lean) {

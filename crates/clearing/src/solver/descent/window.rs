@@ -13,9 +13,6 @@ use crate::layout::Sides;
 use crate::solver::schedule::Epoch;
 use crate::vault::Vault;
 
-/// A window is at least 2 to this power of its account's steps wide, unless they are the shortest.
-/// It reaches just under that many of the longest steps each way.
-const REACH_BITS: usize = 2;
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;
 
@@ -40,15 +37,16 @@ impl Window {
         epoch: &Epoch,
     ) -> Result<(), Abort> {
         let (Descent { capacity, flow, inflow, .. }, unit) = (descent, descent.unit(epoch));
-        let width = LEAST_STEP_BITS + epoch.step_bits + REACH_BITS + 1;
+        let width = LEAST_STEP_BITS + epoch.step_bits + epoch.reach_bits + 1;
         let (range, account_unit) = (0..=(1 << width) - 1, unit.fill(flow.span()));
         let position = flow.shifted_right(&account_unit, width - 1).within(range.clone());
         // This rounds the room above up, so that an account smaller than a unit can still take part.
         let top = (&position - (flow - capacity).shifted_right(&account_unit, width)).within(range);
 
-        // A flow at one of its bounds has half a window at most, and so never the longest step.
+        // A flow at one of its bounds has half a window at most, and in most epochs not the longest step.
         let size = top.plus(-1).positive_part().shallow_thermometer();
-        let thresholds = (LEAST_STEP_BITS + REACH_BITS + 2..width).step_by(2);
+        let thresholds =
+            (1..=epoch.step_bits / 2).map(|class| LEAST_STEP_BITS + 2 * class + epoch.stride_bits);
         let class = Int::unsigned(&thresholds.map(|bit| size.bit(bit)).collect::<Vec<_>>());
         let (class, sum) = (graph.share(machine, &class)?, net(graph, &graph.share(machine, &position)?));
         let base = inflow.shifted_right(&unit.fill(&graph.firms), width_of(&sum.range())) - &sum;
