@@ -68,6 +68,25 @@ fn many_exchanges_in_a_row_give_the_same_on_any_number_of_lanes() {
     }
 }
 
+/// A long table goes in more parcels, they queue for the links, and its gates overflow their layers.
+#[test]
+fn a_table_of_a_million_rows_arrives_whole() -> Result<(), Abort> {
+    let rows = (1 << 20) + 5;
+    let mut backend = Clear::new(2);
+    let (mut machine, span) = (Machine::new(&mut backend)?, Span::even(2, rows));
+    let [x, destination, sources] = [0, 1, rows - 1].map(|ahead| {
+        let numbers = Int::public(&span, 0..=rows as i128 - 1, |row| ((row + ahead) % rows) as i64);
+        let mut frozen = machine.freeze(numbers.bits()).unwrap();
+        Int::unsigned(&frozen.iter_mut().map(|bits| bits.thaw(&span)).collect::<Vec<_>>())
+    });
+    let route = machine.route(&destination, &span)?;
+    let odd = |numbers: &Int| numbers.when(&numbers.bit(0));
+    let sum = machine.send(&route, &(&x + &x))? + machine.send(&route, &odd(&x))?;
+    let differ = Bits::differ(sum.bits(), (&sources + &sources + odd(&sources)).bits());
+    assert!(!machine.open(&differ)?.contains(&true));
+    Ok(())
+}
+
 #[test]
 fn a_long_chain_of_gates_that_never_ran_can_be_dropped() {
     let x = secret(&Span::even(1, ROWS), 2, |row| row);

@@ -11,10 +11,8 @@ use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 use crate::books::{Place, Reader, places};
 use crate::layout::Layout;
 use crate::meeting::{Records, Twins};
+use crate::sizes::Sizes;
 use crate::{Job, Participant};
-
-/// A batch is full when it has half as many records as the join, and at least this many.
-const FEWEST_RECORDS: usize = 256;
 
 /// One batch.
 pub struct CatchUp {
@@ -26,9 +24,9 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(job: &Job, batch: usize, lanes: usize) -> Self {
+    pub fn new(job: &Job, sizes: Sizes, batch: usize, lanes: usize) -> Self {
         let mut turns = vec![0; job.firms.len()];
-        batches(job)[batch].iter().for_each(|&firm| turns[firm] = job.firms[firm].missed().len());
+        batches(job, sizes)[batch].iter().for_each(|&firm| turns[firm] = job.firms[firm].missed().len());
         let behind: Vec<Vec<Place>> =
             places(job).zip(&turns).filter(|(_, turns)| **turns > 0).map(|(places, _)| places).collect();
         let mut books = Vec::new();
@@ -82,14 +80,15 @@ impl CatchUp {
 }
 
 /// The firms of each batch. Those of like size go together, since the largest sets the sort's depth.
-pub fn batches(job: &Job) -> Vec<Vec<usize>> {
+pub fn batches(job: &Job, sizes: Sizes) -> Vec<Vec<usize>> {
     let records =
         |firm: &Participant| firm.missed().iter().map(|old| old.slots() + firm.shape.slots()).sum::<usize>();
     let mut behind: Vec<(usize, usize)> = job.firms.iter().map(records).zip(0..).collect();
     behind.retain(|&(records, _)| records > 0);
     behind.sort_unstable();
 
-    let (mut batches, mut room, size) = (Vec::<Vec<usize>>::new(), 0, FEWEST_RECORDS.max(job.slots() / 2));
+    let (mut batches, mut room, size) =
+        (Vec::<Vec<usize>>::new(), 0, sizes.batch_records.max(job.slots() / 2));
     for (records, firm) in behind {
         match batches.last_mut() {
             Some(batch) if room > 0 => batch.push(firm),

@@ -16,6 +16,7 @@ mod meeting;
 mod mock_up;
 mod result;
 mod run;
+mod sizes;
 mod slopes;
 mod solver;
 mod sort;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Selection, Span, width_of};
 use serde::{Deserialize, Serialize};
 
+use crate::sizes::Sizes;
 use crate::sort::Sort;
 use crate::vault::Vault;
 
@@ -98,13 +99,14 @@ impl Meeting {
         &mut self,
         machine: &mut Machine,
         vault: &mut Vault,
+        sizes: Sizes,
         span: &Span,
     ) -> Result<Option<Twins>, Abort> {
         // A row is its group, party, key, check, payload and position.
         let party = self.group_bits;
         let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
         let Some(order) = self.sort.sorted() else {
-            self.sort.advance(machine, &vault.rows(TABLE), party..party + SORT_BITS)?;
+            self.sort.advance(machine, sizes, &vault.rows(TABLE), party..party + SORT_BITS)?;
             return Ok(None);
         };
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));

@@ -10,6 +10,8 @@ use gridlock_circuit::{Abort, Int, Machine, Rows, Span};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::sizes::Sizes;
+
 /// A sort in progress. All of it is public.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sort {
@@ -58,10 +60,16 @@ impl Sort {
     }
 
     /// One level of comparisons. A row's key is in the `key` columns.
-    pub fn advance(&mut self, machine: &mut Machine, table: &Rows, key: Range<usize>) -> Result<(), Abort> {
+    pub fn advance(
+        &mut self,
+        machine: &mut Machine,
+        sizes: Sizes,
+        table: &Rows,
+        key: Range<usize>,
+    ) -> Result<(), Abort> {
         // When few rows are left, a level's round trips cost more than its gates: finish them off.
         let unsorted: usize = self.buckets.iter().map(|bucket| bucket.len as usize).sum();
-        let small = (self.order.len() / 2).max(1 << 14).div_ceil(unsorted).max(3);
+        let small = (self.order.len() / 2).max(sizes.finishing_pairs).div_ceil(unsorted).max(3);
 
         let (order, plan) = (&self.order, |bucket: &Bucket| bucket.plan(small));
         let pairs =
@@ -72,7 +80,7 @@ impl Sort {
         let pivots = table.pick_runs(&span, key.end, |i| pairs[i][1] as usize);
         let [rows, pivots] = [rows, pivots].map(|columns| Int::unsigned(&columns[key.clone()]));
         // The same goes for a narrow level: it is quicker to spend gates than layers.
-        let is_narrow = pairs.len() <= (self.order.len() / 8).max(1 << 16);
+        let is_narrow = pairs.len() <= (self.order.len() / 8).max(sizes.narrow_pairs);
         let below = if is_narrow { rows.shallow_is_below(&pivots) } else { rows.is_below(&pivots) };
         drop((rows, pivots, pairs));
         let below = machine.open(&below)?;

@@ -188,11 +188,11 @@ impl Step<'_, '_> {
     }
 
     fn settle(&mut self, graph: &Graph, phase: usize, part: usize) -> Result<Stage, Abort> {
-        let (mainland, phases) = (self.vault.get(MAINLAND, &graph.firms).bit(0), &self.schedule.phases);
+        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
         let mut settlement = Settlement::new(self.machine, self.vault, graph);
-        Ok(match settlement.advance(&phases[phase], Direction::of_phase(phase), part, &mainland)? {
+        Ok(match settlement.advance(self.schedule, phase, part, &mainland)? {
             Some(part) => Stage::Settle { phase, part },
-            None if phase + 1 < phases.len() => Stage::Settle { phase: phase + 1, part: 0 },
+            None if phase + 1 < self.schedule.phases.len() => Stage::Settle { phase: phase + 1, part: 0 },
             None => Stage::Fallback,
         })
     }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use common::*;
-use gridlock_book::{Book, Padding};
+use gridlock_book::{Book, Padding, read_book};
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Post, Product, Recipient, RouteId};
-use gridlock_clearing::{Job, Mode, Run, rehearse};
+use gridlock_clearing::{History, Job, Mode, Run, rehearse};
 use gridlock_testbed::generate::{Kind, Recipe};
 
 const FIRMS: usize = 24;
@@ -35,6 +35,16 @@ impl Recorder {
         let tap = || Tap { clear: Clear::with_seed(1, seed), calls: Arc::clone(&calls) };
         Self { lane: tap(), post: tap(), opened: Vec::new() }
     }
+
+    /// The calls since the last time, and what they opened.
+    fn take(&mut self) -> (Vec<Call>, Vec<Vec<u64>>) {
+        (std::mem::take(&mut *self.lane.calls.lock().unwrap()), std::mem::take(&mut self.opened))
+    }
+}
+
+/// Gates, and then one opening.
+fn is_level_of_a_sort(calls: &[Call]) -> bool {
+    calls.iter().map(|call| call.0).skip_while(|&call| call == "and").eq(["open"])
 }
 
 impl Tap {
@@ -118,15 +128,12 @@ fn economies_of_one_shape_make_the_same_calls() {
         while !run.is_done() {
             let phase = run.phase();
             run.step(&mut recorder).unwrap();
-            let calls = std::mem::take(&mut *recorder.lane.calls.lock().unwrap());
-            // A level of the sort is gates and then one opening. Nothing else may open anything.
-            match calls
-                .iter()
-                .position(|call| call.0 != "and")
-                .map(|first| (calls[first].0, calls.len() - first))
-            {
-                Some(("open", 1)) => assert_eq!(phase, "join"),
-                _ => steps.push(calls),
+            let (calls, _) = recorder.take();
+            // Nothing but the sort may open anything.
+            if is_level_of_a_sort(&calls) {
+                assert_eq!(phase, "join");
+            } else {
+                steps.push(calls);
             }
         }
         assert!(steps.iter().flatten().all(|call| call.0 != "open"));
@@ -137,6 +144,53 @@ fn economies_of_one_shape_make_the_same_calls() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
+/// Tonight's books, each of which has missed `runs_behind(firm)` runs. In those its firm had its book
+/// of `earlier`, and a third of each amount was set off.
+fn second_night(
+    (job, input): &(Job, Vec<u8>),
+    earlier: &(Job, Vec<u8>),
+    runs_behind: fn(usize) -> usize,
+) -> (Job, Vec<u8>) {
+    let (mut job, mut books, mut old_books, mut input) =
+        (job.clone(), &input[..], &earlier.1[..], Vec::new());
+    for (number, (firm, old)) in job.firms.iter_mut().zip(&earlier.0.firms).enumerate() {
+        let old_book = old_books.split_off(..old.shape.book_bytes()).unwrap();
+        let slots = read_book(old.shape, old_book).unwrap();
+        let lines = slots.iter().flat_map(|slot| [slot.amount_cents, slot.amount_cents / 3]);
+        let statement: Vec<u8> = lines.flat_map(u64::to_le_bytes).collect();
+        input.extend(books.split_off(..firm.shape.book_bytes()).unwrap());
+        input.extend([old_book, &statement].concat().repeat(runs_behind(number)));
+        firm.history = History::New { missed: vec![old.shape; runs_behind(number)] };
+    }
+    (job, input)
+}
+
+/// The catch-up opens which book each shuffled row is from. Under one shuffle that must be the very
+/// same bits, whether the old books hold the same invoices as the new, others, none, or nonsense.
+#[test]
+fn a_second_night_makes_the_same_calls_and_opens_the_same_book_numbers() {
+    let record = |(job, input): (Job, Vec<u8>)| {
+        let mut recorder = Recorder::new(0);
+        let (mut run, mut steps) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Vec::new());
+        while let phase @ ("carry forward" | "join") = run.phase() {
+            run.step(&mut recorder).unwrap();
+            let (calls, opened) = recorder.take();
+            if !is_level_of_a_sort(&calls) {
+                let has_shuffled = calls.iter().any(|call| call.0 == "shuffle");
+                assert!(opened.is_empty() || phase == "carry forward" && has_shuffled);
+                steps.push((calls, opened));
+            }
+        }
+        (job, steps)
+    };
+    let mut economies = economies();
+    economies.push((economies[0].0.clone(), vec![7; economies[0].1.len()]));
+    let night = |(new, old): (usize, usize)| second_night(&economies[new], &economies[old], |firm| firm % 3);
+    let records = [(0, 0), (3, 3), (2, 2), (1, 3), (3, 0), (0, 2), (4, 4), (3, 4)].map(night).map(record);
+    assert!(records[0].1.iter().filter(|(_, opened)| !opened.is_empty()).count() > 1, "too few batches");
+    assert!(records.iter().all(|record| *record == records[0]));
+}
+
 /// With equal keys a sort would show its ties. Here each of the 24 orders of four records must be
 /// as likely for padding, for twins, and for hostile books in which every slot is the same.
 #[test]
@@ -144,19 +198,41 @@ fn the_sorts_outcomes_are_those_of_a_random_order() {
     let [empty, twins] = [vec![], vec![(0, 1, 5), (1, 0, 5)]]
         .map(|invoices| first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed));
     let all_the_same = (empty.0.clone(), vec![7; empty.1.len()]);
-    for (job, input) in [empty, twins, all_the_same] {
-        let mut seen = BTreeMap::new();
-        for seed in 0..720 {
-            let mut recorder = Recorder::new(seed);
-            let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
-            while recorder.opened.is_empty() {
-                run.step(&mut recorder).unwrap();
-            }
-            *seen.entry(recorder.opened[0][0] & 0b11_1111).or_insert(0.0) += 1.0;
-        }
-        let chi_squared: f64 = seen.values().map(|count: &f64| (count - 30.0).powi(2) / 30.0).sum();
-        assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
+    [empty, twins, all_the_same].into_iter().for_each(assert_first_four_are_in_random_order);
+}
+
+/// The same for the first group of the catch-up: two slots of a new book, and two of an old one.
+#[test]
+fn the_catch_ups_outcomes_are_those_of_a_random_order() {
+    let padding = Padding { min_slots_a_side: 2, hide_partners: true };
+    let [empty, busy] = [vec![], vec![(0, 1, 5), (0, 1, 6)]].map(|invoices| {
+        let entries = agreed(2, &invoices);
+        let books: Vec<_> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
+        first_night(&books, Mode::Fixed)
+    });
+    let all_the_same = (empty.0.clone(), vec![7; empty.1.len()]);
+    for (new, old) in [(&empty, &empty), (&busy, &busy), (&all_the_same, &all_the_same)] {
+        assert_first_four_are_in_random_order(second_night(new, old, |firm| 1 - firm));
     }
+}
+
+/// The first level of a night's first sort begins with the six comparisons among four records.
+fn assert_first_four_are_in_random_order((job, input): (Job, Vec<u8>)) {
+    let mut seen = BTreeMap::new();
+    for seed in 0..720 {
+        let mut recorder = Recorder::new(seed);
+        let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+        let outcomes = loop {
+            run.step(&mut recorder).unwrap();
+            let (calls, opened) = recorder.take();
+            if is_level_of_a_sort(&calls) {
+                break opened[0][0] & 0b11_1111;
+            }
+        };
+        *seen.entry(outcomes).or_insert(0.0) += 1.0;
+    }
+    let chi_squared: f64 = seen.values().map(|count: &f64| (count - 30.0).powi(2) / 30.0).sum();
+    assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::sizes::Sizes;
+
 /// The most that a loss of one cent a cent adds to an arc's length.
 pub const MAX_WEIGHT: usize = 8;
 
@@ -47,8 +49,6 @@ pub struct Schedule {
     pub longest_chain: usize,
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
-    /// A step of the descent has about this many passes times accounts, which takes a few seconds.
-    pub step_work: usize,
     /// An even number of them.
     pub phases: Vec<Phase>,
     pub flood_passes: usize,
@@ -56,6 +56,7 @@ pub struct Schedule {
     /// The phases of each further block of [`crate::Mode::UntilOptimal`], and their rounds.
     pub block_phases: usize,
     pub block_rounds: usize,
+    pub sizes: Sizes,
 }
 
 /// Each epoch's `step_bits`. Its height starts at 6 and falls by 2.
@@ -109,12 +110,12 @@ impl Schedule {
             // Sparse trade has long dead ends, and a small run can afford to follow them.
             tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
-            step_work: 32_000_000,
             phases: phases.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),
             block_phases: 6,
             block_rounds: (firms / 2).clamp(4, 12),
+            sizes: Sizes::USUAL,
         }
     }
 }

@@ -31,7 +31,7 @@ impl Step<'_, '_> {
     }
 
     pub(super) fn catch_up(&mut self, batch: usize, meeting: Option<Meeting>) -> Result<Stage, Abort> {
-        let catch_up = CatchUp::new(self.job, batch, self.machine.lanes());
+        let catch_up = CatchUp::new(self.job, self.schedule.sizes, batch, self.machine.lanes());
         let Some(mut meeting) = meeting else {
             let records = catch_up.records(&self.vault.rows(INPUT));
             return Ok(Stage::CatchUp {
@@ -39,7 +39,8 @@ impl Step<'_, '_> {
                 meeting: Some(Meeting::convene(self.machine, self.vault, records)?),
             });
         };
-        let Some(twins) = meeting.advance(self.machine, self.vault, catch_up.span())? else {
+        let Some(twins) = meeting.advance(self.machine, self.vault, self.schedule.sizes, catch_up.span())?
+        else {
             return Ok(Stage::CatchUp { batch, meeting: Some(meeting) });
         };
         let open = self.open();
@@ -49,7 +50,7 @@ impl Step<'_, '_> {
     }
 
     fn after_batches(&self, done: usize) -> Stage {
-        if done < catch_up::batches(self.job).len() {
+        if done < catch_up::batches(self.job, self.schedule.sizes).len() {
             Stage::CatchUp { batch: done, meeting: None }
         } else {
             Stage::Convene
@@ -67,7 +68,9 @@ impl Step<'_, '_> {
     }
 
     pub(super) fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let Some(twins) = meeting.advance(self.machine, self.vault, self.layout.slots.inner())? else {
+        let Some(twins) =
+            meeting.advance(self.machine, self.vault, self.schedule.sizes, self.layout.slots.inner())?
+        else {
             return Ok(Stage::Join(meeting));
         };
         let account = Int::unsigned(&twins.payload).compress(&self.layout.on_side[Payable]);

@@ -59,9 +59,9 @@ impl Checkpoint {
     }
 }
 
-/// A night of three committees. The first reads and shuffles, the second sorts, joins and starts on
-/// the solver, and the third finishes and seals the result. Unless the night is `whole`, the rest of
-/// the solver is worked out in the clear and handed to the third as a checkpoint.
+/// A night of three committees. The first reads and shuffles, the second goes from the sort to the
+/// descent's first window, and the third distributes, checks and seals the result. Unless the night is
+/// `whole`, the rest of the solver is worked out in the clear and handed to the third as a checkpoint.
 pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole: bool) -> World {
     let ((job, input), mut world) = (economy(is_busy), World::new(keyring));
     let [first, mut second, third] = committees.map(|committee| {
@@ -80,13 +80,12 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
     });
     let begun = world.attempt(&second, |seat| {
         let mut run = shuffled.resume(seat, &job);
-        while run.phase() == "join" {
+        while !run.is_iterating() {
             run.step(seat.member).unwrap();
         }
-        run.step(seat.member).unwrap();
         Checkpoint::seal(seat, &run, "second")
     });
-    let last = if whole { begun } else { before_the_last_step(&mut world, &job, &input) };
+    let last = if whole { begun } else { after_the_solver(&mut world, &job, &input) };
     let statements = world.attempt(&third, |seat| {
         let mut run = last.resume(seat, &job);
         while !run.is_done() {
@@ -100,18 +99,13 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
     world
 }
 
-fn before_the_last_step(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
+fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
     let (mut run, mut clear) = (Run::start(job, Column::from_bytes(input)).unwrap(), Clear::new(1));
-    loop {
-        let parts: Vec<_> = run.parts().into_iter().map(|id| (run.part(&id), id)).collect();
-        let cursor = run.cursor();
+    while run.phase() != "distribution" {
         run.step(&mut clear).unwrap();
-        if run.is_done() {
-            let deposit =
-                |(part, id): (Column, PartId)| (id.clone(), world.deposit(&format!("{id:?}"), &part));
-            return Checkpoint { cursor, parts: parts.into_iter().map(deposit).collect() };
-        }
     }
+    let deposit = |id: PartId| (id.clone(), world.deposit(&format!("{id:?}"), &run.part(&id)));
+    Checkpoint { cursor: run.cursor(), parts: run.parts().into_iter().map(deposit).collect() }
 }
 
 /// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.

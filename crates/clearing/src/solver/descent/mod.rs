@@ -71,7 +71,8 @@ impl Descent {
         first: usize,
     ) -> Result<Option<usize>, Abort> {
         let epoch = schedule.epoch_of(first).expect("no step returns a pass beyond the last");
-        let steps = (epoch.passes.len() * graph.accounts(Payable).inner().len()).div_ceil(schedule.step_work);
+        let work = epoch.passes.len() * graph.accounts(Payable).inner().len();
+        let steps = work.div_ceil(schedule.sizes.step_work);
         let end = epoch.passes.end.min(first + epoch.passes.len().div_ceil(steps));
 
         let (mut window, mut prices) = (Window::load(vault, graph), Prices::load(vault, &graph.firms));

@@ -16,7 +16,7 @@ use gridlock_circuit::{Abort, Bits, Int, Machine};
 use self::flood::Flood;
 use self::push::Pusher;
 use super::descent::{Descent, FLOW_FRACTION, GAIN_FRACTION, gain};
-use super::schedule::{MAX_WEIGHT, Phase};
+use super::schedule::{MAX_WEIGHT, Phase, Schedule};
 use crate::graph::Graph;
 use crate::layout::Sides;
 use crate::slopes::{Direction, Slopes};
@@ -33,10 +33,6 @@ const ROOM_BITS: usize = 20;
 const EXCESS_BITS: usize = 27;
 /// The bits of an account's gain, in units of `1 / MAX_WEIGHT`, that any phase looks at.
 const GAIN_BITS: usize = 6;
-/// The most rounds in one part of a phase. At full scale a round takes about a second.
-const ROUNDS_A_PART: usize = 8;
-/// With more payable accounts than this, each part of a phase is a step of the run.
-const MANY_ACCOUNTS: usize = 1 << 20;
 
 /// What a step of the settlement works with. Rooms and excesses are in units of the *grain*.
 pub struct Settlement<'a, 'b> {
@@ -89,13 +85,15 @@ impl<'a, 'b> Settlement<'a, 'b> {
     /// The first part is the flood, and each other one is a few rounds.
     pub fn advance(
         &mut self,
-        phase: &Phase,
-        direction: Direction,
+        schedule: &Schedule,
+        phase: usize,
         part: usize,
         mainland: &Bits,
     ) -> Result<Option<usize>, Abort> {
-        let last = phase.rounds.div_ceil(ROUNDS_A_PART);
-        let until = if self.graph.accounts(Payable).inner().len() > MANY_ACCOUNTS { part } else { last };
+        let (direction, phase, sizes) = (Direction::of_phase(phase), &schedule.phases[phase], schedule.sizes);
+        let last = phase.rounds.div_ceil(sizes.rounds_a_part);
+        let until =
+            if self.graph.accounts(Payable).inner().len() > sizes.many_accounts { part } else { last };
         for part in part..=until {
             match part {
                 0 => self.flood(phase, direction, mainland)?,

@@ -1,0 +1,125 @@
+//! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
+
+use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+
+use super::*;
+use crate::sizes::Sizes;
+use crate::solver::schedule::Phase;
+use crate::{History, Participant};
+
+const FIRMS: u64 = 40;
+
+/// One batch, and whole epochs and phases.
+const FEWEST_STEPS: Sizes = Sizes { batch_records: usize::MAX, ..Sizes::USUAL };
+/// Several batches, wide levels of the sort, single passes and single rounds.
+const MOST_STEPS: Sizes = Sizes {
+    batch_records: 0,
+    finishing_pairs: 0,
+    narrow_pairs: 0,
+    step_work: 1,
+    rounds_a_part: 1,
+    many_accounts: 0,
+};
+
+/// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
+fn night() -> (Job, Vec<u8>) {
+    let (mut firms, mut input) = (Vec::new(), Vec::new());
+    for firm in 0..FIRMS {
+        let runs_behind = firm % 3;
+        let share = |debtor: u64, ahead: u64| (1 + (debtor * 37 + ahead * 101) % 89).pow(4);
+        let entry = |side, other: u64, debtor: u64, ahead: u64| Entry {
+            side,
+            counterparty: FirmTag(other),
+            reference: ReferenceTag(ahead),
+            amount_cents: (5 + runs_behind) * share(debtor, ahead),
+        };
+        let entries = [1, 3, 10].map(|ahead| {
+            let (creditor, debtor) = ((firm + ahead) % FIRMS, (firm + FIRMS - ahead) % FIRMS);
+            [entry(Side::Payable, creditor, firm, ahead), entry(Side::Receivable, debtor, debtor, ahead)]
+        });
+        let Book { shape, bytes, .. } = Book::lay_out(entries.as_flattened(), Padding::default()).unwrap();
+        let amounts =
+            gridlock_book::read_book(shape, &bytes).unwrap().into_iter().map(|slot| slot.amount_cents);
+        let lines = amounts.flat_map(|amount| [amount, amount / (5 + runs_behind)]);
+        let missed_run = [bytes.clone(), lines.flat_map(u64::to_le_bytes).collect()].concat();
+        input.extend([bytes, missed_run.repeat(runs_behind as usize)].concat());
+        let history = History::New { missed: vec![shape; runs_behind as usize] };
+        firms.push(Participant { tag: FirmTag(firm), shape, history });
+    }
+    (Job { firms, mode: Mode::Fixed, audited: true }, input)
+}
+
+/// What a run went through.
+#[derive(Default)]
+struct Trace {
+    stages: Vec<Stage>,
+    /// All secrets after the catch-up, the join, the descent, the settlement and the last step.
+    secrets: Vec<Vec<(String, Column)>>,
+}
+
+impl Trace {
+    /// Given `lanes`, it resumes from a checkpoint before every step, on each number of lanes in turn.
+    fn of(alter: fn(&mut Schedule), sizes: Sizes, lanes: &[usize]) -> Self {
+        let ((job, input), mut trace) = (night(), Self::default());
+        let (mut run, mut backend) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
+        let mut lanes = lanes.iter().cycle();
+        while !run.is_done() {
+            if let Some(&lanes) = lanes.next() {
+                let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
+                run = Run::resume(&job, &run.cursor(), parts).unwrap();
+                backend = Clear::with_seed(lanes, run.vault.step.into());
+            }
+            run.schedule.sizes = sizes;
+            alter(&mut run.schedule);
+            run.step(&mut backend).unwrap();
+            let stage = run.stage.clone().unwrap();
+            if let Stage::Convene | Stage::CutChains | Stage::Round | Stage::Fallback | Stage::Done(_) = stage
+            {
+                trace.secrets.push(run.parts().iter().map(|id| (id.name.clone(), run.part(id))).collect());
+            }
+            trace.stages.push(stage);
+        }
+        trace
+    }
+
+    /// The steps that began with a further batch, within an epoch, and within a phase.
+    fn boundaries(&self) -> [usize; 3] {
+        let schedule = Schedule::for_firms(FIRMS as usize);
+        let is_first = |pass: usize| schedule.epochs.iter().any(|epoch| epoch.passes.start == pass);
+        let count =
+            |is_one: &dyn Fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
+        [
+            count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., meeting: None })),
+            count(&|stage| matches!(stage, Stage::Descend { pass } if !is_first(*pass))),
+            count(&|stage| matches!(stage, Stage::Settle { part: 1.., .. })),
+        ]
+    }
+
+    /// Each lane has its own copy of a scalar, so only these are alike on any number of lanes.
+    fn vectors(&self) -> Vec<&(String, Column)> {
+        self.secrets.iter().flatten().filter(|(_, secret)| secret.len() >= FIRMS as usize).collect()
+    }
+}
+
+fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
+    let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
+    let [batches, passes, parts] = cut_up.boundaries();
+    assert!(whole.boundaries() == [0; 3] && batches >= 2 && passes >= 30 && parts >= 30);
+    assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
+    assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
+    assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());
+}
+
+#[test]
+fn no_secret_depends_on_where_the_steps_end() {
+    assert_no_secret_depends_on_the_steps(|_| {});
+}
+
+/// On its own schedule so small an economy has all but settled before the first long phase.
+#[test]
+fn nor_when_the_settlement_has_much_to_do() {
+    assert_no_secret_depends_on_the_steps(|schedule| {
+        schedule.epochs.truncate(2);
+        schedule.phases = vec![Phase { weight: 8, first_labels: 4, rounds: 8 }; 4];
+    });
+}
