@@ -62,11 +62,6 @@ impl BookHeader {
         if self.shape.is_valid() && fits && self.sequence > 0 { Ok(()) } else { Err(Invalid::Shape) }
     }
 
-    /// Whether this book may follow the firm's newest, whose sequence number is `newest` (0 if none).
-    pub fn follows(&self, newest: u64) -> bool {
-        self.sequence > newest && self.sequence - newest <= Self::MAX_SEQUENCE_STEP
-    }
-
     /// Whether `seed` is the one that `pair` lacks, by the commitments of this book's body.
     pub fn admits(&self, body: &BookBody, pair: Pair, seed: &Seed) -> bool {
         body.commitments.admits(&self.firm.0.to_le_bytes(), &self.salt.0, pair, seed)

@@ -35,7 +35,7 @@ pub use self::{
 };
 
 /// How many servers there are.
-pub const SERVERS: usize = 7;
+pub const SERVERS: usize = ServerId::COUNT;
 /// How many can be waited for. Any two such groups share an honest server.
 pub const QUORUM: usize = 5;
 /// So many servers include an honest one.

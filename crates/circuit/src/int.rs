@@ -147,9 +147,8 @@ impl Int {
         let cases: Vec<_> = cases.into_iter().collect();
         let (min, max) =
             cases.iter().fold((0, 0), |(min, max), (_, case)| (case.min.min(min), case.max.max(max)));
-        let zero = Bits::constant(cases[0].0.span(), false);
         Self::from_fn(min..=max, |i| {
-            cases.iter().fold(zero.clone(), |bit, (is, case)| bit ^ (*is & case.bit(i)))
+            Bits::parity_of(cases[0].0.span(), cases.iter().map(|(is, case)| *is & case.bit(i)))
         })
     }
 

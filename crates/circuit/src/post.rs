@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use rayon::prelude::*;
 
-use crate::machine::{grain, joined};
+use crate::frozen::{grain, joined};
 use crate::{Abort, Column, RouteId};
 
 /// The most columns in a parcel: a byte for each row.

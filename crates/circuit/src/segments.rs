@@ -133,16 +133,15 @@ impl Segments {
         values.moved(|bit| bit.parity(&self.starts))
     }
 
-    /// Keeps only the first set bit of each segment, and none in those to `skip`. Also returns
-    /// [`Segments::any`], which it has to work out anyway.
-    pub fn first(&self, skip: &Bits, bits: &Bits) -> (Bits, Bits) {
+    /// Keeps only the first set bit of each segment.
+    pub fn first(&self, bits: &Bits) -> Bits {
         // A token goes down each tree: to the left if a bit is set there, and otherwise to the right.
         let (any, lefts) = self.up(&bits.into(), or);
         let descend = |token: Bits, (level, left): (&Level, &Int)| {
             let right = token.compress(&level.paired) & !left.bit(0);
             (token ^ right.expand(&level.paired)).expand(&level.left) ^ right.expand(&level.right)
         };
-        (self.levels.iter().zip(&lefts).rfold(any.bit(0) & !skip, descend), any.bit(0))
+        self.levels.iter().zip(&lefts).rfold(any.bit(0), descend)
     }
 
     /// For each position, `start` combined with all the values before it in its segment.

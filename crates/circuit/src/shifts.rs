@@ -54,7 +54,7 @@ impl Int {
         Self::from_fn(0..=thermometer.len() as i128, |digit| {
             // Counting up, this digit flips at every multiple of its value.
             let flips = thermometer.iter().skip((1 << digit) - 1).step_by(1 << digit);
-            flips.fold(Bits::constant(thermometer[0].span(), false), |parity, flip| parity ^ flip)
+            Bits::parity_of(thermometer[0].span(), flips.cloned())
         })
     }
 

@@ -67,7 +67,7 @@ proptest! {
         assert_eq!(reveal(machine, &sums), groups.iter().map(|group| group.iter().sum()).collect::<Vec<i64>>());
         let wanted: Vec<i64> = groups.iter().flat_map(|group| before(group, group.iter().sum())).collect();
         assert_eq!(reveal(machine, &segments.prefix_sums(&sums, &x).0), wanted);
-        let first = segments.xor(&x.when(&segments.first(&Bits::constant(segments.outer(), false), &x.is_positive()).0));
+        let first = segments.xor(&x.when(&segments.first(&x.is_positive())));
         let wanted: Vec<i64> = groups.iter().map(|group| group.iter().copied().find(|&x| x > 0).unwrap_or(0)).collect();
         assert_eq!(reveal(machine, &first), wanted);
         let spread: Vec<i64> = groups.iter().zip(wanted).flat_map(|(group, x)| vec![x; group.len()]).collect();

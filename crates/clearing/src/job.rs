@@ -20,13 +20,17 @@ impl Job {
         self.firms.iter().map(|firm| firm.shape.slots()).sum()
     }
 
+    pub(crate) fn input_bytes(&self) -> usize {
+        self.firms.iter().map(Participant::input_bytes).sum()
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         self.firms.is_sorted_by(|a, b| a.tag < b.tag)
             && self
                 .firms
                 .iter()
                 .all(|firm| firm.shape.is_valid() && firm.missed().iter().all(Shape::is_valid))
-            && self.firms.iter().map(Participant::input_bytes).sum::<usize>() / 8 < u32::MAX as usize
+            && self.input_bytes() / 8 < u32::MAX as usize
     }
 }
 
@@ -73,6 +77,11 @@ pub enum History {
 }
 
 impl Participant {
+    /// A firm whose book is new, and has missed no run.
+    pub fn up_to_date(tag: FirmTag, shape: Shape) -> Self {
+        Self { tag, shape, history: History::New { missed: Vec::new() } }
+    }
+
     pub(crate) fn missed(&self) -> &[Shape] {
         match &self.history {
             History::New { missed } => missed,

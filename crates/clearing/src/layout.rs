@@ -6,6 +6,8 @@ use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
 
+use crate::Job;
+
 /// One thing for the payable side and one for the receivable side.
 #[derive(Clone, Default)]
 pub struct Sides<T>(pub [T; 2]);
@@ -49,6 +51,11 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// Each firm's present book.
+    pub fn of(job: &Job, lanes: usize) -> Self {
+        Self::new(job.firms.iter().map(|firm| firm.shape).collect(), lanes)
+    }
+
     pub fn new(shapes: Vec<Shape>, lanes: usize) -> Self {
         // Most of the work is done on accounts.
         let work =

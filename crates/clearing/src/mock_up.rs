@@ -24,7 +24,7 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run =
         Run::at(job, Some(Stage::CutChains), joined(&mut Machine::new(backend)?, job)?, Cost::default());
-    while !matches!(run.stage, Some(Stage::Descend { pass: 1.., .. })) {
+    while !matches!(run.stage, Some(Stage::Descend { pass: 1.. })) {
         run.step(backend)?;
     }
     if landmark == Landmark::Settlement {
@@ -38,7 +38,7 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
 
 /// What the join leaves, if each payable's mate is the receivable with the same number.
 fn joined(machine: &mut Machine, job: &Job) -> Result<Vault, Error> {
-    let layout = Layout::new(job.firms.iter().map(|firm| firm.shape).collect(), machine.lanes());
+    let layout = Layout::of(job, machine.lanes());
     let accounts = Sides::from_fn(|side| layout.accounts(side));
     let mates =
         Int::positions(&join::mate_span(machine.lanes(), Sides::from_fn(|side| accounts[side].inner())));

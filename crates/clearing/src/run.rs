@@ -64,9 +64,7 @@ pub enum Error {
 impl Run {
     /// Begins a run. `input` is each participant's input bytes, end to end.
     pub fn start(job: &Job, input: Column) -> Result<Self, Error> {
-        if !job.is_valid()
-            || input.len() != 8 * job.firms.iter().map(|firm| firm.input_bytes()).sum::<usize>()
-        {
+        if !job.is_valid() || input.len() != 8 * job.input_bytes() {
             return Err(Error::BadJob);
         }
         let mut vault = Vault::default();
@@ -96,9 +94,7 @@ impl Run {
     pub fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         let stage = self.stage.take().ok_or(Error::Failed)?;
         let (phase, machine) = (stage.phase(), &mut Machine::new(backend)?);
-        let layout = self.layout.get_or_insert_with(|| {
-            Layout::new(self.job.firms.iter().map(|firm| firm.shape).collect(), machine.lanes())
-        });
+        let layout = self.layout.get_or_insert_with(|| Layout::of(&self.job, machine.lanes()));
         self.vault.step += 1;
         let mut step =
             Step { machine, job: &self.job, schedule: &self.schedule, layout, vault: &mut self.vault };

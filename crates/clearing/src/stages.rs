@@ -1,34 +1,27 @@
 //! The whole computation, as a chain of short steps. Read this file first.
+//!
+//! The steps themselves are in [`joining`], [`solving`], [`proving`] and [`ending`], in that order.
 
 mod ending;
 pub mod joining;
+mod proving;
+mod solving;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use serde::{Deserialize, Serialize};
 
-use crate::exact::Exact;
+use crate::Job;
 use crate::graph::Graph;
 use crate::layout::Layout;
 use crate::meeting::Meeting;
-use crate::slopes::Direction;
-use crate::solver::descent::{self, Descent};
-use crate::solver::giants::{self, Split};
 use crate::solver::schedule::{Phase, Schedule};
-use crate::solver::settlement::Settlement;
-use crate::solver::tightening::{self, Census};
-use crate::solver::{chains, islands};
 use crate::vault::Vault;
-use crate::{Job, Mode};
 
 // The names of the secrets that outlive a step.
 pub const INPUT: &str = "input";
 pub const STATEMENTS: &str = "statements";
 pub const AUDIT: &str = "audit";
-const CUT: &str = "cut accounts";
-const TIGHT: &str = "tightened capacities";
-const BULK: &str = "bulk flows";
-const MAINLAND: &str = "mainland";
 /// The best balanced flow so far.
 const BEST: &str = "best flows";
 const FELL_BACK: &str = "fell back";
@@ -142,106 +135,6 @@ impl Step<'_, '_> {
             Stage::Finish(ending) => self.finish(graph, ending),
             _ => unreachable!("it needs no graph"),
         }
-    }
-
-    fn cut_chains(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let (is_cut, has_cut) = chains::cut(self.machine, graph, self.schedule.longest_chain)?;
-        self.vault.put(self.machine, &[(CUT, &Int::from(&is_cut)), (FELL_BACK, &Int::from(&has_cut))])?;
-        Ok(Stage::Tighten)
-    }
-
-    fn tighten(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let (capacity, is_over) = giants::limit(self.machine, graph)?;
-        let capacity = capacity.when(&!self.vault.take(CUT, capacity.span()).bit(0));
-        let capacity = tightening::tighten(self.machine, graph, &capacity, self.schedule.tightenings)?;
-        let fell_back = Int::from(&(self.fell_back() | is_over));
-        self.vault.put(self.machine, &[(TIGHT, &capacity), (FELL_BACK, &fell_back)])?;
-        Ok(Stage::Survey)
-    }
-
-    /// Finds the scales at which the descent starts.
-    fn survey(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let capacity = self.vault.take(TIGHT, graph.accounts(Payable).inner());
-        let Split { tips, bulk_flow, gave_up } = giants::split(self.machine, graph, &capacity)?;
-        let mainland =
-            islands::mainland(self.machine, self.job, graph, &tips, self.schedule.flood_passes / 2)?;
-        let on_mainland = tips.when(&graph.accounts(Payable).spread_bits(&mainland));
-        let typical = Int::reading(&Census::take(self.machine, &on_mainland)?.typical());
-        let (mainland, fell_back) = (Int::from(&mainland), Int::from(&(self.fell_back() | gave_up)));
-        self.vault
-            .put(self.machine, &[(BULK, &bulk_flow), (MAINLAND, &mainland), (FELL_BACK, &fell_back)])?;
-        Descent::start(self.machine, self.vault, graph, self.schedule, &tips, &typical)?;
-        Ok(Stage::Descend { pass: 0 })
-    }
-
-    fn descend(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
-        let next = Descent::advance(self.machine, self.vault, graph, self.schedule, pass)?;
-        Ok(next.map_or(Stage::Round, |pass| Stage::Descend { pass }))
-    }
-
-    fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let descent = Descent::load(self.machine, self.vault, graph);
-        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        Settlement::new(self.machine, self.vault, graph).start(&descent, &mainland)?;
-        Descent::retire(self.vault);
-        Ok(Stage::Settle { phase: 0, part: 0 })
-    }
-
-    fn settle(&mut self, graph: &Graph, phase: usize, part: usize) -> Result<Stage, Abort> {
-        let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
-        let mut settlement = Settlement::new(self.machine, self.vault, graph);
-        Ok(match settlement.advance(self.schedule, phase, part, &mainland)? {
-            Some(part) => Stage::Settle { phase, part },
-            None if phase + 1 < self.schedule.phases.len() => Stage::Settle { phase: phase + 1, part: 0 },
-            None => Stage::Fallback,
-        })
-    }
-
-    /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
-    fn fallback(&mut self, graph: &Graph) -> Result<Stage, Abort> {
-        let flow = Settlement::new(self.machine, self.vault, graph).finish();
-        let (best, fell_back) =
-            islands::keep_balanced(self.machine, self.job, graph, &flow, self.schedule.flood_passes)?;
-        let bulk = self.vault.take(BULK, flow.span());
-        let [best, flow] = [best, flow].map(|flow| (&flow + &bulk).within(flow.range()));
-        let fell_back = Int::from(&(fell_back | self.fell_back()));
-        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &fell_back)])?;
-        let price = self.vault.get(descent::PRICE, &graph.firms);
-        Exact::start(self.machine, flow, &price).store(self.machine, self.vault)?;
-        Ok(match self.job.mode {
-            Mode::Fixed => Stage::Distribute(Ending::default()),
-            Mode::UntilOptimal { .. } => Stage::Certify { blocks: 0 },
-        })
-    }
-
-    /// Opens one bit: is the best flow so far optimal?
-    fn certify(&mut self, graph: &Graph, blocks: u32) -> Result<Stage, Abort> {
-        let (mut exact, mut best) = (Exact::load(self.machine, self.vault, graph), self.best(graph));
-        let mut fell_back = self.fell_back();
-        if blocks > 0 {
-            fell_back = fell_back & !exact.end_block(self.machine, graph, &mut best)?;
-            exact.store(self.machine, self.vault)?;
-        }
-        let optimal = exact.certifies(self.machine, graph, &best, self.schedule.certificate_passes)?;
-        self.vault.put(self.machine, &[(BEST, &best), (FELL_BACK, &Int::from(&(fell_back & !&optimal)))])?;
-
-        let certified = self.machine.open(&optimal)?[0];
-        Ok(match self.job.mode {
-            Mode::UntilOptimal { max_blocks } if !certified && blocks < max_blocks => {
-                Stage::Refine { blocks, phase: 0 }
-            }
-            _ => Stage::Distribute(Ending { blocks, certified: Some(certified) }),
-        })
-    }
-
-    fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
-        let mut exact = Exact::load(self.machine, self.vault, graph);
-        exact.phase(self.machine, graph, Direction::of_phase(phase), self.schedule.block_rounds)?;
-        exact.store(self.machine, self.vault)?;
-        Ok(match phase + 1 {
-            phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
-            _ => Stage::Certify { blocks: blocks + 1 },
-        })
     }
 
     fn best(&mut self, graph: &Graph) -> Int {

@@ -149,8 +149,8 @@ impl Outcome {
         if self.fell_back == Some(true) {
             let advice = if self.certified.is_none() { " --until-optimal goes on for longer." } else { "" };
             eprintln!(
-                "warning: the solver ran out of rounds and fell back: it gave up some setoffs to balance \
-                 every firm. The result is valid, but may be well short of the optimum.{advice}"
+                "warning: the solver fell back: it ran out of rounds, or met a long chain or a giant account. \
+                 The result is valid, but may be well short of the optimum.{advice}"
             );
         }
     }

@@ -71,7 +71,7 @@ pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
     };
     let report = Report {
         outcome: Outcome::new(&economy, totals, circuit)?,
-        slots: job.firms.iter().map(|firm| firm.shape.slots()).sum(),
+        slots: job.slots(),
         rehearsal_seconds,
         phases: (cost.phases.iter())
             .map(|(name, cost)| Phase {

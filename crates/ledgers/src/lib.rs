@@ -21,6 +21,7 @@
 mod date;
 mod einvoice;
 mod finding;
+mod import;
 mod money;
 mod record;
 mod review;
@@ -31,8 +32,8 @@ mod table;
 
 pub use date::DateOrder;
 pub use finding::{Finding, Place, Problem, Severity};
+pub use import::{FileSummary, Firm, Import, Item, Total, import};
 pub use money::{DecimalMark, Money};
-pub use review::{FileSummary, Firm, Import, Item, Total, import};
 pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
 pub use statement::{Heading, Row, Statement, StatementError, Sums};

@@ -1,148 +1,14 @@
 //! Decides which records become invoices, by the same rules whatever file they came from.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
 
 use gridlock_book::{Invoice, MAX_AMOUNT_CENTS, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
-use serde::Serialize;
 
 use crate::money::denotes;
 use crate::record::{Kind, Parties, Party, Record};
 use crate::settings::key;
-use crate::{Finding, Money, Place, Preview, Problem, Settings, Severity, Source};
-
-/// Whose invoices are being read.
-#[derive(Clone, Copy)]
-pub struct Firm<'a> {
-    /// The id under which the firm is enrolled.
-    pub id: &'a str,
-    /// The cooperative's currency, as an ISO 4217 code.
-    pub currency: &'a str,
-}
-
-/// What a set of files holds.
-pub struct Import {
-    /// The invoices for the book, oldest first. No two have the same side, firm and number.
-    pub items: Vec<Item>,
-    /// Everything else, the most pressing first, and then by file and line.
-    pub findings: Vec<Finding>,
-    /// One for each source, in order.
-    pub files: Vec<FileSummary>,
-    /// The names that need a firm id, and how many documents wait for each.
-    pub unknown_contacts: BTreeMap<String, usize>,
-}
-
-/// An invoice for the book.
-#[derive(Clone)]
-pub struct Item {
-    /// The invoice.
-    pub invoice: Invoice,
-    /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
-    pub is_as_issued: bool,
-}
-
-/// How one file was understood.
-#[derive(Serialize)]
-pub struct FileSummary {
-    /// Its name.
-    pub name: String,
-    /// Its kind, in words.
-    pub format: &'static str,
-    /// How many of the book's invoices came from it.
-    pub invoices: usize,
-    /// The lines taken for titles, headings, totals or the further items of an invoice.
-    pub other_lines: Vec<usize>,
-    /// The top of the table, if it is one.
-    #[serde(skip)]
-    pub preview: Option<Preview>,
-}
-
-/// One side of a book in sum.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Total {
-    /// How many invoices.
-    pub count: usize,
-    /// What is open on them.
-    pub amount_cents: u64,
-}
-
-impl Import {
-    /// Sums the invoices on one side.
-    pub fn total(&self, side: Side) -> Total {
-        let on_side = self.items.iter().filter(|item| item.invoice.side == side);
-        on_side.fold(Total::default(), |total, item| Total {
-            count: total.count + 1,
-            amount_cents: total.amount_cents.saturating_add(item.invoice.amount_cents),
-        })
-    }
-
-    /// How many findings have this severity.
-    pub fn count(&self, severity: Severity) -> usize {
-        self.findings.iter().filter(|finding| finding.problem.severity() == severity).count()
-    }
-}
-
-/// Reads files of any known format into one list of invoices. It cannot fail: a file that makes no
-/// sense is a finding like any other.
-pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
-    let mut review = Review {
-        own_id: normalise_firm_id(firm.id),
-        currency: firm.currency,
-        contacts: settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref())).collect(),
-        candidates: Vec::new(),
-        amendments: HashMap::new(),
-        doubted_ids: HashSet::new(),
-        unknown_contacts: HashMap::new(),
-        findings: Vec::new(),
-    };
-    let mut files = Vec::new();
-    let mut first_einvoice = None;
-    for (file, source) in sources.iter().enumerate() {
-        let name: Arc<str> = source.name.as_str().into();
-        let at = |line| Place { file: name.clone(), line };
-        let reading = source.read(settings);
-        for (line, problem) in reading.problems {
-            review.report(at(line), problem);
-        }
-        for record in reading.records {
-            let place = at(record.line);
-            if matches!(record.parties, Parties::Document { .. }) {
-                first_einvoice.get_or_insert_with(|| place.clone());
-            }
-            if let Err(problem) = review.consider(record, file, &place) {
-                review.report(place, problem);
-            }
-        }
-        files.push(FileSummary {
-            name: source.name.clone(),
-            format: reading.format,
-            invoices: 0,
-            other_lines: reading.other_lines,
-            preview: reading.preview,
-        });
-    }
-    if let Some(place) = first_einvoice {
-        review.report(place, Problem::PaymentsUnknown);
-    }
-
-    let mut accepted = review.without_duplicates();
-    // Undated invoices go last.
-    accepted.sort_by(|a, b| a.age().cmp(&b.age()));
-    for candidate in &accepted {
-        files[candidate.file].invoices += 1;
-    }
-    review.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
-    Import {
-        items: accepted
-            .into_iter()
-            .map(|Candidate { invoice, is_as_issued, .. }| Item { invoice, is_as_issued })
-            .collect(),
-        findings: review.findings,
-        files,
-        unknown_contacts: review.unknown_contacts.into_values().collect(),
-    }
-}
+use crate::{FileSummary, Finding, Firm, Import, Item, Money, Place, Problem, Settings};
 
 /// What makes two records the same invoice: side, counterparty and number, all normalised.
 type Identity = (Side, String, String);
@@ -162,7 +28,7 @@ impl Candidate {
     }
 }
 
-struct Review<'a> {
+pub struct Review<'a> {
     own_id: String,
     currency: &'a str,
     contacts: HashMap<String, Option<&'a str>>,
@@ -175,14 +41,27 @@ struct Review<'a> {
     findings: Vec<Finding>,
 }
 
-impl Review<'_> {
-    fn report(&mut self, place: Place, problem: Problem) {
+impl<'a> Review<'a> {
+    pub fn new(firm: Firm<'a>, settings: &'a Settings) -> Self {
+        Self {
+            own_id: normalise_firm_id(firm.id),
+            currency: firm.currency,
+            contacts: settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref())).collect(),
+            candidates: Vec::new(),
+            amendments: HashMap::new(),
+            doubted_ids: HashSet::new(),
+            unknown_contacts: HashMap::new(),
+            findings: Vec::new(),
+        }
+    }
+
+    pub fn report(&mut self, place: Place, problem: Problem) {
         self.findings.push(Finding { place, problem });
     }
 
     /// Reasons that need nothing from the user come first, so that nobody is asked for the id of a
     /// contact whose invoices would be left out anyway.
-    fn consider(&mut self, record: Record, file: usize, place: &Place) -> Result<(), Problem> {
+    pub fn consider(&mut self, record: Record, file: usize, place: &Place) -> Result<(), Problem> {
         let Record { number, amount_cents, currency, .. } = record;
         let resolved = self.resolve(&record.parties);
         if let Ok((side, _, id)) = &resolved {
@@ -226,6 +105,26 @@ impl Review<'_> {
         let is_as_issued = matches!(record.parties, Parties::Document { .. });
         self.candidates.push(Candidate { identity, invoice, is_as_issued, file, place: place.clone() });
         Ok(())
+    }
+
+    /// Ends the review, and counts each file's invoices.
+    pub fn finish(mut self, mut files: Vec<FileSummary>) -> Import {
+        let mut accepted = self.without_duplicates();
+        // Undated invoices go last.
+        accepted.sort_by(|a, b| a.age().cmp(&b.age()));
+        for candidate in &accepted {
+            files[candidate.file].invoices += 1;
+        }
+        self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
+        Import {
+            items: accepted
+                .into_iter()
+                .map(|Candidate { invoice, is_as_issued, .. }| Item { invoice, is_as_issued })
+                .collect(),
+            findings: self.findings,
+            files,
+            unknown_contacts: self.unknown_contacts.into_values().collect(),
+        }
     }
 
     /// The firm's side, the other party, and its id.

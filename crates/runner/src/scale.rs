@@ -5,7 +5,7 @@ use std::{io, net::TcpListener, sync::Arc, time::Instant};
 
 use gridlock_book::{Book, FirmTag, Padding};
 use gridlock_charter::{BookId, Digest, RunId, ServerId};
-use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_clearing::{Job, Mode, Participant};
 use gridlock_sharing::{HeldSeeds, Seeds};
 use rayon::prelude::*;
 
@@ -49,7 +49,7 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 fn input_masks_and_statements() {
     let Book { shape, bytes, .. } =
         Book::lay_out(&[], Padding { min_slots_a_side: 32, ..Padding::default() }).unwrap();
-    let firm = |tag| Participant { tag: FirmTag(tag), shape, history: History::New { missed: Vec::new() } };
+    let firm = |tag| Participant::up_to_date(FirmTag(tag), shape);
     let roster = Roster {
         job: Job { firms: (0..FIRMS).map(firm).collect(), mode: Mode::Fixed, audited: false },
         sources: vec![Sources { book: BookId([0; 32]), earlier: Vec::new() }; FIRMS as usize],

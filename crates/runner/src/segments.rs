@@ -58,7 +58,7 @@ pub(crate) fn compute(
     let transport = Arc::new(lanes);
     #[cfg(feature = "testing")]
     let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
-    let member = Member::new(cx.me, seating(attempt.members()), &attempt.id.0, tuning, transport)
+    let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut computer = Computer { office, control, member, sealed, sealings: 0 };
     let mut run = match start {
@@ -185,7 +185,7 @@ impl Computer<'_> {
     }
 }
 
-pub(crate) fn seating(members: Servers) -> Committee {
+pub(crate) fn committee_of(members: Servers) -> Committee {
     let is_outside = |pair: &gridlock_sharing::Pair| members.iter().all(|member| !pair.contains(member));
     Committee::without(gridlock_sharing::Pair::all().find(is_outside).expect("five members leave two out"))
 }

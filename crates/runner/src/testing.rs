@@ -20,7 +20,7 @@ use crate::{
     Runner, Servers,
     context::Context,
     links::{Links, Meter, Plan, Port, Wanted, Wire},
-    segments::seating,
+    segments::committee_of,
     tap::{self, Sight},
 };
 
@@ -127,7 +127,7 @@ pub fn with_member<T>(
 ) -> io::Result<T> {
     let (port, meter) = (Port::new(charter, &key(me), listener)?, Arc::new(Meter::default()));
     let links = connect(&port, members, tuning.connections(), &meter)?;
-    let member = Member::new(me, seating(members), &[0; 32], tuning, Arc::new(links.lanes));
+    let member = Member::new(me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
     Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
 }
 

@@ -6,7 +6,7 @@ use gridlock_book::{
     Book, BookError, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id,
     normalise_number, read_statement,
 };
-use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_clearing::{Job, Mode, Participant};
 use rayon::prelude::*;
 
 use crate::Economy;
@@ -107,8 +107,7 @@ impl<'a> Books<'a> {
         for batch in self.in_tag_order().chunks(1 << 13) {
             let books: Vec<_> = batch.par_iter().map(|&firm| self.book(firm)).collect::<Result<_, _>>()?;
             for (&firm, book) in batch.iter().zip(books) {
-                let history = History::New { missed: Vec::new() };
-                firms.push(Participant { tag: self.tags[firm], shape: book.shape, history });
+                firms.push(Participant::up_to_date(self.tags[firm], book.shape));
                 input.extend_from_slice(&book.bytes);
             }
         }

@@ -8,7 +8,7 @@
 //! Flows stay within their capacities whatever the prices do. Only balance takes time.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Segments};
+use gridlock_circuit::{Abort, Int, Machine, Segments};
 
 use crate::graph::Graph;
 use crate::layout::{Sides, opposite};
@@ -138,7 +138,7 @@ impl<'a> Pusher<'a> {
     /// blocks take their fill in order.
     fn push(&mut self, machine: &mut Machine, side: Side) -> Result<(), Abort> {
         let ((blocks, firm_blocks), other) = (&self.blocks[side], opposite(side));
-        let chosen = blocks.first(&Bits::constant(blocks.outer(), false), &self.slopes.downhill(side)).0;
+        let chosen = blocks.first(&self.slopes.downhill(side));
         let offer = blocks.xor(&self.room[side].when(&chosen));
 
         let (surfeit, offered) = firm_blocks.prefix_sums(&-&self.excess, &offer);

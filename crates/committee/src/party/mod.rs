@@ -6,68 +6,20 @@
 
 mod rota;
 mod sum;
+mod wire;
 
 use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Label, Prg};
 
 pub(crate) use self::rota::Rota;
 pub(crate) use self::sum::Audience;
-use crate::fault::Alarm;
+pub(crate) use self::wire::Wire;
 use crate::keys::Keys;
 use crate::seating::{Seat, Seating, Trio, add_plane, add_weighted, planes, planes_mut};
-use crate::{Channel, Committee, Fault, MAX_MESSAGE_BYTES, PLANES, Step, Tag, Tuning};
+use crate::{Committee, Fault, PLANES, Step, Tuning};
 
-const MESSAGE_WORDS: usize = MAX_MESSAGE_BYTES / 8;
 /// Keystreams are applied this much at a time, which stays in the L1 cache.
 const STRIDE_WORDS: usize = 512;
-
-/// A channel that speaks in seats and words, and raises the alarm when it fails.
-pub(crate) struct Wire {
-    channel: Box<dyn Channel>,
-    seating: Seating,
-    alarm: Alarm,
-}
-
-impl Wire {
-    pub fn new(channel: Box<dyn Channel>, seating: Seating, alarm: Alarm) -> Self {
-        Self { channel, seating, alarm }
-    }
-
-    pub fn seating(&self) -> &Seating {
-        &self.seating
-    }
-
-    /// Sends `words`, in as many messages as it takes.
-    pub fn send(&mut self, to: Seat, tag: impl Into<Tag>, words: &[u64]) -> Result<(), Fault> {
-        let (peer, tag) = (self.seating.server(to), tag.into());
-        for message in words.chunks(MESSAGE_WORDS) {
-            self.alarm.check()?;
-            let sent = self.channel.send(peer, tag, bytemuck::cast_slice(message));
-            sent.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;
-        }
-        Ok(())
-    }
-
-    /// Receives what one call of [`Wire::send`] sent.
-    pub fn recv(&mut self, from: Seat, tag: impl Into<Tag>, words: &mut [u64]) -> Result<(), Fault> {
-        let (peer, tag) = (self.seating.server(from), tag.into());
-        for message in words.chunks_mut(MESSAGE_WORDS) {
-            let received = self.channel.recv(peer, tag, bytemuck::cast_slice_mut(message));
-            received.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;
-        }
-        Ok(())
-    }
-
-    /// Fails if any thread of this member has.
-    pub fn check(&self) -> Result<(), Fault> {
-        self.alarm.check()
-    }
-
-    /// Ends the attempt on every thread of this member. Every fault must pass through here.
-    pub fn fail(&self, fault: Fault) -> Fault {
-        self.alarm.raise(fault)
-    }
-}
 
 pub(crate) struct Party {
     pub wire: Wire,

@@ -2,7 +2,7 @@
 
 use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTag, Side};
 use gridlock_circuit::{Abort, Backend, Clear, Column};
-use gridlock_clearing::{History, Job, Mode, PartId, Participant, Run, rehearse};
+use gridlock_clearing::{Job, Mode, PartId, Participant, Run, rehearse};
 use gridlock_committee::Committee;
 use gridlock_committee::testing::Harness;
 use gridlock_sharing::Prg;
@@ -28,11 +28,7 @@ fn economy(is_busy: bool) -> (Job, Vec<u8>) {
     }
     let padding = Padding { min_slots_a_side: SLOTS_A_SIDE as u32, hide_partners: true };
     let books: Vec<Book> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
-    let firm = |(firm, book): (u64, &Book)| Participant {
-        tag: tag(firm),
-        shape: book.shape,
-        history: History::New { missed: Vec::new() },
-    };
+    let firm = |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm), book.shape);
     let job = Job { firms: (0..).zip(&books).map(firm).collect(), mode: Mode::Fixed, audited: true };
     assert_eq!(job.slots(), SLOTS);
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())

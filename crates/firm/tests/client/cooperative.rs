@@ -235,7 +235,8 @@ impl Cooperative {
         let seeds = deposit.seeds.clone();
         let stored =
             model.books.entry(header.id()).or_insert(Stored { deposit, seeds: Vec::new(), first_run: None });
-        if stored.first_run.is_none() && !header.follows(newest) {
+        let follows = (newest + 1..=newest + BookHeader::MAX_SEQUENCE_STEP).contains(&header.sequence);
+        if stored.first_run.is_none() && !follows {
             return Err(Refusal::Superseded { newest });
         }
         stored.seeds.retain(|held| held.server() != me);

@@ -164,7 +164,11 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",
         money(total_cents),
         money(upper_bound_cents),
-        if fell_back { "ran out of rounds, and fell back" } else { "did not fall back" },
+        if fell_back {
+            "fell back: it ran out of rounds, or met a long chain or a giant account"
+        } else {
+            "did not fall back"
+        },
     );
     // JSON numbers stop at 2^64, which is 16 million invoices of the largest amount.
     let number = |cents: u128| u64::try_from(cents).map_or_else(|_| json!(cents.to_string()), Value::from);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlock_book::{Book as Layout, FirmTag, Padding, read_statement};
 use gridlock_charter::ScheduleMode;
-use gridlock_clearing::{History, Job, Mode, Participant, rehearse};
+use gridlock_clearing::{Job, Mode, Participant, rehearse};
 use gridlock_testbed::{Row, optimum};
 
 use super::{Facts, Promise, Verdict};
@@ -145,8 +145,7 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
             let entry = |(item, (open, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, open);
             let layout =
                 Layout::lay_out(&items(facts, statement).map(entry).collect::<Vec<_>>(), Padding::default())?;
-            let history = History::New { missed: Vec::new() };
-            firms.push(Participant { tag: FirmTag::of(&ids[statement.firm]), shape: layout.shape, history });
+            firms.push(Participant::up_to_date(FirmTag::of(&ids[statement.firm]), layout.shape));
             layouts.push(layout);
         }
         let mode = if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UNTIL_OPTIMAL };

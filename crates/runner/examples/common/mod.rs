@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
-use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_clearing::{Job, Mode, Participant};
 use gridlock_committee::{Member, Tuning};
 use gridlock_runner::{MEMBERS, testing};
 use gridlock_sharing::ServerId;
@@ -108,7 +108,7 @@ pub fn job(firms: u64) -> Job {
         let entries: Vec<_> =
             (0..invoices).flat_map(|number| Side::BOTH.map(|side| entry(side, number))).collect();
         let book = Book::lay_out(&entries, Padding::default()).expect("a valid book");
-        Participant { tag: FirmTag(tag), shape: book.shape, history: History::New { missed: Vec::new() } }
+        Participant::up_to_date(FirmTag(tag), book.shape)
     };
     Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false }
 }

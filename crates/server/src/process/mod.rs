@@ -1,19 +1,18 @@
 //! A server as an operator runs it: a [`Node`] on real sockets and disks, with a runner beside it.
 
 mod dir;
+mod error;
 pub(crate) mod links;
 mod monitor;
 mod settings;
 mod worker;
 
 use std::convert::Infallible;
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::{Runner as _, Supervisor};
-use gridlock_charter::{Charter, CharterError, SecretKey, ServerId};
+use gridlock_charter::{Charter, SecretKey, ServerId};
 use gridlock_net::ListenerLimits;
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -21,9 +20,9 @@ use tokio::net::TcpListener;
 
 use self::dir::Data;
 pub use self::dir::ServerDir;
+pub use self::error::ServerError;
 pub use self::settings::Settings;
 use crate::api::Api;
-use crate::halt::Halted;
 use crate::node::{Node, OpenError, Parts};
 use crate::platform::Platform;
 use crate::store::{FjallStore, StoreError};
@@ -32,64 +31,6 @@ const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
 const LOG_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 8;
-
-/// Why a server could not be set up, or has stopped.
-#[derive(Debug, thiserror::Error)]
-pub enum ServerError {
-    /// `init` would overwrite a key.
-    #[error("{} already holds a server; if its data is lost, use `gridlock server recover`", .0.display())]
-    AlreadyFounded(PathBuf),
-    /// The directory is in use.
-    #[error("a server is already running in {}; stop it first", .0.display())]
-    AlreadyRunning(PathBuf),
-    /// The key cannot be read.
-    #[error("cannot read the key {}; restore it, or found a new server with `gridlock server init`", path.display())]
-    Key {
-        /// Its file.
-        path: PathBuf,
-        /// Why not.
-        source: io::Error,
-    },
-    /// The charter cannot be read.
-    #[error("cannot use {}; put the cooperative's charter there", path.display())]
-    Charter {
-        /// Its file.
-        path: PathBuf,
-        /// Why not.
-        source: Box<CharterError>,
-    },
-    /// The charter is another cooperative's.
-    #[error("{} does not list this server's key", .0.display())]
-    NotInCharter(PathBuf),
-    /// There is no data directory.
-    #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
-    NoData(PathBuf),
-    /// A file cannot be read or written.
-    #[error("cannot use {}", path.display())]
-    File {
-        /// Which.
-        path: PathBuf,
-        /// Why not.
-        source: io::Error,
-    },
-    /// An address is taken, or is not this machine's.
-    #[error("cannot listen on {address}; free it, or set another in server.toml")]
-    Listen {
-        /// Which.
-        address: String,
-        /// Why not.
-        source: io::Error,
-    },
-    /// The system would not start a thread.
-    #[error("cannot start the server's threads")]
-    Threads(#[source] io::Error),
-    /// The store cannot be opened.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// The server ran, and had to stop.
-    #[error("the server has stopped: {0}")]
-    Halted(Halted),
-}
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {

@@ -1,0 +1,119 @@
+//! From a firm's files to the invoices for its book, and a report on everything else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use gridlock_book::{Invoice, Side};
+use serde::Serialize;
+
+use crate::record::Parties;
+use crate::review::Review;
+use crate::{Finding, Place, Preview, Problem, Settings, Severity, Source};
+
+/// Whose invoices are being read.
+#[derive(Clone, Copy)]
+pub struct Firm<'a> {
+    /// The id under which the firm is enrolled.
+    pub id: &'a str,
+    /// The cooperative's currency, as an ISO 4217 code.
+    pub currency: &'a str,
+}
+
+/// What a set of files holds.
+pub struct Import {
+    /// The invoices for the book, oldest first. No two have the same side, firm and number.
+    pub items: Vec<Item>,
+    /// Everything else, the most pressing first, and then by file and line.
+    pub findings: Vec<Finding>,
+    /// One for each source, in order.
+    pub files: Vec<FileSummary>,
+    /// The names that need a firm id, and how many documents wait for each.
+    pub unknown_contacts: BTreeMap<String, usize>,
+}
+
+/// An invoice for the book.
+#[derive(Clone)]
+pub struct Item {
+    /// The invoice.
+    pub invoice: Invoice,
+    /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
+    pub is_as_issued: bool,
+}
+
+/// How one file was understood.
+#[derive(Serialize)]
+pub struct FileSummary {
+    /// Its name.
+    pub name: String,
+    /// Its kind, in words.
+    pub format: &'static str,
+    /// How many of the book's invoices came from it.
+    pub invoices: usize,
+    /// The lines taken for titles, headings, totals or the further items of an invoice.
+    pub other_lines: Vec<usize>,
+    /// The top of the table, if it is one.
+    #[serde(skip)]
+    pub preview: Option<Preview>,
+}
+
+/// One side of a book in sum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Total {
+    /// How many invoices.
+    pub count: usize,
+    /// What is open on them.
+    pub amount_cents: u64,
+}
+
+impl Import {
+    /// Sums the invoices on one side.
+    pub fn total(&self, side: Side) -> Total {
+        let on_side = self.items.iter().filter(|item| item.invoice.side == side);
+        on_side.fold(Total::default(), |total, item| Total {
+            count: total.count + 1,
+            amount_cents: total.amount_cents.saturating_add(item.invoice.amount_cents),
+        })
+    }
+
+    /// How many findings have this severity.
+    pub fn count(&self, severity: Severity) -> usize {
+        self.findings.iter().filter(|finding| finding.problem.severity() == severity).count()
+    }
+}
+
+/// Reads files of any known format into one list of invoices. It cannot fail: a file that makes no
+/// sense is a finding like any other.
+pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
+    let mut review = Review::new(firm, settings);
+    let mut files = Vec::new();
+    let mut first_einvoice = None;
+    for (file, source) in sources.iter().enumerate() {
+        let name: Arc<str> = source.name.as_str().into();
+        let at = |line| Place { file: name.clone(), line };
+        let reading = source.read(settings);
+        for (line, problem) in reading.problems {
+            review.report(at(line), problem);
+        }
+        for record in reading.records {
+            let place = at(record.line);
+            if matches!(record.parties, Parties::Document { .. }) {
+                first_einvoice.get_or_insert_with(|| place.clone());
+            }
+            if let Err(problem) = review.consider(record, file, &place) {
+                review.report(place, problem);
+            }
+        }
+        files.push(FileSummary {
+            name: source.name.clone(),
+            format: reading.format,
+            invoices: 0,
+            other_lines: reading.other_lines,
+            preview: reading.preview,
+        });
+    }
+    if let Some(place) = first_einvoice {
+        review.report(place, Problem::PaymentsUnknown);
+    }
+
+    review.finish(files)
+}

@@ -1,0 +1,67 @@
+//! What an operator is told when a server does not run, and what to do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+use gridlock_charter::CharterError;
+
+use crate::halt::Halted;
+use crate::store::StoreError;
+
+/// Why a server could not be set up, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// `init` would overwrite a key.
+    #[error("{} already holds a server; if its data is lost, use `gridlock server recover`", .0.display())]
+    AlreadyFounded(PathBuf),
+    /// The directory is in use.
+    #[error("a server is already running in {}; stop it first", .0.display())]
+    AlreadyRunning(PathBuf),
+    /// The key cannot be read.
+    #[error("cannot read the key {}; restore it, or found a new server with `gridlock server init`", path.display())]
+    Key {
+        /// Its file.
+        path: PathBuf,
+        /// Why not.
+        source: io::Error,
+    },
+    /// The charter cannot be read.
+    #[error("cannot use {}; put the cooperative's charter there", path.display())]
+    Charter {
+        /// Its file.
+        path: PathBuf,
+        /// Why not.
+        source: Box<CharterError>,
+    },
+    /// The charter is another cooperative's.
+    #[error("{} does not list this server's key", .0.display())]
+    NotInCharter(PathBuf),
+    /// There is no data directory.
+    #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
+    NoData(PathBuf),
+    /// A file cannot be read or written.
+    #[error("cannot use {}", path.display())]
+    File {
+        /// Which.
+        path: PathBuf,
+        /// Why not.
+        source: io::Error,
+    },
+    /// An address is taken, or is not this machine's.
+    #[error("cannot listen on {address}; free it, or set another in server.toml")]
+    Listen {
+        /// Which.
+        address: String,
+        /// Why not.
+        source: io::Error,
+    },
+    /// The system would not start a thread.
+    #[error("cannot start the server's threads")]
+    Threads(#[source] io::Error),
+    /// The store cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The server ran, and had to stop.
+    #[error("the server has stopped: {0}")]
+    Halted(Halted),
+}
