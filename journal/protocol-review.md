@@ -219,7 +219,7 @@ liar now never copies the first, here and in the gates' test. Every other copy c
 
 # The third review
 
-A third reader, who wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `900229b`. Left unread
+A third reader, who wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `e47de67`. Left unread
 were the consensus library, the kernels, the simulator and the test tools. The new arithmetic was read, and not fuzzed.
 
 It found no way for servers to a secret, and none to a wrong run. It found one leak to firms, which is left open, and two faults, each first shown by a failing test. Both faults came from a change
@@ -268,3 +268,10 @@ All on paper, against the code.
 | Read a result, and then have it abandoned | The seed of the release pad that two liars lack is handed in only once the log has fixed the result, and from then on abandoning is void. |
 | Halt a server with a stamp | It believes only its own signature, and signs no stamp beyond its disk, except the first of a new record. |
 | `Far`, `Volunteer` and false timings | Two cannot make a server far or move a median. An offer that is not kept costs one change, and counts against that committee. |
+
+## Changed tests, read
+
+| Change | Verdict |
+|---|---|
+| `drippers` accepts relief as well as the throughput floor | Weaker alone, but as strict with `drippers_who_never_vouch`, which demands the floor. Load, patience and the limit on strikes are the same. |
+| The quick privacy test goes on to the descent's first window, and resumes at the distribution | Stricter: more steps run on shares. |
