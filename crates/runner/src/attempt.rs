@@ -65,6 +65,7 @@ pub(crate) fn serve(
         Ok(links) => links,
         Err(complaint) => return complain(cx, active, complaint),
     };
+    tracing::info!(took = ?office.seated_at.elapsed(), "connected");
 
     let already_sealed = sealed.iter().map(|part| part.id.clone()).collect();
     let (work, queue) = mpsc::sync_channel(0);

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    sync::Arc,
+    sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
 };
@@ -56,11 +56,13 @@ pub(crate) enum Wanted {
     Keys(Box<KeyRef>),
 }
 
-/// A caller that has not yet said who it is.
+/// A caller that has not said who it is. One that hangs up instead keeps its place for [`HEAD_START`], or
+/// else a flood of calls that end at once would get a thread for each.
 struct Stranger {
     address: IpAddr,
     since: Instant,
-    socket: Arc<TcpStream>,
+    /// Gone once the call has failed.
+    socket: Weak<TcpStream>,
 }
 
 pub(crate) struct Port {
@@ -127,7 +129,7 @@ impl Port {
                         continue;
                     }
                 };
-                if !self.admit(Stranger { address, since: Instant::now(), socket: socket.clone() }) {
+                if !self.admit(Stranger { address, since: Instant::now(), socket: Arc::downgrade(&socket) }) {
                     continue;
                 }
                 let serve = &serve;
@@ -187,14 +189,12 @@ impl Port {
 
     fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Wire)> {
         let deadline = Instant::now() + GREETING_TIME;
-        let greeting =
-            ServerConnection::new(self.answering.clone()).map_err(io::Error::other).and_then(|tls| {
-                let mut wire = Wire::establish(socket.clone(), tls.into(), deadline)?;
-                let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
-                Ok((peer, wire.recv(deadline)?, wire))
-            });
-        self.strangers.lock().retain(|stranger| !Arc::ptr_eq(&stranger.socket, &socket));
-        greeting
+        let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
+        let mut wire = Wire::establish(socket.clone(), tls.into(), deadline)?;
+        let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
+        let hello = wire.recv(deadline);
+        self.strangers.lock().retain(|stranger| stranger.socket.as_ptr() != Arc::as_ptr(&socket));
+        Ok((peer, hello?, wire))
     }
 
     fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, Wire)) {
@@ -221,5 +221,5 @@ fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
 
 fn hang_up(Stranger { socket, .. }: Stranger) {
     // It fails only if the caller has gone already.
-    socket.shutdown(std::net::Shutdown::Both).ok();
+    socket.upgrade().and_then(|socket| socket.shutdown(std::net::Shutdown::Both).ok());
 }

@@ -223,3 +223,26 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
         assert!(wire.is_ok());
     });
 }
+
+/// Else each would get a thread, however fast they come.
+#[test]
+fn calls_that_hang_up_at_once_use_up_the_places_of_their_address() {
+    use std::io::Read;
+
+    let (charter, ports) = ports();
+    let is_open = AtomicBool::new(true);
+    let is_turned_away = || {
+        let mut call = TcpStream::connect(&charter.operator(ONE).run_address).unwrap();
+        call.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
+        matches!(call.read(&mut [0]), Ok(0))
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| ports[0].listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        let began = Instant::now();
+        let mut calls =
+            std::iter::repeat_with(is_turned_away).take_while(|_| began.elapsed().as_secs() < 120);
+        let was_turned_away = calls.any(|turned_away| turned_away);
+        is_open.store(false, Ordering::Relaxed);
+        assert!(was_turned_away);
+    });
+}

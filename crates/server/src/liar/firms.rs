@@ -1,6 +1,7 @@
 //! Lies to firms and operators.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -10,24 +11,28 @@ use gridlock_net::Caller;
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
 use crate::node::Node;
 
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
 pub fn api<Answer: Future<Output = Response> + Send + 'static>(
     honest: impl Fn(Caller, Request) -> Answer + Send + Sync + 'static,
 ) -> impl Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync + 'static {
+    let honest = Arc::new(honest);
     move |caller, request| {
         tapped::from_a_client(&request);
-        let receipt = match (as_a(Lie::FalseReceipts), &request) {
-            (Some(node), Request::Save(deposit)) => Some(false_receipt(node, deposit)),
-            _ => None,
+        let (Some(node), Request::Save(deposit)) = (as_a(Lie::FalseReceipts), &request) else {
+            return honest(caller, request).map(falsify).boxed();
         };
-        let answer = honest(caller, request);
-        match receipt {
-            Some(receipt) => {
-                // It still says in the log that it has the book, so that fewer honest servers need to.
-                tokio::spawn(answer);
-                std::future::ready(Response::Receipt(receipt.into())).boxed()
+        let (honest, deposit, receipt) = (honest.clone(), deposit.clone(), false_receipt(node, deposit));
+        // It still says in the log that it has the book, so that fewer honest servers need to. A firm that
+        // has its receipt does not come back, so the liar must itself try again.
+        tokio::spawn(async move {
+            while let Response::Refused(refusal) = honest(caller, Request::Save(deposit.clone())).await
+                && (refusal.is_temporary() || refusal == Refusal::UnknownFirm)
+            {
+                tokio::time::sleep(RETRY_AFTER).await;
             }
-            None => answer.map(falsify).boxed(),
-        }
+        });
+        std::future::ready(Response::Receipt(receipt.into())).boxed()
     }
 }
 

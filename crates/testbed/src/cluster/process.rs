@@ -1,7 +1,7 @@
 //! One server's process, whoever started it.
 
 use std::fs::{File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -22,11 +22,11 @@ pub enum Lifetime {
     Detached,
 }
 
-/// Starts `gridlock server run`, with its output appended to the file `log` in its folder.
+/// Starts `gridlock server run`, with its output and how it ended appended to the file `log` in its folder.
 pub(super) fn start(binary: &Path, dir: &Path, lifetime: Lifetime) -> io::Result<()> {
-    let log = File::options().create(true).append(true).open(dir.join("log"))?;
+    let mut log = File::options().create(true).append(true).open(dir.join("log"))?;
     let mut command = Command::new(binary);
-    command.args(["server", "run", "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log);
+    command.args(["server", "run", "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log.try_clone()?);
     match lifetime {
         // Only we hold the pipe's other end, and the system closes it even if we are killed.
         Lifetime::WithUs => command.arg("--exit-with-stdin").stdin(Stdio::piped()),
@@ -39,7 +39,7 @@ pub(super) fn start(binary: &Path, dir: &Path, lifetime: Lifetime) -> io::Result
     // Reap it at once, so that whoever kills it from outside sees it go.
     thread::spawn(move || {
         let _held_open = child.stdin.take();
-        child.wait()
+        writeln!(log, "the process has ended: {}", child.wait()?)
     });
     Ok(())
 }
