@@ -12,7 +12,7 @@ from a library.
 | **`commonware-consensus`, Simplex** | In process, takes our transport, and has a deterministic runtime, so the *real* engine runs in the simulator. Seven nodes had run in a trial. |
 
 Only the last was built. Its price is about 400 crates, among them telemetry and curves that we never use, and an API that
-changes monthly. So it is pinned exactly, and only `log/simplex.rs` names its consensus types.
+changes monthly. So it is pinned exactly, and only `log/simplex` names its consensus types.
 
 ## What we had to add
 

@@ -22,6 +22,7 @@ mod blocks;
 mod clear;
 mod column;
 mod compaction;
+mod execution;
 mod frozen;
 mod fusion;
 mod int;

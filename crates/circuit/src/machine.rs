@@ -7,9 +7,10 @@ use std::sync::mpsc::{Receiver, channel};
 use rayon::prelude::*;
 
 use crate::bits::{Node, State};
+use crate::execution::{Execution, Lost};
 use crate::frozen::{Frozen, cut, grain};
 use crate::post::{assemble, parcel_ranges};
-use crate::program::{Lost, Program};
+use crate::program::Program;
 use crate::{Abort, Backend, Bits, Column, Int, RouteId, Rows, Segments, Selection, Span, Tally};
 
 /// After this many exchanges the gates so far are run, which bounds the size of a program.
@@ -103,9 +104,9 @@ impl<'a> Machine<'a> {
             false => Ok(()),
         };
         let Some(threads) = &self.threads else {
-            let mut run = program.start(0, engines.remove(0));
-            carry(&mut run.by_ref().map(|deposit| vec![deposit]))?;
-            return Ok(vec![run.finish()?]);
+            let mut execution = Execution::start(program, 0, engines.remove(0));
+            carry(&mut execution.by_ref().map(|deposit| vec![deposit]))?;
+            return Ok(vec![execution.finish()?]);
         };
 
         let desk = |engine| {
@@ -118,11 +119,11 @@ impl<'a> Machine<'a> {
             scope.spawn_broadcast(|_, thread| {
                 let desk = desks[thread.index()].lock().expect("only its own thread locks a desk").take();
                 let (engine, deposit, report) = desk.expect("each thread runs once");
-                let mut run = program.start(thread.index(), engine);
+                let mut execution = Execution::start(program, thread.index(), engine);
                 // If the post has failed, nobody takes a deposit, and the lane finds its parcel lost.
-                run.by_ref().for_each(|rows| drop(deposit.send(rows)));
+                execution.by_ref().for_each(|rows| drop(deposit.send(rows)));
                 drop(deposit);
-                drop(report.send(run.finish()));
+                drop(report.send(execution.finish()));
             });
             carry(&mut std::iter::from_fn(move || deposits.iter().map(|lane| lane.recv().ok()).collect()))
         })?;

@@ -1,0 +1,129 @@
+//! What the library asks of the log, and what it reports.
+
+use std::sync::Arc;
+
+use commonware_actor::Feedback;
+use commonware_consensus::simplex::Plan;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{self, Activity, Attributable};
+use commonware_consensus::types::Round;
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
+use commonware_cryptography::blake3::Digest as Payload;
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{BlockedSubscription, Blocker};
+use commonware_utils::NZUsize;
+use commonware_utils::channel::ring;
+use gridlock_charter::ServerId;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Output, Vote, ballot, block_id, finality};
+use crate::log::Log;
+
+type Context = types::Context<Payload, PublicKey>;
+
+#[derive(Clone)]
+pub(super) struct Callbacks(pub Arc<Log>);
+
+impl Callbacks {
+    /// Works out an answer in the background, until the library no longer wants it.
+    fn answer<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (mut reply, answer) = oneshot::channel();
+        drop(self.0.platform.spawn(async move {
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                value = work => drop(reply.send(value)),
+            }
+        }));
+        answer
+    }
+}
+
+impl Automaton for Callbacks {
+    type Context = Context;
+    type Digest = Payload;
+
+    async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
+        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(async move { Payload(log.propose(context.view().get(), parent).await.0) })
+    }
+
+    async fn verify(&mut self, context: Context, payload: Payload) -> oneshot::Receiver<bool> {
+        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(async move { log.approve(block_id(context.view().get(), payload), parent).await })
+    }
+}
+
+impl CertifiableAutomaton for Callbacks {
+    async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
+        let log = self.0.clone();
+        self.answer(async move {
+            log.secure(block_id(round.view().get(), payload)).await;
+            true
+        })
+    }
+}
+
+impl Relay for Callbacks {
+    type Digest = Payload;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A block is sent as it is made, and whoever misses it asks.
+    fn broadcast(&mut self, _: Payload, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Reports {
+    pub log: Arc<Log>,
+    pub queue: mpsc::Sender<Output>,
+}
+
+impl Reporter for Reports {
+    type Activity = Activity<Scheme, Payload>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let (signer, vote) = match activity {
+            Activity::Notarize(vote) => (vote.signer(), Vote::Notarize(vote)),
+            Activity::Nullify(vote) => (vote.signer(), Vote::Nullify(vote)),
+            Activity::Finalize(vote) => (vote.signer(), Vote::Finalize(vote)),
+            Activity::Finalization(finalization) => {
+                // If the queue is full, a peer's report will tell.
+                let _ = self.queue.try_send(Output::Final(finality(&finalization)));
+                return Feedback::Ok;
+            }
+            _ => return Feedback::Ok,
+        };
+        // The journal may hold votes of ours that never reached the record.
+        if self.log.keys.scheme.me().is_some_and(|me| me.index() == signer) {
+            let (view, ballot) = ballot(&vote);
+            self.log.note(view, ballot);
+        }
+        Feedback::Ok
+    }
+}
+
+/// Nobody is shut out for good: there are only seven, and a faulty one may be mended. But the library
+/// reads certificates before votes, so a stream of false ones must be cut off or no vote is ever counted.
+impl Blocker for Callbacks {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        let server = ServerId::ALL.into_iter().find(|server| self.0.keys.servers[server.index()] == peer);
+        if let Some(server) = server.filter(|&server| !self.0.is_muted(server)) {
+            tracing::warn!(server = server.get(), "a server broke the rules of the log");
+            self.0.inboxes.muted_at.lock()[server.index()] = Some(self.0.platform.now());
+        }
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NZUsize!(1)).1
+    }
+}

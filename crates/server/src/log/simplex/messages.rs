@@ -1,0 +1,133 @@
+//! The library's messages, on their way to and from the peers.
+
+use std::convert::Infallible;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{CheckedSender, LimitedSender, Receiver, Recipients};
+use commonware_runtime::{IoBuf, IoBufs};
+use gridlock_charter::{SERVERS, ServerId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::{Channel, Output, QUEUE, ballot_of};
+use crate::log::Log;
+
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+/// How long nothing but votes is taken from a server that has broken the rules.
+const MUTE: Duration = Duration::from_secs(5);
+
+/// Where peers' messages go while this server votes.
+pub struct Inboxes {
+    pub(super) queues: parking_lot::Mutex<Vec<mpsc::Sender<Letter>>>,
+    /// Each peer's share of the queues, so that none can crowd out another.
+    room: [Arc<Semaphore>; SERVERS],
+    pub(super) muted_at: parking_lot::Mutex<[Option<SystemTime>; SERVERS]>,
+}
+
+pub type Letter = (ServerId, Bytes, OwnedSemaphorePermit);
+
+impl Default for Inboxes {
+    fn default() -> Self {
+        let room = ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUEUE.get() / SERVERS)));
+        Self { queues: Default::default(), room, muted_at: Default::default() }
+    }
+}
+
+impl Log {
+    /// Hands a message to the library, or drops it.
+    pub(in crate::log) fn deliver(&self, from: ServerId, channel: Channel, message: Bytes) {
+        if message.len() <= MAX_MESSAGE_BYTES
+            && self.listens_to(from, channel)
+            && let Ok(room) = self.inboxes.room[from.index()].clone().try_acquire_owned()
+            && let Some(inbox) = self.inboxes.queues.lock().get(channel as usize)
+        {
+            let _ = inbox.try_send((from, message, room));
+        }
+    }
+
+    /// Votes are cheap to refute, and a faulty server's good ones may be needed.
+    fn listens_to(&self, server: ServerId, channel: Channel) -> bool {
+        channel == Channel::Votes || !self.is_muted(server)
+    }
+
+    pub(super) fn is_muted(&self, server: ServerId) -> bool {
+        self.inboxes.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Outgoing {
+    pub log: Arc<Log>,
+    pub channel: Channel,
+    pub queue: mpsc::Sender<Output>,
+    pub to: Vec<ServerId>,
+}
+
+impl LimitedSender for Outgoing {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self, SystemTime> {
+        let is_named = |peer: &ServerId| match &recipients {
+            Recipients::All => true,
+            Recipients::Some(keys) => keys.contains(&self.log.keys.servers[peer.index()]),
+            Recipients::One(key) => *key == self.log.keys.servers[peer.index()],
+        };
+        Ok(Self { to: self.log.peers.all().filter(is_named).collect(), ..self.clone() })
+    }
+}
+
+impl CheckedSender for Outgoing {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.to.iter().map(|peer| self.log.keys.servers[peer.index()].clone()).collect()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let message = Bytes::copy_from_slice(message.into().coalesce().as_ref());
+        if self.channel == Channel::Votes
+            && let Some((view, ballot)) = ballot_of(&message)
+        {
+            self.log.note(view, ballot);
+        }
+        match self.queue.try_send(Output::Message(self.channel, self.to, message)) {
+            Ok(()) => Unreliable::new(Feedback::Ok),
+            Err(_) => Unreliable::rejected(),
+        }
+    }
+}
+
+pub(super) struct Incoming {
+    pub log: Arc<Log>,
+    pub channel: Channel,
+    pub queue: mpsc::Receiver<Letter>,
+}
+
+impl std::fmt::Debug for Incoming {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Incoming").finish_non_exhaustive()
+    }
+}
+
+impl Receiver for Incoming {
+    type Error = Infallible;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Infallible> {
+        while let Some((from, message, _room)) = self.queue.recv().await {
+            if self.log.listens_to(from, self.channel) {
+                return Ok((self.log.keys.servers[from.index()].clone(), message.into()));
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        QUEUE
+    }
+}

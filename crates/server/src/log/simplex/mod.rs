@@ -1,0 +1,210 @@
+//! All that knows which consensus library we use: commonware's Simplex (after Chan and Pass, 2023).
+//! It agrees on a chain of hashes, and calls back to have blocks made and checked.
+
+mod callbacks;
+mod messages;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types;
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::Sha256;
+use commonware_cryptography::blake3::Digest as Payload;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_parallel::Sequential;
+use commonware_runtime::buffer::paged::CacheRef;
+use commonware_utils::ordered::Set;
+use commonware_utils::{NZDuration, NZU16, NZUsize};
+use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use self::callbacks::{Callbacks, Reports};
+pub use self::messages::Inboxes;
+use self::messages::{Incoming, Outgoing};
+use super::blocks::BlockId;
+use super::patience::Patience;
+use super::record::Ballot;
+use super::{Finality, Gossip, Log};
+use crate::platform::{Platform, Runtime};
+use crate::store::StoreError;
+
+/// Messages queued from one channel. More are dropped, and the protocol sends them again.
+const QUEUE: NonZeroUsize = NZUsize!(4096);
+
+pub(super) type Vote = types::Vote<Scheme, Payload>;
+pub(super) type Finalization = types::Finalization<Scheme, Payload>;
+
+/// The library's three streams of messages.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Single votes.
+    Votes,
+    /// Five votes together.
+    Certificates,
+    /// Requests for missing certificates, and their answers.
+    Backfill,
+}
+
+/// The charter's keys, as the library wants them.
+pub struct Keys {
+    pub(super) scheme: Scheme,
+    servers: [PublicKey; SERVERS],
+}
+
+impl Keys {
+    /// `key` must be one of the charter's.
+    pub fn new(charter: &Charter, key: &SecretKey) -> Self {
+        let servers = ServerId::ALL.map(|server| {
+            PublicKey::decode(charter.operator(server).key.0.to_vec()).expect("charters check keys")
+        });
+        let key = PrivateKey::decode(key.expose_bytes().to_vec()).expect("any 32 bytes are a key");
+        let namespace = [&b"gridlock v1 log "[..], &charter.id().0].concat();
+        let scheme = Scheme::signer(&namespace, Set::from_iter_dedup(servers.clone()), key);
+        Self { scheme: scheme.expect("the key is an operator's"), servers }
+    }
+
+    /// What a certificate makes final, if that is after `above_view` and five have signed.
+    pub fn finality(&self, certificate: &Bytes, above_view: u64, platform: &Platform) -> Option<Finality> {
+        let finalization = Finalization::decode_cfg(certificate.clone(), &SERVERS).ok()?;
+        let rng = &mut ChaCha20Rng::from_seed(platform.random());
+        (finalization.view().get() > above_view && finalization.verify(rng, &self.scheme, &Sequential))
+            .then(|| finality(&finalization))
+    }
+}
+
+fn finality(finalization: &Finalization) -> Finality {
+    let block = block_id(finalization.view().get(), finalization.proposal.payload);
+    Finality { block, certificate: finalization.encode() }
+}
+
+fn block_id(view: u64, payload: Payload) -> BlockId {
+    BlockId { view, digest: Digest(payload.0) }
+}
+
+/// The view of an encoded vote, and what it says. Nothing is verified.
+pub fn ballot_of(vote: &Bytes) -> Option<(u64, Ballot)> {
+    Some(ballot(&Vote::decode(vote.clone()).ok()?))
+}
+
+fn ballot(vote: &Vote) -> (u64, Ballot) {
+    let ballot = match vote {
+        Vote::Notarize(vote) => Ballot::For(Digest(vote.proposal.payload.0)),
+        Vote::Finalize(vote) => Ballot::Final(Digest(vote.proposal.payload.0)),
+        Vote::Nullify(_) => Ballot::Skip,
+    };
+    (vote.view().get(), ballot)
+}
+
+/// Whether there is a journal of this server's votes.
+pub async fn has_journal(runtime: &impl Runtime, journal: &str) -> bool {
+    runtime.scan(journal).await.is_ok_and(|files| !files.is_empty())
+}
+
+/// Erases the journal of this server's votes.
+pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
+    match runtime.remove(journal, None).await {
+        Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
+        Err(error) => Err(StoreError::Failed(error.to_string())),
+    }
+}
+
+/// Votes in the views after the newest final block, until `stop` resolves. `None` if the library gives up,
+/// or contradicts the record.
+pub async fn vote<T>(
+    log: &Arc<Log>,
+    runtime: &impl Runtime,
+    patience: Patience,
+    stop: impl Future<Output = T>,
+) -> Option<T> {
+    let newest = log.finality.read().clone();
+    newest.iter().for_each(|newest| log.close_views(newest));
+    log.reopen_record();
+    let (outgoing, to_send) = mpsc::channel(QUEUE.get());
+    let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
+        Some(finalization) => Floor::Finalized(finalization),
+        None => Floor::Genesis(Payload(Log::genesis(&log.charter).digest.0)),
+    };
+    let config = simplex::Config {
+        scheme: log.keys.scheme.clone(),
+        elector: RoundRobin::<Sha256>::default(),
+        blocker: Callbacks(log.clone()),
+        automaton: Callbacks(log.clone()),
+        relay: Callbacks(log.clone()),
+        reporter: Reports { log: log.clone(), queue: outgoing.clone() },
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: log.journal.clone(),
+        mailbox_size: QUEUE,
+        epoch: Epoch::zero(),
+        floor,
+        replay_buffer: NZUsize!(1 << 16),
+        write_buffer: NZUsize!(1 << 16),
+        page_cache: CacheRef::new(NZU16!(1024), NZUsize!(64)),
+        leader_timeout: patience.with_leader(),
+        certification_timeout: patience.with_view(),
+        timeout_retry: Duration::from_secs(1),
+        view_retention: ViewDelta::new(16),
+        skip: SkipPolicy::Enabled { timeout: patience.with_silence(), budget: SkipBudget::Participants },
+        fetch_timeout: NZDuration!(Duration::from_secs(1)),
+        fetch_retry_delay: Duration::from_millis(100),
+        forward: ForwardPolicy::Disabled,
+    };
+    let mut inboxes = Vec::new();
+    let [votes, certificates, backfill] =
+        [Channel::Votes, Channel::Certificates, Channel::Backfill].map(|channel| {
+            let (inbox, incoming) = mpsc::channel(QUEUE.get());
+            inboxes.push(inbox);
+            (
+                Outgoing { log: log.clone(), channel, queue: outgoing.clone(), to: Vec::new() },
+                Incoming { log: log.clone(), channel, queue: incoming },
+            )
+        });
+    *log.inboxes.queues.lock() = inboxes;
+    let mut engine =
+        simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
+    let stopped = tokio::select! {
+        biased;
+        _ = &mut engine => return None,
+        () = let_out(log, to_send) => None,
+        stopped = stop => Some(stopped),
+    };
+    engine.abort();
+    let _ = engine.await;
+    stopped
+}
+
+/// What the library says or concludes. Any of it may hold a vote of ours.
+enum Output {
+    Message(Channel, Vec<ServerId>, Bytes),
+    Final(Finality),
+}
+
+/// Lets the library's output out once all votes that it had signed by then are on record. Returns if one
+/// of them contradicts the record.
+async fn let_out(log: &Log, mut queue: mpsc::Receiver<Output>) {
+    let mut outputs = Vec::new();
+    while queue.recv_many(&mut outputs, QUEUE.get()).await > 0 && log.on_record().await.is_ok() {
+        for output in outputs.drain(..) {
+            match output {
+                Output::Message(channel, to, message) => {
+                    log.peers.tell(to, &Gossip::Consensus(channel, message))
+                }
+                Output::Final(finality) => {
+                    log.close_views(&finality);
+                    log.learn(finality);
+                }
+            }
+        }
+    }
+}
