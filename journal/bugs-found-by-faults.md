@@ -109,3 +109,24 @@ the two others *without* waiting for the rebuild. That is four faults at once, a
 checkpoint in that instant. We forced the other order, with the stand-bys kept away: the run waited with "the last checkpoint is
 still being fetched", and finished rightly once the two crashed servers came back. The test now waits for the rebuild, as its name and
 [the guide](../docs/replace-a-dead-disk.md) say, and keeps the stand-bys away, so that they cannot cover for a rebuild that failed.
+
+## The tests that changed since 2e59a66
+
+A fourth checker, who wrote none of them, compared every test and harness with 2e59a66. No test was removed. Two had become weaker.
+
+| Change | Verdict |
+|---|---|
+| The simulator's storms end with four rollbacks, and operators may abandon a run | **Weaker, and nobody had noticed.** A run that the 24 strikes left stuck for good was abandoned in up to four seeds of five, or met a fresh restart of all, before the test asked whether runs finish. **Restored**: each seed now plays both storms, the old and the longer |
+| The ring of giants, a new test: its bound was loosened in 1f3c764, to a millionth of a total that the giants dominate | **Weaker. Restored** to a thousandth of what the others clear, which the solver now meets |
+| The simulator's checker skips abandoned runs | Only those that five operators asked for, and it now checks results and files too. Stricter |
+| Its model refills after 5 s, not 3 | That is the runner's own rule, which it now calls. The 600 s to recover are unchanged |
+| Its twins need no witnesses, and may ask anybody | They keep their power to vote twice, and a test shows it. As strict |
+| `KillAll` is counted before each cut | Stricter. A planted violation covers it |
+| `OnTime`, and the `Snapshots` family | Additions. No old seed's schedule changes, and `RollBack` waits as long as before |
+| Invoices are kept by firm; the last sweep asks several questions at once | The same draws in the same order. Up to 100 firms it is still one at a time |
+| `drippers` accepts relief as well as the floor | Both are now promised. The old assertion lives on in `drippers_who_never_vouch`, where only the floor can help, and the limit of 20 strikes stays. As strict |
+| `three_members_can_swap_a_straggler_out_and_two_cannot` has volunteers | In both cases, so two accusers still fail for being two. As strict |
+| The watchdog's tests name the lowest floor | It is the old floor. As strict |
+| `no_coin_is_tossed_while_a_king_keeps_its_answer_back` tries three kings; the two-faced king has another seat | Only a trio has kings now, and the test asserts that it found all three. A new test covers every part of a narrow layer. As strict |
+| `one_trip_words` and `term_layers` in the committee's tests | They keep small tests on the paths that they took before. No bound changed. The test of 1.25 bits a gate rotates the trio within its 40 layers, as a long run does |
+| `send_large_sheets`, `oblivious.rs`, the firms' model of a cooperative, the moved helpers | New interfaces, with the same sizes and assertions |

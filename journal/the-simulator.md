@@ -20,6 +20,7 @@ one or two liars. A liar runs as *twins*, two honest nodes with one key that eac
 2021), which equivocates without any code for it. It also garbles, censors, forges, hides stamps and vouches for wrong segments. The log takes a snapshot every 24 KB.
 After the 24 come four **rollbacks**: a copy of a running server's disks, from a moment to seconds old, is put back whole or in one of four parts, half the time with a power
 cut of all. Operators may abandon a run then. They come last so that they do not use up the two servers that the other faults may make forget.
+Each seed is played twice, without them and with them, since a restart or an abandonment could cure a run that the 24 had left stuck.
 
 Checked: no honest server contradicts its vote; ledgers are equal at equal heights; receipts agree; every book with a receipt
 is in its runs, net of exactly the runs that it missed; nobody is sent a seed that is not theirs; and after the storm a

@@ -103,7 +103,10 @@ fn a_short_ring_of_giants_is_cleared_and_costs_the_others_nothing() {
         let ring: Vec<_> = (0..len).map(|i| (30 * i + 7, 30 * ((i + 1) % len) + 7)).collect();
         let (others, audit, best) = beside_giants(&rest, &ring);
         assert!(others >= alone - alone / 1000, "ring of {len}: {others} of {alone}");
-        assert!(!audit.fell_back && audit.total_cents >= best - best / 1_000_000, "{audit:?} of {best}");
+        assert!(
+            !audit.fell_back && audit.total_cents >= best - alone / 1000,
+            "{audit:?} of {best}, {alone} alone"
+        );
     }
 }
 

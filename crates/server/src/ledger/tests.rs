@@ -260,6 +260,16 @@ fn two_false_clocks_neither_close_a_run_nor_move_a_cutoff() {
 }
 
 #[test]
+fn cutoffs_that_pass_while_all_are_down_make_one_run() {
+    let mut desk = Desk::new();
+    for time in ["2027-03-01T12:00:00Z", "2027-03-05T12:00:00Z", "2027-03-05T12:01:00Z"] {
+        desk.tell_time(&ALL, time);
+    }
+    assert_eq!(desk.ledger.open_run(), RunId(2));
+    assert_eq!(desk.ledger.calendar().next().unwrap().at.to_string(), "2027-03-06T00:00:00Z");
+}
+
+#[test]
 fn large_books_cannot_overfill_a_run_or_shut_out_small_ones() {
     let mut desk = Desk::new();
     desk.charter =

@@ -72,8 +72,14 @@ fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> St
     })
 }
 
+/// A seed's two storms. The second goes on where the first ends, and cannot stand in for it: its restarts and
+/// abandoned runs would cure a run that the strikes had left stuck.
+fn storms(seed: u64) -> [String; 2] {
+    [0, ROLLBACKS].map(|rollbacks| storm(seed, rollbacks))
+}
+
 /// Firms send and operators close while faults strike. Then the faults end, and all must come right.
-fn storm(seed: u64) -> String {
+fn storm(seed: u64, rollbacks: usize) -> String {
     simulate(seed, [0, 0, 1, 2][seed as usize % 4], async |world| {
         world.start_all();
         within_limit(world, "the enrolment", clients::enrol(world, 0, 0..clients::FIRMS)).await;
@@ -85,7 +91,7 @@ fn storm(seed: u64) -> String {
             for _ in 0..STRIKES {
                 faults.strike(world).await;
             }
-            for _ in 0..ROLLBACKS {
+            for _ in 0..rollbacks {
                 if world.dice.one_in(3) {
                     clients::abandon(world).await;
                 }

@@ -11,7 +11,7 @@ use gridlock_charter::{
 
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
-use super::{clients, settle, simulate, storm, until, within_limit};
+use super::{ROLLBACKS, clients, settle, simulate, storm, storms, until, within_limit};
 use crate::{fixtures, log};
 
 /// The seeds whose storms fail.
@@ -21,7 +21,7 @@ fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
         let mine = std::iter::from_fn(|| {
             Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         });
-        mine.filter(|&seed| catch_unwind(|| storm(seed)).is_err())
+        mine.filter(|&seed| catch_unwind(|| storms(seed)).is_err())
             .inspect(|seed| eprintln!("seed {seed} failed"))
             .collect()
     };
@@ -41,7 +41,7 @@ fn a_few_storms() {
 }
 
 #[test]
-#[ignore = "takes about two hours of one core; set SEEDS=first..end and THREADS"]
+#[ignore = "takes about four hours of one core; set SEEDS=first..end and THREADS"]
 fn campaign() {
     let filter = tracing_subscriber::EnvFilter::from_env("GRIDLOCK_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
@@ -53,7 +53,7 @@ fn campaign() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(storm(14), storm(14));
+    assert_eq!(storm(14, ROLLBACKS), storm(14, ROLLBACKS));
 }
 
 async fn serving(world: &World, servers: &[ServerId]) {
