@@ -89,12 +89,36 @@ That was not enough: the unchanged test failed again, this time with the caller 
 call for good, and the listener's backlog was the default. Now only a refusal does, the reason is logged, and the backlog is 4,096. We changed both
 at once.
 
-**The test has not passed since, and this is open.** The other 22 of the campaign passed. Two more tries ended before they could show whether the fix holds. In the first,
-an honest server's process vanished without a word seconds after it started, which left three faults and a stalled run. In the second, the test had not
-closed its run after four minutes, and the censors' victim had fallen back on a snapshot. We stopped both, and know the cause of neither.
+The logs of the next try showed that this only waited out the trouble: calls to two jammed members still ran into their 5 s. The jammer resets each
+call once it has made 512 more, which freed that call's place, so the 256 places of bug 3 never filled and **every call still got a thread**. Now a call
+that fails its handshake keeps its place for 5 s, so an address gets about 50 threads a second. With seven servers and two jammers on two cores, one run each:
+
+| | Time to connect a committee, for each member | |
+|---|---|---|
+| Place freed at once | 1.7 to 2.0 s | 5 figures |
+| Place kept | 0.13 to 0.84 s, and once 3.3 s | 15 figures |
+
+With that, every lie at once passed four times out of four, three of them confined to four cores, in 3 to 7 strikes. Those runs cannot tell the three fixes apart.
+
+Two of the runner's own tests (`two_crashes_cost_a_segment_each` and `a_member_that_cannot_write_is_left_out`) had failed in the same way without any liar,
+when all connections had 5 s together. Each now passed three times out of three on three cores shared with 24 busy loops.
+
+## 7. A server vanished: not explained
+
+In one try, an honest server's process was gone without a word. It is the one that the test freezes. It was serving just before, and never logged
+again. That rules out a port in use, and a panic or a halt, which print. The kernel had killed nothing for memory and reported no fault. What is left is a signal from
+outside, on a machine that was shared, but we cannot show it. It did not recur in 58 freezes under jammers and flooders, after which the server had
+164 files open of 20,000. The testbed threw away the exit status. It now appends it to the server's log.
 
 ## Mistakes in the tests
 
+- Every lie at once hung before the close. We suspected the log and its vote stamps, since two servers had fallen back on snapshots. But their heights showed
+  over 20 blocks a second, and under flooders two snapshots are only a few blocks. The test waits for a book that three honest servers and both liars hold. A liar with
+  `false-receipts` answered at once and tried only once to store it, so a liar that lagged behind the enrolment never vouched, and the honest rightly never admitted
+  the book. The hang did not recur in 100 starts. With one liar frozen during the enrolment it came three times out of four, with the same honest logs. The liar now
+  tries until it has stored the book: no hang in four. The liars' logs of the first hang were lost, so that this was its cause is an inference. The test is unchanged.
+- After the simulator's twins turned out not to equivocate, we counted for the real `equivocator`. In a night of 5 s the server that is shown both versions got 14 second
+  blocks and 115 contradictory votes. The stamps cannot hold those back, because the lies are added after them. No test asserts this.
 - The `dripper` test demanded a strike by the throughput floor. Once slow committees were relieved at a checkpoint, the drippers were gone
   before that, with no strike at all, and the test failed. It now accepts either reason. A new one, in which they never vouch, demands the floor.
 - The first `two-faced` liar lied only as the king of a layer of gates. A small run has no such kings, so it never lied,
