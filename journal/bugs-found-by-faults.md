@@ -130,3 +130,5 @@ A fourth checker, who wrote none of them, compared every test and harness with 2
 | `no_coin_is_tossed_while_a_king_keeps_its_answer_back` tries three kings; the two-faced king has another seat | Only a trio has kings now, and the test asserts that it found all three. A new test covers every part of a narrow layer. As strict |
 | `one_trip_words` and `term_layers` in the committee's tests | They keep small tests on the paths that they took before. No bound changed. The test of 1.25 bits a gate rotates the trio within its 40 layers, as a long run does |
 | `send_large_sheets`, `oblivious.rs`, the firms' model of a cooperative, the moved helpers | New interfaces, with the same sizes and assertions |
+| 45902bf: a liar that gave a false receipt now retries storing the book | The trial waits for a book that needs both liars' word, which no promise says that they give. The attack now always takes effect, and no limit or assertion changed. As strict |
+| The test of the descent's steps became `no_secret_depends_on_where_the_steps_end`; the committee's private nights cover the distribution too | Stricter |
