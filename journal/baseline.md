@@ -15,7 +15,7 @@ On an otherwise idle 32-core machine (virtual, AMD EPYC, 126 GiB, Rust 1.95.0), 
     cargo build --release -p gridlock
     tools/bench FIRMS
 
-That is the `market` economy with seed 1 and 30 invoices a firm. The two commits took turns, the baseline first, three
+That is the `market` economy with 30 invoices a firm, and seed 1 unless a section names another. The two commits took turns, the baseline first, three
 times each and with no warm-up. Every run is below, in order. None failed, and none redid a segment.
 
 `run_seconds` goes from the request to close until publication ([whose clock](demo.md)). Bytes sent are those of the busiest
@@ -53,11 +53,30 @@ dbf2faa adds [the new solver](solver.md), [the work on CPU](engine-speed.md) and
 **Medians: 428.5 s and 180.7 s, 2.37 times as fast. The new solver clears 9 cents less**, of 276 million whole units: a loss
 of 3e-10 against the baseline. Memory is no better. The CPU time of the whole command fell from 11,241 s to 4,438 s (medians).
 
+## 10,000 firms, 300,000 invoices: all changes up to f5a55c2
+
+Seed 201, which we had kept back from all tuning:
+
+    cargo build --release
+    tools/bench 10000 market 201
+
+| Commit | Run | `run_seconds` | ANDs an invoice | Layers | GB sent | Peak GB | Cleared cents |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1 | 175.5 | 234,939 | 163,471 | 12.50 | 2.33 | 6,736,862,302 |
+| f5a55c2 | 1 | 60.2 | 57,822 | 44,442 | 3.48 | 1.22 | 6,736,862,288 |
+| `baseline` | 2 | 168.7 | 234,931 | 163,471 | 12.52 | 2.27 | 6,736,862,302 |
+| f5a55c2 | 2 | 60.3 | 57,821 | 44,442 | 3.47 | 1.25 | 6,736,862,288 |
+| `baseline` | 3 | 168.0 | 234,925 | 163,471 | 12.52 | 2.27 | 6,736,862,302 |
+| f5a55c2 | 3 | 59.0 | 57,818 | 44,442 | 3.46 | 1.24 | 6,736,862,288 |
+
+**Medians: 168.7 s and 60.2 s, 2.80 times as fast. f5a55c2 clears 14 cents less**, of 67 million whole units: a loss of 2e-9
+against the baseline. It sends 72% fewer bytes and needs 46% less memory. The CPU time of the whole command fell from 3,317 s to 912 s (medians).
+
 ## What these figures do not show
 
-- **The newest code.** No commit after dbf2faa was timed in this way. Since then the schedule was shortened (ebc10f3), which changes
-  both time and value; long openings were redone because they failed three tests with liars (df91830); and freed pages are no longer kept (6d03032).
+- **Which change gained what.** Each table spans many commits, and the tables differ in size or seed, so they do not compare with each other.
 - **Separate machines.** Here seven servers share 32 cores and talk over loopback. [At full scale](full-scale.md) the links set the pace.
   Some of the second gain may belong to the shared machine alone: since 19060d4 the demo gives each server a third of the cores for its parallel loops.
-- **The optimum.** We compared the commits with each other, on one economy. Harder ones lose more: see [the search](solver-search.md).
+- **The optimum.** We compared the commits with each other, on one kind of economy. Harder ones lose more: see [the search](solver-search.md).
 - **Layers like for like.** `baseline` and 9b0cdbe count 6 layers for an exchange and dbf2faa counts 3, so a small part of that fall is bookkeeping.
+  By f5a55c2 the count of ANDs and layers had changed further, so trust seconds and bytes first.
