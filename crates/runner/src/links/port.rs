@@ -4,7 +4,6 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    os::fd::AsFd,
     sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
@@ -17,7 +16,6 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
 
 use super::wire::{Wire, wait_for_any};
 use crate::{BlobRef, keys::KeyRef};
@@ -83,7 +81,6 @@ impl Port {
     pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
         let me = charter.server_with(&key.public());
         listener.set_nonblocking(true)?;
-        allow_bursts(&listener);
         rustix::net::listen(&listener, BACKLOG)?;
         Ok(Self {
             me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
@@ -215,21 +212,11 @@ fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
     let mut patience = FIRST_TRY;
     loop {
         let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        allow_bursts(&socket);
-        match socket.connect_timeout(&address.into(), left.min(patience)) {
+        match TcpStream::connect_timeout(&address, left.min(patience)) {
             Err(error) if error.kind() == ErrorKind::TimedOut => patience += patience / 4,
-            outcome => return outcome.map(|()| socket.into()),
+            outcome => return outcome,
         }
     }
-}
-
-/// Our traffic comes in bursts, which BBR would spread out. This must come before the connection, since
-/// Linux goes on pacing one that began under BBR. Where it is refused, it only costs time.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn allow_bursts(socket: &impl AsFd) {
-    #[cfg(target_os = "linux")]
-    rustix::net::sockopt::set_tcp_congestion(socket, "cubic").ok();
 }
 
 fn hang_up(Stranger { socket, .. }: Stranger) {

@@ -32,6 +32,9 @@ impl Wire {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
+        // Our traffic comes in bursts, which BBR would spread out. Where this is refused, it only costs time.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_congestion(&*socket, "cubic").ok();
         let mut wire = Self { socket, tls, inbox: VecDeque::new() };
         // Our callers bound what they queue, by flushing after each message.
         wire.tls.set_buffer_limit(None);
