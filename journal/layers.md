@@ -73,8 +73,41 @@ On one machine the first trial always had the new code and a cold start. The mea
 The near threshold was not measured on separate near machines.
 
 We did not find out why the gain went. The new pass has a quarter fewer layers, and gates now run beside exchanges and are moved into narrow layers.
-So less time may be left to hide, while skipping the king costs 17% more bytes. The thresholds were tuned on the old pass, and should be tuned again.
-If none gains, the vote and the pacing should go. `b8d2d82` and `a7457fe` revert cleanly after the vote's commit.
+So less time may be left to hide, while skipping the king costs 17% more bytes. The thresholds were tuned on the old pass, and [tuning them again](#tuned-again) found no gain.
+So the vote and the pacing could go. `b8d2d82` and `a7457fe` revert cleanly after the vote's commit.
+
+## Tuned again
+
+We swept the sizes on the circuit of `42e7200`, far apart, on five machines with 8 cores, and **changed none**. A scratch build kept its routes
+and replayed the same steps with other settings. These are seconds, one trial each, in this order:
+
+| Setting | Three passes of the descent | A flood | A step of rounds | MB in all |
+|---|---|---|---|---|
+| As it is: one trip up to 20,480 words | 10.7 | 5.2 | 6.6 | 1,533 |
+| 2,048 words | 11.2 | 5.3 | 6.6 | 1,329 |
+| 6,000 | 11.3 | 5.1 | 6.2 | 1,372 |
+| 12,000 | 10.9 | 5.1 | 6.3 | 1,452 |
+| As it is | 11.1 | 5.3 | 6.4 | 1,534 |
+| Eight couriers, not four | 10.5 | 5.0 | 6.0 | 1,533 |
+
+**The one-trip path gains nothing that we can measure.** The sums for all thresholds lie between 22.3 and 23.1 s. Where bytes are paid for,
+6,000 words would save a tenth of them.
+
+One guess came from the sockets' statistics. We ask for CUBIC once a connection stands, and as far as we know Linux goes on pacing one that began under BBR.
+`f889537` asks before. We measured that by making CUBIC the machines' default. Two passes, a flood and a step of rounds, in turn:
+
+| | Descent | Flood | Rounds |
+|---|---|---|---|
+| As it is | 8.3, 8.2, 7.9 | 5.9, 5.4, 5.0 | 7.5, 6.8, 6.7 |
+| CUBIC from the start | 8.0, 7.5, 7.9 | 5.1, 4.8, 4.7 | 6.7, 6.9, 7.0 |
+| Eight couriers | 7.7, 7.4 | 5.4, 5.1 | 6.4, 6.3 |
+
+Both look like 4 to 8%, but the machines were speeding up, which favours the later rows. CUBIC won only two of the three sums. Eight couriers
+lost twice, by 1 and 3%, while one machine was slow, and we measured neither their memory nor near links. They are the first thing to try again.
+
+**A slow machine outweighs every setting.** For seven minutes a flood took 6.5 to 7.2 s and not 5, whatever we set. When we looked, one machine's host
+was taking 17% of its CPU time. That spoiled our trials of 10 and 30 lanes, a longer lead and term, narrower parcels, longer journeys, fuller layers
+and fewer barriers. None stood out.
 
 ## What did not help
 
