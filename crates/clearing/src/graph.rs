@@ -42,6 +42,11 @@ impl Graph {
         })
     }
 
+    /// Frees the routes.
+    pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
+        self.to_mates.0.into_iter().try_for_each(|route| machine.forget(route))
+    }
+
     /// The accounts of one side, by firm.
     pub fn accounts(&self, side: Side) -> &Segments {
         &self.accounts[side]

@@ -18,8 +18,8 @@ pub struct Checked {
 pub fn check(
     machine: &mut Machine,
     layout: &Layout,
-    confirmed: &Sides<Int>,
-    setoffs: &Sides<Int>,
+    confirmed: Sides<Int>,
+    setoffs: Sides<Int>,
 ) -> Result<Checked, Abort> {
     let slots = Sides::from_fn(|side| layout.slots_on(side));
     let sums = Sides::from_fn(|side| slots[side].sum(&setoffs[side]));

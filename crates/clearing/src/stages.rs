@@ -114,6 +114,10 @@ impl Step<'_, '_> {
             Stage::Join(meeting) => return self.join(meeting),
             Stage::Merge => return self.merge(),
             Stage::Pair => return self.pair(),
+            Stage::Finish(ending) => {
+                let graph = graph.take().map_or_else(|| self.graph(), Ok)?;
+                return self.finish(graph, ending);
+            }
             Stage::Done(_) => return Ok(stage),
             _ => {}
         }
@@ -132,8 +136,7 @@ impl Step<'_, '_> {
             Stage::Certify { blocks } => self.certify(graph, blocks),
             Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
             Stage::Distribute(ending) => self.distribute(graph, ending),
-            Stage::Finish(ending) => self.finish(graph, ending),
-            _ => unreachable!("it needs no graph"),
+            _ => unreachable!("it was done above"),
         }
     }
 

@@ -22,30 +22,32 @@ impl Step<'_, '_> {
         Ok(Stage::Finish(ending))
     }
 
-    pub(super) fn finish(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
+    pub(super) fn finish(&mut self, graph: Graph, ending: Ending) -> Result<Stage, Abort> {
         let (on_side, open) = (&self.layout.on_side, self.open());
         let setoffs = Sides::from_fn(|side| self.vault.take(SETOFFS[side], on_side[side].chosen()));
         let confirmed = Sides::from_fn(|side| self.confirmed(side));
         let Checked { setoffs, total, refused } =
-            result::check(self.machine, self.layout, &confirmed, &setoffs)?;
+            result::check(self.machine, self.layout, confirmed, setoffs)?;
         let upper_bound = match ending.certified {
             Some(true) => {
-                let best = self.best(graph);
+                let best = self.best(&graph);
                 self.machine.total(&best)?
             }
             _ if self.job.audited => {
-                let exact = Exact::load(self.machine, self.vault, graph);
-                exact.upper_bound(self.machine, graph, self.schedule.tightenings)?
+                let exact = Exact::load(self.machine, self.vault, &graph);
+                exact.upper_bound(self.machine, &graph, self.schedule.tightenings)?
             }
             _ => self.machine.total(graph.capacity(Payable))?,
         };
         let fell_back = self.fell_back() | refused;
         self.vault.put_rows(AUDIT, result::audit(self.machine, &total, &upper_bound, &fell_back)?);
 
+        // The statements are the widest table of a run, so all else makes room for them.
+        graph.forget(self.machine)?;
+        self.vault.keep_only(&[AUDIT]);
         let setoffs = Sides::from_fn(|side| setoffs[side].expand(&on_side[side]));
         let setoffs = setoffs[Payable].merge(&setoffs[Receivable]);
         self.vault.put_rows(STATEMENTS, result::statements(self.machine, &open, &setoffs)?);
-        self.vault.keep_only(&[AUDIT, STATEMENTS]);
         Ok(Stage::Done(ending))
     }
 }
