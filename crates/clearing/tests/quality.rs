@@ -35,11 +35,11 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
     }
 }
 
-/// Three nights of the fault schedules, with few circles and amounts from cents to six figures. A descent of
-/// ten passes an epoch cleared 99.98%, 99.85% and 96.7% of their optima.
+/// Nights of the fault schedules, with few circles and amounts from cents to six figures. Descents of ten
+/// or sixteen passes an epoch cleared between 96.7% and 99.98% of their optima.
 #[test]
 fn so_it_does_for_a_dozen_firms_with_few_circles() {
-    for seed in [31, 53, 58, 129] {
+    for seed in [31, 53, 58, 67, 129] {
         let file = format!("tests/economies/sparse-{seed}.csv");
         let economy = Economy::read(file.as_ref()).unwrap();
         let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));

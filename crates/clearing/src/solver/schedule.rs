@@ -61,6 +61,8 @@ pub struct Schedule {
 
 /// Each epoch's `step_bits`. Its height starts at 6 and falls by 2.
 const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
+/// In each epoch. Small cooperatives need no fewer, for their trade is sparse.
+const PASSES: usize = 26;
 
 /// Runs of like phases: how many, their weight, first labels and rounds.
 type Phases = &'static [[usize; 4]];
@@ -80,11 +82,11 @@ impl Schedule {
     }
 
     pub fn for_firms(firms: usize) -> Self {
-        let (passes, first_to_lean, phases) = match firms {
-            0..=16 => (26, 6, TINY),
-            17..=63 => (16, 6, SMALL),
-            64..=8192 => (26, 6, FULL),
-            _ => (26, 8, FULL),
+        let (first_to_lean, phases) = match firms {
+            0..=16 => (6, TINY),
+            17..=63 => (6, SMALL),
+            64..=8192 => (6, FULL),
+            _ => (8, FULL),
         };
         let epoch = |(j, step_bits): (usize, usize)| Epoch {
             height: 6 - 2 * j as i128,
@@ -94,7 +96,7 @@ impl Schedule {
             reach_bits: if firms > 8192 && (1..4).contains(&j) { 3 } else { 2 },
             stride_bits: if firms > 8192 && j == 0 { 1 } else { 2 },
             fall: 1 + 3 * j as i128,
-            passes: j * passes..(j + 1) * passes,
+            passes: j * PASSES..(j + 1) * PASSES,
             anchor: match (j + 1).checked_sub(first_to_lean) {
                 None => Anchor::Stowed,
                 Some(0) => Anchor::Follows,
