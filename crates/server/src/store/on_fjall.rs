@@ -1,8 +1,9 @@
 //! The real store: fjall, behind one thread that commits whatever has queued up with a single fsync.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
@@ -11,6 +12,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSepara
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::tails::{TAIL_BYTES, Tails};
 use super::{Batch, Failure, Store, StoreError};
@@ -58,6 +60,7 @@ impl FjallStore {
     }
 
     fn open_with(dir: &Path, has_tails: bool) -> Result<Self, StoreError> {
+        check_manifests(dir)?;
         // On some kinds of damage fjall panics.
         std::panic::catch_unwind(|| Self::try_open(dir, has_tails))
             .unwrap_or_else(|_| Err(StoreError::Damaged("the store cannot be opened".into())))
@@ -85,6 +88,22 @@ impl FjallStore {
             .spawn(move || commit_groups(&written, &guard, &queued))
             .map_err(failed)?;
         Ok(Self { files, failure, queue, _writer: Joined(Some(writer)) })
+    }
+}
+
+/// fjall records a checksum of each keyspace's list of tables, and never verifies it. An altered list can
+/// make it panic twice over, which aborts the process. Files that cannot be read are left for it to report.
+fn check_manifests(dir: &Path) -> Result<(), StoreError> {
+    let is_altered = |keyspace: &PathBuf| {
+        let current = fs::read(keyspace.join("current")).ok()?;
+        let (version, rest) = current.split_first_chunk()?;
+        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*version)))).ok()?;
+        Some(xxh3_128(&manifest) != u128::from_le_bytes(*rest.first_chunk()?))
+    };
+    let entries = fs::read_dir(dir.join("keyspaces")).into_iter().flatten().flatten();
+    match entries.map(|entry| entry.path()).find(|keyspace| is_altered(keyspace) == Some(true)) {
+        Some(keyspace) => Err(StoreError::Damaged(format!("{} has a wrong checksum", keyspace.display()))),
+        None => Ok(()),
     }
 }
 
@@ -212,8 +231,8 @@ mod tests {
         assert_eq!(store.get(b"a/kept").unwrap().unwrap(), vec![99; 5000]);
     }
 
-    fn files(dir: &Path) -> Vec<std::path::PathBuf> {
-        let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    fn files(dir: &Path) -> Vec<PathBuf> {
+        let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
         paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
     }
 
@@ -230,7 +249,7 @@ mod tests {
         }
         block_on(store.write(Batch::remove([b"gone".to_vec()]))).unwrap();
         let mut image = Vec::new();
-        for bytes in files(dir.path()).iter().map(|path| std::fs::read(path).unwrap()) {
+        for bytes in files(dir.path()).iter().map(|path| fs::read(path).unwrap()) {
             bytes
                 .chunks(4096)
                 .filter(|page| **page != [0; 4096])
@@ -260,10 +279,10 @@ mod tests {
             for length in [None, Some(0), Some(14), Some(100)] {
                 let dir = filled();
                 let path = dir.path().join(path.strip_prefix(sample.path()).unwrap());
-                let bytes = std::fs::read(&path).unwrap();
+                let bytes = fs::read(&path).unwrap();
                 match length {
-                    None => std::fs::remove_file(&path).unwrap(),
-                    Some(length) => std::fs::write(&path, &bytes[..bytes.len().min(length)]).unwrap(),
+                    None => fs::remove_file(&path).unwrap(),
+                    Some(length) => fs::write(&path, &bytes[..bytes.len().min(length)]).unwrap(),
                 }
                 let error = FjallStore::open(dir.path()).err();
                 assert!(
@@ -272,6 +291,29 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn any_altered_byte_of_a_list_of_tables_is_damage_and_a_flushed_list_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(dir.path()).unwrap();
+        block_on(store.write(Batch::put("a", vec![1; 5000].into()))).unwrap();
+        store.files.keyspace.rotate_memtable_and_wait().unwrap();
+        drop(store);
+        for keyspace in ["keyspaces/0", "keyspaces/1"].map(|name| dir.path().join(name)) {
+            let version =
+                u64::from_le_bytes(*fs::read(keyspace.join("current")).unwrap().first_chunk().unwrap());
+            let path = keyspace.join(format!("v{version}"));
+            let whole = fs::read(&path).unwrap();
+            for place in 0..whole.len() {
+                let mut altered = whole.clone();
+                altered[place] ^= 2;
+                fs::write(&path, altered).unwrap();
+                assert!(matches!(FjallStore::open(dir.path()), Err(StoreError::Damaged(_))), "byte {place}");
+            }
+            fs::write(&path, whole).unwrap();
+        }
+        assert!(FjallStore::open(dir.path()).unwrap().get(b"a").unwrap().is_some());
     }
 
     #[test]
