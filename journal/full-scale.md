@@ -70,7 +70,7 @@ near machines the gain was within the noise.
 Not built: five rotated copies of each route, which would use all twenty links. Each copy needs 0.4 GB of tags and plans and up to
 0.5 GB of unchecked passes, and takes 4 s to set up after every change of committee.
 
-## What is left, largest first
+## What was left, largest first
 
 1. **The schedule.** The descent and the settlement are four fifths of a run.
 2. **Overlap.** A payable's sums do not depend on the exchange that feeds the receivable's, yet they wait for it, as `Backend` does
@@ -83,3 +83,27 @@ Not built: five rotated copies of each route, which would use all twenty links. 
    checkpoint cost 87 s, and ours spoilt seven committees. Five of those came after a crash, when the one honest committee of six was
    tried last: its members had been swapped out as slow (8 points of suspicion) or had sat with the crashed server (4), and
    a failed check adds only 4. That run took 44 minutes, past our limit. [Committees are now chosen differently](committees-and-strikes.md#ordering-the-list).
+
+## The second round
+
+We took that list in order. The figures of whole runs are in [docs/performance.md](../docs/performance.md).
+
+| Change | What it gave |
+|---|---|
+| [Sums of products](sums-of-products.md), and a [descent](cheaper-descent.md) and [settlement](a-cheaper-settlement.md) written for them | 91,177 gates an invoice became 60,467, and 185 GB became 129. This is most of the gain. |
+| [Exchanges beside the gates](overlap.md) | A tenth to a sixth of a solver step |
+| [Layers of one trip](layers.md) | A seventh on the old descent far apart, and **nothing that we can measure** on the new one |
+| [Committees chosen by evidence](committees-and-strikes.md), and steps of about 10 s | A crash and a liar took 18 minutes, not 44 |
+
+**Memory peaked where we had never looked.** We knew that the join was the peak, and made it smaller. Then a whole run reached 12.5 GiB, past our limit of 12.
+Samples twice a second showed 10 GiB in the join, and the peak in the run's last ten seconds: the statements and their masks came on top of the routes and of the solver's
+state, which nothing needed any more. `6332687` frees those first, and peaks at 10.2 GiB.
+
+**A second night costs more than a first.** When every firm sends a new book that is a run behind, the servers hold two books and a statement for each. That took 20 GiB,
+and its first checkpoint 43 s. Firms that fetch before they send avoid it, but those who send during a run cannot. Reading the old books a batch at a time should mend it, and is not built.
+
+**What is left now.**
+
+1. The settlement sends only 130 MB/s nearby. We think that it waits for its many narrow exchanges, each ten permutations in a row, but have not profiled it.
+2. Two thirds of its rounds do nothing on an ordinary night. They are the price of opening nothing, and of one schedule for all economies.
+3. Far apart, checkpoints took 150 s, and two committees were relieved in the join, whose shuffles are slower than par.

@@ -5,13 +5,13 @@ figures are those of [docs/performance.md](../docs/performance.md) times ten.
 
 | | Measured at 12 million | At 120 million |
 |---|---|---|
-| Sent by a member | 0.19 TB | 1.9 TB, which is over four hours at 1 Gbit/s |
-| Memory at the peak, in the join | 11 GiB | 110 GiB |
-| Memory in the solver | 6.5 GiB | 65 GiB |
+| Sent by a member | 0.13 TB | 1.3 TB, which is three hours at 1 Gbit/s |
+| Memory at the peak, on a first night | 10 GiB | 100 GiB |
+| Memory in the solver | 8 GiB | 80 GiB |
 | Books on disk | 3.2 GB | 32 GB |
 | Layers | the same but for a few levels of the sort and of the sums | |
 
-**Buy the link first.** Our servers use two of their eight cores, and wait for the network. One machine
+**Buy the link first.** Our servers use three of their eight cores, and wait for the network. One machine
 with 64 cores, 256 GB and 10 Gbit/s would keep today's time on paper, and needs only more lanes and workers than
 `lanes_for` and `Tuning` give today. An operator should do that before anything below. Rows are numbered in 32
 bits, which is enough for 260 million slots sixteen times over.
