@@ -73,8 +73,37 @@ same cents, so the faults had no part in it. A longer settlement gains 70 cents 
 That makes such a miss rarer, and cannot rule it out. Cooperatives of 17 to 512 firms still get 16, and sparse ones of that size
 were not swept. Only `until-optimal` proves the optimum.
 
+## 6. And sixteen were too few for twenty firms
+
+**Found** by seed 67 (1fb5f1a), as `Largest`: 737,350 cents of 737,777. The rehearsal gives the same. The fifth fix had left
+cooperatives of 17 to 63 firms at sixteen passes, and this was the first campaign of a hundred with 20 firms.
+
+| Passes an epoch | That night | Under 99.99%, of 1,000 random such economies | Not exact | Their worst loss |
+|---|---|---|---|---|
+| 16 | 99.94% | 2 | 16 | 1.2e-4 |
+| 16, and the longest settlement | 99.94% | 1 of the first 100 | | 1.2e-4 |
+| **26** | exact | 0 | 13 | 4.4e-6 |
+| 32 | exact | 0 | 5 | 1.0e-6 |
+
+**Fix** (e589d77). Every size now has 26 passes, and the night is in `crates/clearing/tests/economies`. No other size changed. Twice we had
+mended only the size at which the test happened to run.
+
+## 7. One flipped bit kept a server from starting
+
+**Found** by seed 35 (e589d77), which had passed on 1fb5f1a: which bytes `Damage` hits depends on which files there are. It flipped a bit of the number of levels
+in `log/keyspaces/0/v2`, and the server aborted where it should have rebuilt its store. Nothing was lost.
+
+**Cause.** That file is fjall's list of tables. fjall writes its checksum into `current`, and never reads it back. It panicked on the wrong number with a lock held, and
+panicked again in a destructor, which no `catch_unwind` stops. The second bug's unit test deletes and cuts files, but altered none.
+
+**Fix** (14e7833). We verify that checksum before opening a store. The list is synced before `current` names it, so a power cut cannot look like damage.
+A test alters every byte of the list, and also fails if fjall changes its format. Opening each store in a child process first would survive any abort, but
+would not notice an altered list that still parses.
+
 ## Faults of the test itself
 
+- **Seeds 1 and 3 lost their frozen servers to `SIGHUP`** (e589d77), in the second in which the shell that had started the campaign ended. A stopped `sleep`
+  met the same end, and a running one did not. Both seeds were played once more, unchanged, and passed. Keep that shell open.
 - **Seed 49 ran out of file descriptors** in the driver. During a cut, servers dial a silent peer several times a second,
   and the relays kept each abandoned connection to complete it later, which no network does. They now forget it (1669434).
   The seed, its faults and its limits are unchanged.

@@ -110,6 +110,8 @@ again. That rules out a port in use, and a panic or a halt, which print. The ker
 outside, on a machine that was shared, but we cannot show it. It did not recur in 58 freezes under jammers and flooders, after which the server had
 164 files open of 20,000. The testbed threw away the exit status. It now appends it to the server's log.
 
+That status later showed [frozen servers dying of `SIGHUP`](bugs-found-by-faults.md#faults-of-the-test-itself) when the shell that had started a test ended. It fits this case too, though it cannot prove it.
+
 ## Mistakes in the tests
 
 - Every lie at once hung before the close. We suspected the log and its vote stamps, since two servers had fallen back on snapshots. But their heights showed
