@@ -16,7 +16,7 @@ On an otherwise idle 32-core machine (virtual, AMD EPYC, 126 GiB, Rust 1.95.0), 
     tools/bench FIRMS
 
 That is the `market` economy with 30 invoices a firm, and seed 1 unless a section names another. The two commits took turns, the baseline first, three
-times each and with no warm-up. Every run is below, in order. None failed, and none redid a segment.
+times each and with no warm-up. Every run is below, in order. In the comparisons none failed, and none redid a segment.
 
 `run_seconds` goes from the request to close until publication ([whose clock](demo.md)). Bytes sent are those of the busiest
 server, and memory is the highest peak of any server. A GB is 10^9 bytes.
@@ -71,6 +71,24 @@ Seed 201, which we had kept back from all tuning:
 
 **Medians: 168.7 s and 60.2 s, 2.80 times as fast. f5a55c2 clears 14 cents less**, of 67 million whole units: a loss of 2e-9
 against the baseline. It sends 72% fewer bytes and needs 46% less memory. The CPU time of the whole command fell from 3,317 s to 912 s (medians).
+
+## 400,000 firms, 12 million invoices: three tries at 1fb5f1a, none finished
+
+The baseline is too slow at this size, so we ran only 1fb5f1a, on a machine of the same kind. We could give a command 900 s at most there:
+
+    cargo build --release
+    timeout 900 tools/bench 400000 market 201
+
+| Run | Outcome | CPU time until then |
+|---|---|---|
+| 1 | stopped at 900 s | 22,593 s |
+| 2 | stopped at 900 s | 22,898 s |
+| 3 | stopped at 900 s | 22,928 s |
+
+**So we have no `run_seconds`, bytes, memory or cleared value from these runs.** The 900 s cover generating, sending, the run, fetching and the
+demo's own check. We had expected 11 to 13 minutes for all that, from 748.9 s for the run alone at 92117cf on a Xeon, and guessed wrong.
+Each try wrote its economy and kept 25 cores busy on average, so none sat idle for long. But `tools/bench` prints its figures only at the end and we kept no logs,
+so we cannot say how far they came, nor whether the machine or the code was slower than we thought. Next time: no limit, and keep the servers' logs.
 
 ## What these figures do not show
 
