@@ -34,6 +34,7 @@ impl Request {
 
     /// Reads a stranger's bytes. Only a book may be long, since lists take more memory than wire.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, Refusal> {
+        // An encoding starts with the version, and then the number of the variant.
         const SAVE: [u8; 2] = [VERSION, 1];
         if bytes.len() > Self::MAX_PLAIN_BYTES && !bytes.starts_with(&SAVE) {
             return Err(Refusal::TooLarge { max_bytes: Self::MAX_PLAIN_BYTES as u64 });
@@ -76,8 +77,10 @@ pub enum Response {
 impl Response {
     /// Reads the bytes of a server that may lie. As with requests, only a book or a statement may be long.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, DecodeError> {
-        const BULKY: [[u8; 2]; 2] = [[VERSION, 6], [VERSION, 7]];
-        if bytes.len() > Request::MAX_PLAIN_BYTES && !BULKY.iter().any(|start| bytes.starts_with(start)) {
+        const BOOK: [u8; 2] = [VERSION, 6];
+        const STATEMENT: [u8; 2] = [VERSION, 7];
+        let may_be_long = bytes.starts_with(&BOOK) || bytes.starts_with(&STATEMENT);
+        if bytes.len() > Request::MAX_PLAIN_BYTES && !may_be_long {
             return Err(DecodeError::Malformed);
         }
         decode(bytes)

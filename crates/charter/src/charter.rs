@@ -87,8 +87,13 @@ impl Limits {
     /// The first run for which a book that is not replaced no longer stands. The `abandoned` runs, oldest
     /// first, use up none of its own.
     pub fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
-        let make_up = |end: RunId, run| if (first_run..end).contains(run) { end.next() } else { end };
-        abandoned.iter().fold(RunId(first_run.0 + u64::from(self.book_expiry_runs)), make_up)
+        let mut end = RunId(first_run.0 + u64::from(self.book_expiry_runs));
+        for run in abandoned {
+            if (first_run..end).contains(run) {
+                end = end.next();
+            }
+        }
+        end
     }
 }
 

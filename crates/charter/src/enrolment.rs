@@ -46,7 +46,8 @@ impl std::fmt::Display for FirmId {
     }
 }
 
-/// A firm, as the operators vouch for it.
+/// A firm's record as a member of the cooperative, which the operators vouch for. (The members of a
+/// *committee* are servers.)
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Its id.

@@ -54,7 +54,7 @@ impl MerkleTree {
 
 impl MerklePath {
     /// The root that this path reaches from `leaf`.
-    pub fn root_from(&self, leaf: Digest) -> Digest {
+    pub(crate) fn root_from(&self, leaf: Digest) -> Digest {
         (0..u32::BITS).zip(&self.siblings).fold(leaf, |node, (i, &sibling)| {
             if self.lefts >> i & 1 == 1 { parent(sibling, node) } else { parent(node, sibling) }
         })

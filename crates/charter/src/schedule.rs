@@ -3,6 +3,9 @@
 use jiff::{Timestamp, civil::Time, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
+/// With month ends alone, the next cutoff is 31 days away at most. The search starts a day early.
+const DAYS_SEARCHED: usize = 34;
+
 /// Numbers the runs from 1, without gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u64);
@@ -86,7 +89,7 @@ impl Schedule {
     pub fn cutoff_after(&self, time: Timestamp) -> Option<Cutoff> {
         let zone = self.zone()?;
         let yesterday = time.to_zoned(zone.clone()).date().yesterday().ok()?;
-        yesterday.series(jiff::Span::new().days(1)).take(34).find_map(|day| {
+        yesterday.series(jiff::Span::new().days(1)).take(DAYS_SEARCHED).find_map(|day| {
             let rule = self.month_end.filter(|_| day == day.last_of_month()).or(self.nightly)?;
             let at = zone.to_timestamp(day.to_datetime(rule.cutoff)).ok()?;
             (at > time).then_some(Cutoff { at, mode: rule.mode })

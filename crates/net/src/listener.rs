@@ -180,6 +180,7 @@ where
 
             let (this, replies) = (self.clone(), replies.clone());
             tokio::spawn(async move {
+                // An empty request is read whole without asking for room, wanted or not.
                 let (kind, payload) = match request.filter(|_| wanted) {
                     Some(request) => this.answer(caller, request, &mut charge).await,
                     None if too_large => (Kind::TooLarge, this.limits.request_bytes.to_le_bytes().to_vec()),

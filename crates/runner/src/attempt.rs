@@ -105,6 +105,8 @@ impl Office<'_> {
         Fault::Local.by(self.cx.me)
     }
 
+    /// Sends heartbeats and heeds the watchdog, until the log ends the attempt. Members that have not been
+    /// heard yet may still be connecting, and get the time for that.
     fn watch(&self, mut pulse: Pulse) {
         let (mut last, mut connecting) = (Instant::now(), self.attempt.members().without(self.cx.me));
         while let Some((now, _)) = computing(self.cx, self.active) {

@@ -24,13 +24,14 @@ pub(crate) struct Context {
     pub me: ServerId,
     pub charter: Arc<Charter>,
     pub key: SecretKey,
+    /// See [`Config::segment`](crate::Config::segment).
     pub segment: Option<Duration>,
     pub host: Arc<dyn Host>,
     pub port: Port,
     pub store: Store,
     pub shelf: Shelf,
     pub report: Report,
-    /// To the other servers, as a rule.
+    /// The usual one to another server, as last measured by the survey.
     pub round_trip: Mutex<Duration>,
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,

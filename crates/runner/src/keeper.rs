@@ -70,9 +70,14 @@ impl Holding {
 
     fn fetch(&self, cx: &Context, fetcher: &mut Fetcher) {
         let mut obtain = |file: &Wanted| has(&cx.store, file) || fetcher.fetch(cx, file);
-        if obtain(&Wanted::Blob(self.manifest())) {
+        if !obtain(&Wanted::Blob(self.manifest())) {
+            return;
+        }
+        for file in self.files(&cx.store).unwrap_or_default() {
             // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
-            self.files(&cx.store).unwrap_or_default().iter().all(obtain);
+            if !obtain(&file) {
+                return;
+            }
         }
     }
 

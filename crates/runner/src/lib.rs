@@ -11,8 +11,10 @@
 //! | `worker` | Gets ready, answers the roll call, releases the result |
 //! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
-//! | `input`, `keys`, `checkpoint`, `results` | What is unsealed and sealed, and under which seeds |
+//! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
+//! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
+//! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
 mod attempt;
 mod checkpoint;

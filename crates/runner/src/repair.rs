@@ -24,13 +24,15 @@ const PIECE_BYTES: usize = 128 << 10;
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const PIECE_TIME: Duration = Duration::from_millis(32);
 const MAX_STRETCH: u32 = 64;
+const MAX_STRETCH_OF_AN_ANSWER: u32 = 3;
+const FILES_AT_ONCE_A_PEER: usize = 3;
 /// A peer that ran out of time goes to the back of the queue for this long.
 const GRUDGE: Duration = Duration::from_secs(60);
 
 /// Answers requests for files, a few at a time for each peer.
 #[derive(Default)]
 pub(crate) struct Source {
-    busy: [[Mutex<()>; 3]; ServerId::COUNT],
+    busy: [[Mutex<()>; FILES_AT_ONCE_A_PEER]; ServerId::COUNT],
 }
 
 /// Asks for them.
@@ -39,6 +41,7 @@ pub(crate) struct Fetcher {
     /// How long each peer has kept us waiting, in all. The least is asked first, which spreads the load
     /// and keeps a liar who delivers at the slowest pace allowed from setting ours.
     waited: [Duration; ServerId::COUNT],
+    /// How many times more than the usual time a peer gets.
     stretch: u32,
     timed_out_at: [Option<Instant>; ServerId::COUNT],
 }
@@ -108,6 +111,7 @@ impl Fetcher {
         false
     }
 
+    /// Says whether the file is now on disk. Seeds take several peers, and gather in `seeds`.
     fn ask(
         &self,
         cx: &Context,
@@ -115,7 +119,7 @@ impl Fetcher {
         wanted: &Wanted,
         seeds: &mut BTreeMap<Pair, Seed>,
     ) -> io::Result<bool> {
-        let deadline = Instant::now() + ANSWER_TIME * (1 + self.stretch.min(3));
+        let deadline = Instant::now() + ANSWER_TIME * (1 + self.stretch.min(MAX_STRETCH_OF_AN_ANSWER));
         let mut wire = cx.port.dial(peer, deadline)?;
         wire.send(&Hello::Fetch(wanted.clone()), deadline)?;
         match wanted {

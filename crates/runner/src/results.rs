@@ -212,6 +212,7 @@ impl Shelf {
         Ok(result)
     }
 
+    /// An open result, which moves to the front of the shelf.
     fn find(&self, manifest: BlobRef) -> Option<Arc<OpenResult>> {
         let mut open = self.open.lock();
         let at = open.iter().position(|(name, _)| *name == manifest)?;

@@ -3,11 +3,12 @@
 use std::mem;
 
 use gridlock_circuit::Column;
+use gridlock_committee::PLANES;
 use gridlock_sharing::{Planes, planes_of};
 
 /// A share of `bits` zeros.
 pub(crate) fn zeros(bits: usize) -> Column {
-    Column::zeros(3, bits)
+    Column::zeros(PLANES, bits)
 }
 
 /// Cuts the column into consecutive pieces of the given lengths in bytes.

@@ -62,11 +62,14 @@ pub(crate) fn run(cx: &Context) {
             Stage::Releasing(release) => hand_in(cx, active, release),
         };
         cx.report.set_obstacle(outcome.as_ref().err());
-        let until = Instant::now() + RETRY.max(began.elapsed());
-        while outcome.is_err() && Instant::now() < until && cx.pause() {}
+        if outcome.is_err() {
+            let retry_at = Instant::now() + RETRY.max(began.elapsed());
+            while Instant::now() < retry_at && cx.pause() {}
+        }
     }
 }
 
+/// Gets ready, answers the roll call, and serves if that seats us.
 fn take_part(
     cx: &Context,
     state: &RunState,
@@ -148,6 +151,7 @@ fn answer_roll_call(
     nonce: Nonce,
     our_delay: Duration,
 ) -> Option<(ActiveRun, Attempt)> {
+    // One ballot for each kind of vote.
     let (mut ballots, mut five_ready_at) = (HashMap::new(), None);
     loop {
         let now = cx.same_round(active)?;
@@ -179,9 +183,9 @@ fn hand_in(cx: &Context, active: &ActiveRun, release: &Release) -> io::Result<()
     let seeds = held.iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
     let signature = cx.key.sign(cx.charter.id(), publication);
     let mut ballot = cx.ballot(active.entry(Vote::Release { signature, seeds }));
-    while cx.same_round(active).is_some_and(
-        |now| matches!(now.stage, Stage::Releasing(release) if !release.signatures.contains_key(&cx.me)),
-    ) {
+    while let Some(Stage::Releasing(release)) = cx.same_round(active).map(|now| now.stage)
+        && !release.signatures.contains_key(&cx.me)
+    {
         ballot.cast();
         cx.pause();
     }

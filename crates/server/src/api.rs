@@ -24,7 +24,7 @@ const ENROLMENT_TURN: Duration = Duration::from_millis(400);
 const STALL: Duration = Duration::from_secs(5);
 
 /// What the API needs from this server's part in the runs.
-pub trait Worker: Send + Sync {
+pub trait Runs: Send + Sync {
     /// A firm's statement. The run is published and kept, and the firm was in it.
     fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>>;
     /// This server's share of the audit of a run that is published and kept.
@@ -39,7 +39,7 @@ pub trait Worker: Send + Sync {
 #[derive(Clone)]
 pub struct Api {
     pub node: Node,
-    pub worker: Arc<dyn Worker>,
+    pub runs: Arc<dyn Runs>,
 }
 
 impl Api {
@@ -90,11 +90,11 @@ impl Api {
                     check_published(&ledger, run)?;
                     ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?;
                 }
-                Ok(Response::Statement(Box::new(self.worker.statement(run, firm).await?)))
+                Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
             }
             Question::Audit(run) => {
                 check_published(&ledger(), run)?;
-                Ok(Response::Audit(Box::new(self.worker.audit(run).await?)))
+                Ok(Response::Audit(Box::new(self.runs.audit(run).await?)))
             }
         }
     }
@@ -107,7 +107,7 @@ impl Api {
             let kept = ledger.runs().published().keys().copied();
             let account = Account {
                 generation: firm.member.generation,
-                max_slots: firm.member.max_slots.min(core.charter.limits().max_book_slots),
+                max_slots: firm.quota(core.charter.limits()),
                 sequence: firm.sequence,
                 book: None,
                 open_run: ledger.open_run(),
@@ -183,11 +183,11 @@ impl Api {
             true if books.is_complete() => Health::Paused(format!(
                 "the log has stalled although {reachable} servers can be reached: fewer than {QUORUM} are voting"
             )),
-            _ if books.is_complete() && self.worker.has_caught_up() => Health::Serving,
+            _ if books.is_complete() && self.runs.has_caught_up() => Health::Serving,
             _ => Health::CatchingUp,
         };
         let (run, books_missing, log_height) =
-            (self.worker.status(), books.missing() as u64, core.log.height());
+            (self.runs.status(), books.missing() as u64, core.log.height());
         let ledger = core.replica.ledger.read();
         Status {
             health,

@@ -14,7 +14,8 @@ use crate::ledger::BookKey;
 use crate::log;
 use crate::platform::Platform;
 
-/// A peer that has been silent for this long counts as unreachable. That only orders whom we ask first.
+/// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
+/// what the status says and whether timeouts are stretched, and never what is agreed.
 const SILENCE: Duration = Duration::from_secs(4);
 /// The longest report or piece of a snapshot, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
@@ -146,14 +147,14 @@ mod tests {
     use gridlock_charter::BookId;
 
     use super::*;
-    use crate::books::repair::Copy;
+    use crate::books::repair::BookCopy;
 
     /// "I lack that book" takes one byte to say, and hundreds to hold.
     #[test]
     fn a_list_of_more_copies_than_were_asked_for_is_not_read() {
         let query = Query::Books { keys: vec![(FirmTag(0), BookId([0; 32])); 2], contents: true };
         let bytes_held = |count| {
-            let copies: Vec<Option<Copy>> = query.read_answer(&encode(&vec![None::<()>; count]))?;
+            let copies: Vec<Option<BookCopy>> = query.read_answer(&encode(&vec![None::<()>; count]))?;
             Some(size_of_val(&copies[..]))
         };
         assert!(bytes_held(2).is_some());

@@ -39,11 +39,11 @@ pub enum Vote {
     Checkpoint {
         /// Counts only if all five name the same.
         checkpoint: Checkpoint,
-        /// The members that kept me waiting since the last one.
+        /// The members that have lately kept me waiting.
         stragglers: Servers,
         /// Whether one of them kept pausing, which is sure to cost time.
         saw_pauses: bool,
-        /// Of the work since the last one.
+        /// Of the work since the checkpoint before.
         timing: Timing,
     },
     /// I stand by with the last checkpoint on my disk, and could relieve this committee.
@@ -81,7 +81,7 @@ pub struct Checkpoint {
 pub struct Timing {
     /// In fact.
     pub took_ms: u32,
-    /// What its gates and layers take on the links that operators are asked to have.
+    /// What its bytes and layers take on the links that operators are asked to have.
     pub par_ms: u32,
 }
 

@@ -109,6 +109,7 @@ impl Evidence {
     pub fn doubt(&self, committee: Servers) -> Doubt {
         let unexplained = |suspects: &&Servers| suspects.is_within(committee);
         let setbacks = || self.lies.iter().chain(&self.failures).chain(&self.lags);
+        // How many of the two outside are missing from at least one of the sets.
         let not_in_all = |sets: &mut dyn Iterator<Item = &Servers>| {
             let in_all = sets.fold(Servers::ALL, |common, set| common.among(*set));
             committee.others().among(in_all.others()).len()

@@ -4,22 +4,28 @@
 //! have just shown themselves ready. The committee logs checkpoints until it finishes, is struck, or
 //! is relieved as too slow. No clock is read here: where time matters, servers vote that it has
 //! passed, and three votes include an honest one.
+//!
+//! An `entry` is counted by `roll_call`, `tenure` or `release`, as the round's [`Stage`] has it.
+//! `committees` chooses who sits next, by the `evidence` and by each committee's `pace`.
 
 mod committees;
 mod entry;
 mod evidence;
 mod pace;
+mod release;
+mod roll_call;
 mod servers;
+mod setbacks;
 mod tenure;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod worst_case;
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use gridlock_charter::{Charter, Digest, Endorsed, Publication, QUORUM, RunId, Signature, WITNESSES};
-use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
+use gridlock_charter::{Charter, RunId};
+use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use committees::Committees;
@@ -27,11 +33,16 @@ pub use entry::{
     BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote,
 };
 use pace::Pace;
+pub use release::{Published, Release};
+pub use roll_call::RollCall;
 pub use servers::{MEMBERS, Servers};
+pub use setbacks::{Setbacks, Strike};
 pub use tenure::{Attempt, CallForRelief};
 
-/// Anything under the length of a pause that must be survived would livelock on roaming pauses.
+/// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
+/// fail every committee.
 pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+/// That makes the longest timeout about eleven minutes.
 const MAX_DOUBLINGS: u32 = 7;
 
 /// The run in progress, and the published runs that are still kept.
@@ -70,70 +81,6 @@ pub enum Stage {
     Computing(Attempt),
     /// The result is fixed for good. Servers sign it and hand in the seeds of its release pad.
     Releasing(Release),
-}
-
-/// The votes of a roll call.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RollCall {
-    /// Who is ready.
-    pub ready: BTreeMap<ServerId, Nonce>,
-    /// Who has voted [`Vote::Proceed`].
-    pub proceed: Servers,
-    /// Who has voted [`Vote::Refill`].
-    pub refill: Servers,
-}
-
-/// A fixed result on its way out.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Release {
-    /// The result.
-    pub outcome: Box<Outcome>,
-    /// Valid signatures on its publication.
-    pub signatures: BTreeMap<ServerId, Signature>,
-    /// Seeds that match its commitments.
-    pub seeds: BTreeMap<Pair, RevealedSeed>,
-}
-
-/// A run that every firm can fetch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Published {
-    /// Its result.
-    pub outcome: Outcome,
-    /// Shows a firm that the log fixed this result.
-    pub certificate: Endorsed<Publication>,
-    /// What went wrong on the way.
-    pub setbacks: Setbacks,
-    release: BTreeMap<Pair, RevealedSeed>,
-}
-
-/// What went wrong in one run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Setbacks {
-    /// Committees struck. Each lost the segment that it was working on.
-    pub segments_redone: u32,
-    /// Committees relieved because they were slow or had a straggler, which loses no segment.
-    pub swaps: u32,
-    /// The stragglers that were swapped out.
-    pub stragglers: Servers,
-    /// The committees that were relieved because they fell behind.
-    pub laggards: Vec<Servers>,
-    /// How often the list of untried committees was refilled.
-    pub refills: u32,
-    /// The latest strikes, oldest first.
-    pub strikes: Vec<Strike>,
-}
-
-/// A committee that failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Strike {
-    /// In which round.
-    pub round: u32,
-    /// Who sat in it.
-    pub committee: Servers,
-    /// The first member to complain.
-    pub complainant: ServerId,
-    /// What that member said.
-    pub complaint: Complaint,
 }
 
 impl RunState {
@@ -198,20 +145,9 @@ impl ActiveRun {
         }
     }
 
-    /// How long to wait for more servers before trying failed committees again. It grows while that leads
-    /// nowhere, or liars could for ever keep out an honest server that is slow to get ready.
-    pub(crate) fn wait_before_refill(&self) -> Duration {
-        FIRST_TIMEOUT * (1 << self.refills_in_vain.min(MAX_DOUBLINGS))
-    }
-
     /// The number of the checkpoint that is due next.
     pub fn next_checkpoint(&self) -> u32 {
         self.checkpoint.map_or(0, |last| last.number).saturating_add(1)
-    }
-
-    /// Whether some five of these servers are still untried.
-    pub fn has_untried_among(&self, servers: Servers) -> bool {
-        self.committees.best_among(servers).is_some()
     }
 
     /// Wraps a vote for the current round.
@@ -239,26 +175,6 @@ impl ActiveRun {
         self.try_to_seat(charter);
     }
 
-    /// Seats the best committee at once, and a lesser one only when three servers are tired of waiting.
-    /// Otherwise a liar who is quick to report would sit in every committee.
-    fn try_to_seat(&mut self, charter: &Charter) {
-        let Stage::RollCall(call) = &self.stage else { return };
-        let ready = call.present();
-        let refill = call.refill.len() >= WITNESSES && ready.len() >= MEMBERS;
-        if self.committees.untried() == 0 || refill && !self.has_untried_among(ready) {
-            self.committees.refill();
-            self.setbacks.refills = self.setbacks.refills.saturating_add(1);
-            self.refills_in_vain = self.refills_in_vain.saturating_add(1);
-        }
-        if let Some(committee) = self.committees.seat(ready, refill || call.proceed.len() >= WITNESSES) {
-            let mut nonces = call.ready.clone();
-            nonces.retain(|&server, _| committee.contains(server));
-            let bound = (charter.id(), self.run, self.round, self.checkpoint, &nonces);
-            let id = Digest::of("gridlock v1 attempt", &bound);
-            self.stage = Stage::Computing(Attempt::new(id, nonces));
-        }
-    }
-
     /// The strike that ended the round before this one, if one did.
     pub(crate) fn last_strike(&self) -> Option<&Strike> {
         self.setbacks.strikes.last().filter(|strike| strike.round + 1 == self.round)
@@ -267,61 +183,5 @@ impl ActiveRun {
     fn next_round(&mut self) {
         self.round += 1;
         self.stage = Stage::RollCall(RollCall::default());
-    }
-
-    fn publishable(&self) -> Option<Published> {
-        let Stage::Releasing(Release { outcome, signatures, seeds }) = &self.stage else { return None };
-        let release = (signatures.len() >= QUORUM && seeds.len() == Pair::COUNT).then(|| seeds.clone())?;
-        let signatures = signatures.clone().into_iter().collect();
-        let certificate = Endorsed { message: outcome.publication.clone(), signatures };
-        Some(Published {
-            outcome: (**outcome).clone(),
-            certificate,
-            release,
-            setbacks: self.setbacks.clone(),
-        })
-    }
-}
-
-impl RollCall {
-    /// Who is ready.
-    pub fn present(&self) -> Servers {
-        self.ready.keys().copied().collect()
-    }
-}
-
-impl Release {
-    fn hand_in(
-        &mut self,
-        charter: &Charter,
-        from: ServerId,
-        signature: &Signature,
-        seeds: &BTreeMap<Pair, RevealedSeed>,
-    ) {
-        let publication = &self.outcome.publication;
-        if charter.operator(from).key.verify(charter.id(), publication, signature).is_ok() {
-            self.signatures.entry(from).or_insert(*signature);
-        }
-        let (owner, object) = Publication::release_context(publication.run);
-        for (&pair, &seed) in seeds {
-            if publication.release.admits(owner, &object, pair, &Seed::from_bytes(seed)) {
-                self.seeds.insert(pair, seed);
-            }
-        }
-    }
-}
-
-impl Published {
-    /// All seeds of the release pad.
-    pub fn release(&self) -> Seeds {
-        let seed_of = |pair| self.release.get(&pair).copied().map(Seed::from_bytes);
-        Seeds::collect(seed_of).expect("a run is published only with all its seeds")
-    }
-}
-
-impl fmt::Display for Strike {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { round, committee, complainant, complaint } = self;
-        write!(f, "round {round}, servers {committee}: server {complainant} says that {complaint}")
     }
 }

@@ -11,8 +11,6 @@ use super::{
     pace::{Pace, Stopwatch},
 };
 
-/// Operators see this many of a run's latest strikes.
-const STRIKES_KEPT: usize = 64;
 /// A committee at par that misses the best pace seen may only have reached slower steps, and a member
 /// who is often last may cost nothing. Such hunches are followed until there have been this many swaps,
 /// which is enough to find one slow server.
@@ -144,11 +142,7 @@ impl ActiveRun {
         let Stage::Computing(attempt) = &self.stage else { return };
         let strike = Strike { round: self.round, committee: attempt.members(), complainant, complaint };
         self.committees.strike(&strike);
-        self.setbacks.segments_redone = self.setbacks.segments_redone.saturating_add(1);
-        if self.setbacks.strikes.len() == STRIKES_KEPT {
-            self.setbacks.strikes.remove(0);
-        }
-        self.setbacks.strikes.push(strike);
+        self.setbacks.note(strike);
         self.next_round();
     }
 }

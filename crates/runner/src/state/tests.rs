@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use gridlock_charter::{Digest, Publication, QUORUM};
+use gridlock_sharing::Seeds;
 use proptest::prelude::*;
 
 use super::*;

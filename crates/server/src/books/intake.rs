@@ -27,7 +27,7 @@ impl Books {
         self.shelve(&[(summary.key(), deposit.clone())]).await;
 
         let (reply, receipt) = oneshot::channel();
-        self.shelf.lock().slots.entry(summary.key()).or_default().waiting.push((summary, reply));
+        self.shelf.lock().places.entry(summary.key()).or_default().waiting.push((summary, reply));
         if self.is_known_to_the_log(&summary) {
             self.unpin(std::iter::once(summary.key()));
         } else {
@@ -56,7 +56,8 @@ impl Books {
         let summary = Summary::of(header, generation);
         core.replica.ledger.read().verdict(&core.charter, &summary)?;
         deposit.check(core.me)?;
-        let pins: u32 = self.shelf.lock().slots.range(keys_of(header.firm)).map(|(_, slot)| slot.pins).sum();
+        let pins: u32 =
+            self.shelf.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
         if pins >= MAX_PINS_A_FIRM { Err(Refusal::Busy) } else { Ok(summary) }
     }
 

@@ -48,14 +48,15 @@ pub struct Books {
 /// disk sees them in the order in which they were decided.
 #[derive(Default)]
 struct Shelf {
-    slots: BTreeMap<BookKey, Slot>,
+    places: BTreeMap<BookKey, Place>,
     missing: BTreeSet<BookKey>,
     /// The missing books, with when each was noticed or last tried. It may list some that have come.
     repairs: VecDeque<(SystemTime, BookKey)>,
 }
 
+/// One book that is on the disk, or on its way there.
 #[derive(Default)]
-struct Slot {
+struct Place {
     /// The write has been synced.
     is_durable: bool,
     /// Writes and log entries under way, which must end before the book may be erased.
@@ -82,8 +83,8 @@ impl Books {
         let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
         let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
         drop(books.store.write(Batch::remove(damaged.map(|(key, _)| key))));
-        let on_disk = |key| (key, Slot { is_durable: true, ..Slot::default() });
-        books.shelf.lock().slots = intact.into_iter().flatten().map(on_disk).collect();
+        let on_disk = |key| (key, Place { is_durable: true, ..Place::default() });
+        books.shelf.lock().places = intact.into_iter().flatten().map(on_disk).collect();
         Ok(Arc::new(books))
     }
 
@@ -107,7 +108,7 @@ impl Books {
 
     /// Whether this book is on the disk.
     pub fn holds(&self, key: BookKey) -> bool {
-        self.shelf.lock().slots.get(&key).is_some_and(|slot| slot.is_durable)
+        self.shelf.lock().places.get(&key).is_some_and(|place| place.is_durable)
     }
 
     /// A book, checked against its id. One that has gone bad is fetched again.
@@ -117,10 +118,10 @@ impl Books {
         }
         let found = self.load(&store_key(key)).ok().flatten();
         if found.is_none()
-            && let Some(slot) = self.shelf.lock().slots.get_mut(&key)
+            && let Some(place) = self.shelf.lock().places.get_mut(&key)
         {
             tracing::warn!(book = %key.1, "a stored book is damaged");
-            slot.is_durable = false;
+            place.is_durable = false;
             self.core.replica.touch([key.0]);
         }
         found.map(|(_, deposit)| deposit)
@@ -141,9 +142,9 @@ impl Books {
         let written = {
             let (mut shelf, mut batch) = (self.shelf.lock(), Batch::default());
             for (key, bytes) in encoded {
-                let slot = shelf.slots.entry(key).or_default();
-                slot.pins += 1;
-                if !slot.is_durable {
+                let place = shelf.places.entry(key).or_default();
+                place.pins += 1;
+                if !place.is_durable {
                     batch.0.push((store_key(key), Some(bytes.into())));
                 }
             }
@@ -152,7 +153,7 @@ impl Books {
         self.core.halt.unless(written.await).await;
         let mut shelf = self.shelf.lock();
         for (key, _) in deposits {
-            shelf.slots.entry(*key).or_default().is_durable = true;
+            shelf.places.entry(*key).or_default().is_durable = true;
             shelf.missing.remove(key);
         }
     }
@@ -160,7 +161,7 @@ impl Books {
     fn unpin(&self, keys: impl Iterator<Item = BookKey> + Clone) {
         let mut shelf = self.shelf.lock();
         for key in keys.clone() {
-            shelf.slots.entry(key).and_modify(|slot| slot.pins -= 1);
+            shelf.places.entry(key).and_modify(|place| place.pins -= 1);
         }
         drop(shelf);
         self.core.replica.touch(keys.map(|(firm, _)| firm));

@@ -15,7 +15,7 @@ const BURST_MS: i64 = 2_000;
 /// No ration runs this far ahead, unless the clock was set back.
 const HORIZON_MS: i64 = 60_000;
 
-/// For each firm that asked lately, the time until which its ration is spent.
+/// For each firm with a large book that has asked, the time until which its ration is spent.
 #[derive(Default)]
 pub(super) struct Rations(BTreeMap<FirmTag, i64>);
 

@@ -30,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a peer sends of one book.
 #[derive(Serialize, Deserialize)]
-pub struct Copy {
+pub struct BookCopy {
     contents: Option<(SignedHeader, Arc<BookBody>)>,
     seeds: Vec<(Pair, Seed)>,
 }
@@ -46,14 +46,19 @@ struct Pieces {
 
 impl Books {
     /// Answers [`Query::Books`], in the order asked. The answer may stop early.
-    pub fn copies_for(&self, asker: ServerId, keys: &[BookKey], with_contents: bool) -> Vec<Option<Copy>> {
+    pub fn copies_for(
+        &self,
+        asker: ServerId,
+        keys: &[BookKey],
+        with_contents: bool,
+    ) -> Vec<Option<BookCopy>> {
         let (mut copies, mut bytes) = (Vec::new(), 0);
         for &key in keys.iter().take(BOOKS_A_BATCH) {
             copies.push(self.get(key).map(|Deposit { signed, body, seeds }| {
                 bytes += body.blob.len() + body.annex.len();
                 let shared = seeds.iter().filter(|(pair, _)| !pair.contains(asker));
                 let seeds = shared.map(|(pair, seed)| (pair, seed.clone())).collect();
-                Copy { contents: with_contents.then_some((signed, body)), seeds }
+                BookCopy { contents: with_contents.then_some((signed, body)), seeds }
             }));
             if bytes > ANSWER_BYTES {
                 break;
@@ -117,7 +122,7 @@ impl Books {
                 continue;
             }
             let query = Query::Books { keys: wanted.iter().map(|pieces| pieces.key).collect(), contents };
-            let copies: Vec<Option<Copy>> =
+            let copies: Vec<Option<BookCopy>> =
                 self.core.peers.fetch(peer, &query, patience).await.unwrap_or_default();
             for (pieces, copy) in wanted.into_iter().zip(copies) {
                 if let Some(copy) = copy {
@@ -127,7 +132,7 @@ impl Books {
         }
     }
 
-    fn add(&self, pieces: &mut Pieces, copy: Copy) {
+    fn add(&self, pieces: &mut Pieces, copy: BookCopy) {
         let is_the_book = |(signed, body): &(SignedHeader, Arc<BookBody>)| {
             signed.header.id() == pieces.key.1
                 && body.check(&signed.header).is_ok()

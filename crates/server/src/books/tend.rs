@@ -71,7 +71,7 @@ impl Books {
         {
             let (ledger, mut shelf) = (core.replica.ledger.read(), self.shelf.lock());
             for &firm in &firms {
-                self.review_slots(&ledger, &mut shelf, firm, &mut chores);
+                self.review_places(&ledger, &mut shelf, firm, &mut chores);
                 self.review_missing(&ledger, &mut shelf, firm);
             }
             if !chores.erase.is_empty() {
@@ -89,29 +89,31 @@ impl Books {
         firms.len() == FIRMS_A_TURN
     }
 
-    fn review_slots(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag, chores: &mut Chores) {
+    /// Answers those who wait for a book that the ledger has decided on, and drops what nothing needs.
+    fn review_places(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag, chores: &mut Chores) {
         let Ok(firm) = ledger.firm(tag) else { return };
-        let erased = shelf.slots.extract_if(keys_of(tag), |&(_, id), slot| {
-            let is_needed = slot.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
-            for (summary, reply) in std::mem::take(&mut slot.waiting) {
+        let erased = shelf.places.extract_if(keys_of(tag), |&(_, id), place| {
+            let is_needed = place.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
+            for (summary, reply) in std::mem::take(&mut place.waiting) {
                 match ledger.verdict(&self.core.charter, &summary) {
-                    Ok(Some(admission)) if slot.is_durable => chores.receipts.push((admission, reply)),
+                    Ok(Some(admission)) if place.is_durable => chores.receipts.push((admission, reply)),
                     Err(refusal) => _ = reply.send(Err(refusal)),
-                    Ok(_) if is_needed && !reply.is_closed() => slot.waiting.push((summary, reply)),
+                    Ok(_) if is_needed && !reply.is_closed() => place.waiting.push((summary, reply)),
+                    // Dropping the reply tells the firm to ask again.
                     Ok(_) => {}
                 }
             }
             !is_needed
         });
-        let erased: Vec<_> = erased.map(|(key, _)| key).collect();
-        chores.erase.extend(erased);
+        chores.erase.extend(erased.map(|(key, _)| key));
     }
 
+    /// Lists for repair the firm's admitted books that we lack, and no others.
     fn review_missing(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag) {
         let Ok(firm) = ledger.firm(tag) else { return };
         shelf.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
         for key in firm.books.iter().map(|book| book.summary.key()) {
-            if !shelf.slots.get(&key).is_some_and(|slot| slot.is_durable) && shelf.missing.insert(key) {
+            if !shelf.places.get(&key).is_some_and(|place| place.is_durable) && shelf.missing.insert(key) {
                 shelf.repairs.push_back((self.core.platform.now(), key));
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_charter::{Cutoff, QUORUM, Schedule, ScheduleMode, ServerId, WITNESSES};
+use gridlock_charter::{Cutoff, QUORUM, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ impl Calendar {
     }
 
     /// Counts a reading of a server's clock. If a cutoff has now passed, gives that run's mode.
-    pub(super) fn read(
+    pub(super) fn count_reading(
         &mut self,
         schedule: &Schedule,
         server: ServerId,
@@ -46,7 +46,7 @@ impl Calendar {
         // were down are skipped: one run clears what several would have.
         let mut readings_ms: Vec<_> = std::mem::take(&mut self.readings_ms).into_values().collect();
         readings_ms.sort_unstable();
-        let median = Timestamp::from_millisecond(readings_ms[WITNESSES - 1]).ok();
+        let median = Timestamp::from_millisecond(readings_ms[QUORUM / 2]).ok();
         let next = median.and_then(|now| schedule.cutoff_after(now));
         std::mem::replace(&mut self.next, next).map(|passed| passed.mode)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlock_book::{FirmTag, Shape};
-use gridlock_charter::{BookHeader, BookId, Member, QUORUM, RunId, ServerId};
+use gridlock_charter::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
 use gridlock_runner::Servers;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,11 @@ impl Firm {
         }
     }
 
+    /// The most slots that its book may have.
+    pub fn quota(&self, limits: &Limits) -> u32 {
+        self.member.max_slots.min(limits.max_book_slots)
+    }
+
     /// Its book for `run`.
     pub fn book_in(&self, run: RunId) -> Option<&Admitted> {
         self.books.iter().rev().find(|book| (book.first_run..=book.last_run).contains(&run))
@@ -161,12 +166,11 @@ impl Firm {
         });
         self.pending[place].1.insert(server);
         let is_certified = self.pending[place].1.len() >= QUORUM;
-        let others = self
-            .pending
-            .iter()
-            .rev()
-            .filter(|(other, holders)| *other != summary && holders.contains(server));
-        if let Some(&(displaced, _)) = { others }.nth(PENDING_A_SERVER - 1) {
+        let is_another_of_its =
+            |(other, holders): &&(Summary, Servers)| *other != summary && holders.contains(server);
+        if let Some(&(displaced, _)) =
+            self.pending.iter().filter(is_another_of_its).nth_back(PENDING_A_SERVER - 1)
+        {
             self.withdraw(server, |pending| *pending == displaced);
         }
         is_certified
@@ -176,7 +180,7 @@ impl Firm {
     pub(super) fn withdraw(&mut self, server: ServerId, which: impl Fn(&Summary) -> bool) {
         self.pending.retain_mut(|(summary, holders)| {
             if which(summary) {
-                *holders = holders.iter().filter(|&holder| holder != server).collect();
+                *holders = holders.without(server);
             }
             !holders.is_empty()
         });
@@ -189,6 +193,7 @@ impl Firm {
         if let Some(earlier) = self.books.last_mut() {
             earlier.last_run = earlier.last_run.min(RunId(open.0 - 1));
         }
+        // There are 400,000 of these lists, and most hold one book.
         self.books.reserve_exact(1);
         self.books.push(Admitted {
             summary,

@@ -1,6 +1,7 @@
 //! The ledger: what the log's entries add up to. It is a pure function of them, with no clock, disk or
 //! network, so all honest servers have the same one. It holds nothing secret.
 
+mod admission;
 mod calendar;
 mod firm;
 mod roster;
@@ -11,17 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, Admission, BookHeader, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
-    Refusal, RunId, ScheduleMode, ServerId,
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, RunId, ScheduleMode,
+    ServerId,
 };
 use gridlock_runner::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
 pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, Summary};
-
-/// How many published runs a new book may leave out. Each adds an old book and a statement to the run.
-const MAX_BRIDGED_RUNS: u32 = 10;
 
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +101,7 @@ impl Ledger {
                 Changed::Runs
             }
             Motion::Clock(now_ms) => {
-                if let Some(mode) = self.calendar.read(&charter.terms().schedule, author, now_ms) {
+                if let Some(mode) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
                     self.close(mode);
                 }
                 Changed::Runs
@@ -132,41 +130,6 @@ impl Ledger {
     /// A server that has restarted may have lost its disk, so its word on pending books no longer counts.
     pub fn readmit(&mut self, server: ServerId) {
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
-    }
-
-    /// Where a book stands: admitted, `None` if five servers' word would admit it now, or refused.
-    pub fn verdict(&self, charter: &Charter, book: &Summary) -> Result<Option<Admission>, Refusal> {
-        let firm = self.firm(book.firm)?;
-        if let Some(admitted) = firm.book(book.id) {
-            let Summary { firm, id, sequence, .. } = admitted.summary;
-            return Ok(Some(Admission { firm, book: id, sequence, run: admitted.first_run }));
-        }
-        let limits = charter.limits();
-        let max_slots = firm.member.max_slots.min(limits.max_book_slots);
-        let bridged_runs = MAX_BRIDGED_RUNS.min(limits.statement_retention_runs);
-        let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(bridged_runs.into()));
-
-        if book.generation != firm.member.generation {
-            Err(Refusal::Unauthorised)
-        } else if book.sequence <= firm.sequence {
-            Err(Refusal::Superseded { newest: firm.sequence })
-        } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
-            Err(Invalid::Shape.into())
-        } else if book.shape.slots() > max_slots as usize {
-            Err(Refusal::OverQuota { max_slots })
-        } else if firm.books_sent_for(self.open) >= limits.max_books_a_run {
-            Err(Refusal::TooManyBooks)
-        } else if book.accounts_for > self.published() {
-            Err(Refusal::NotPublished)
-        } else if let Some(run) =
-            firm.last_run_before(first_bridged).filter(|&run| book.accounts_for < Some(run))
-        {
-            Err(Refusal::TooFarBehind { run })
-        } else if !self.has_room(limits.max_run_slots.into(), firm, *book) {
-            Err(Refusal::RunFull)
-        } else {
-            Ok(None)
-        }
     }
 
     /// Whether enrolling `member` would change anything.
@@ -214,32 +177,7 @@ impl Ledger {
         &self.calendar
     }
 
-    /// A run that is too large could never be published, and would hold up all later ones. Large books
-    /// fill it up to `max_slots`, first come, first served. As much again is kept for books within an
-    /// equal share, so that a greedy few cannot shut out the rest.
-    fn has_room(&self, max_slots: u64, firm: &Firm, book: Summary) -> bool {
-        let old = firm.slots_in(self.open, &self.abandoned);
-        let new = firm.slots_of_new(book, self.open, &self.abandoned);
-        let is_modest = new <= old.max(max_slots / self.firms.len() as u64);
-        self.slots_in_open - old + new <= if is_modest { 2 * max_slots } else { max_slots }
-    }
-
-    /// Five servers' word on one book is its availability certificate, and admits it.
-    fn count_stored(&mut self, charter: &Charter, author: ServerId, book: Summary) -> Option<FirmTag> {
-        if self.verdict(charter, &book) != Ok(None) {
-            return None;
-        }
-        let firm = self.firms.get_mut(&book.firm)?;
-        if !firm.count_holder(author, book) {
-            return None;
-        }
-        self.books_in_open += u64::from(firm.book_in(self.open).is_none());
-        self.slots_in_open -= firm.slots_in(self.open, &self.abandoned);
-        firm.admit(book, self.open, charter.limits().book_expiry_runs);
-        self.slots_in_open += firm.slots_in(self.open, &self.abandoned);
-        Some(book.firm)
-    }
-
+    /// Gives the firm if this voids books that it had under way. A new firm has none.
     fn enrol(&mut self, member: &Member) -> Option<FirmTag> {
         let tag = member.id.tag();
         match self.firms.get_mut(&tag) {

@@ -1,3 +1,5 @@
+//! The rules of the ledger, played by scripted servers.
+
 use gridlock_charter::{CutoffRule, Digest, Limits, Schedule};
 use gridlock_clearing::History;
 use gridlock_runner::{Stage, Vote};

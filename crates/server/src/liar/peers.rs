@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{Lie, as_a, flip_a_bit, honest, runs, tapped, victim};
-use crate::books::repair::Copy;
+use crate::books::repair::BookCopy;
 use crate::ledger::Motion;
 use crate::log::lies::Twins;
 use crate::log::{self, Gossip};
@@ -160,7 +160,7 @@ async fn snoop(node: &Node) {
         let keys = core.replica.ledger.read().firms().values().filter_map(books).take(100).collect();
         let query = Query::Books { keys, contents: false };
         for peer in honest(node).iter() {
-            let answer = core.peers.ask::<Vec<Option<Copy>>>(peer, &query, Duration::from_secs(1)).await;
+            let answer = core.peers.ask::<Vec<Option<BookCopy>>>(peer, &query, Duration::from_secs(1)).await;
             println!("{}", encode(&answer).iter().map(|byte| format!("{byte:02x}")).collect::<String>());
         }
     }

@@ -41,7 +41,8 @@ const JOURNAL_GRACE: Duration = Duration::from_secs(2);
 /// Lets the library's tasks end and close their files before new ones start.
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
-type Reports = [Option<Report>; SERVERS];
+/// The newest of each peer.
+pub type Reports = [Option<Report>; SERVERS];
 
 /// A peer's answer to [`Query::Report`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,14 +84,14 @@ impl Log {
         Report { certificate, your_stamp: self.stored_stamp(peer), snapshots: self.snapshots.lock().clone() }
     }
 
-    /// Votes, from the moment that it is safe. `found` is the record that was on the disk.
-    pub(super) async fn vote(self: Arc<Self>, found: Option<Record>, runtime: impl Runtime) {
+    /// Votes, from the moment that it is safe. `on_disk` is the record that this start found.
+    pub(super) async fn vote(self: Arc<Self>, on_disk: Option<Record>, runtime: impl Runtime) {
         let reported = |count| self.reports.when(move |reports| reports.iter().flatten().count() >= count);
         reported(QUORUM - 1).await;
         if self.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
             self.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
         }
-        let record = match found.filter(|record| !self.shows_beyond(&self.reports.read(), record.stamp)) {
+        let record = match on_disk.filter(|record| !self.shows_beyond(&self.reports.read(), record.stamp)) {
             Some(record) => {
                 self.standing.update(|standing| *standing = Standing::Voting);
                 record
@@ -139,7 +140,7 @@ impl Log {
     /// Begins a new record beyond all that the peers know, once.
     async fn use_waiver(&self) -> Record {
         tracing::warn!("voting without a record, on the operator's word");
-        self.halt.unless(self.store.write(Batch::remove([WAIVER_KEY.into()])).await).await;
+        self.sync(Batch::remove([WAIVER_KEY.into()])).await;
         self.standing.update(|standing| *standing = Standing::Voting);
         let mut record = Record::default();
         let newest = self.stamps_beyond(&self.reports.read(), record.stamp).max();
@@ -147,6 +148,7 @@ impl Log {
         record
     }
 
+    /// Runs the consensus library, and starts it again whenever it fails or needs other timeouts.
     async fn drive_library(self: &Arc<Self>, runtime: &impl Runtime) {
         self.may_vote.when(|may_vote| *may_vote).await;
         let mut patience = Patience::LEAST;
@@ -172,6 +174,7 @@ impl Log {
         }
     }
 
+    /// Waits until a block of `view` or a later one is known to be final.
     pub(super) async fn final_through(&self, view: u64) {
         self.finality.when(|newest| Finality::view(newest) >= view).await;
     }

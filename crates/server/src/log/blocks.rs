@@ -18,6 +18,8 @@ use crate::peers;
 use crate::store::Batch;
 
 const MAX_BLOCK_BYTES: usize = 2 << 20;
+/// The most that a block takes to encode without its entries.
+const HEAD_BYTES: usize = 128;
 /// Bounds the signatures that a lying leader can make the others check.
 const MAX_ENTRIES: usize = 256;
 /// One answer to a server that is catching up stops growing here.
@@ -111,7 +113,7 @@ impl Log {
             block.entries.iter().for_each(|entry| _ = cursors.advance(entry));
         }
         let any = self.mempool.until(|mempool| {
-            Some(mempool.select(cursors, self.me, MAX_BLOCK_BYTES - 128))
+            Some(mempool.select(cursors, self.me, MAX_BLOCK_BYTES - HEAD_BYTES))
                 .filter(|entries| !entries.is_empty())
         });
         let mut entries = self.platform.within(IDLE_PACE, any).await.unwrap_or_default();
@@ -128,7 +130,7 @@ impl Log {
         let block = self.obtain(id).await;
         // A readmission makes the ledger look at every firm, so a liar gets one a block like anyone else.
         let readmissions =
-            |author| block.entries.iter().filter(|it| it.author == author && it.index == 0).count();
+            |author| block.entries.iter().filter(|it| it.author == author && it.is_readmission()).count();
         let is_valid = block.parent == parent
             && block.entries.len() <= MAX_ENTRIES
             && ServerId::ALL.into_iter().all(|author| readmissions(author) <= 1)
@@ -146,11 +148,12 @@ impl Log {
 
     async fn keep(&self, block: &Arc<Block>) {
         if !self.recent.read().durable.contains_key(&block.id) {
-            self.halt.unless(self.store.write(Batch::put(block.id.key(), block.bytes.clone())).await).await;
+            self.sync(Batch::put(block.id.key(), block.bytes.clone())).await;
             self.recent.update(|recent| recent.durable.insert(block.id, block.clone()));
         }
     }
 
+    /// Waits for a block, whether it is pushed to us, is on our disk or has to be fetched.
     async fn obtain(&self, id: BlockId) -> Arc<Block> {
         let search = async {
             loop {
@@ -183,7 +186,7 @@ impl Log {
             None => self.fetch(id, above_view).await,
         };
         let batch = Batch(blocks.iter().map(|block| (block.id.key(), Some(block.bytes.clone()))).collect());
-        self.halt.unless(self.store.write(batch).await).await;
+        self.sync(batch).await;
         blocks
     }
 
@@ -192,6 +195,7 @@ impl Log {
         Block::read(self.store.get(&id.key()).ok()??).filter(|block| block.id == id).map(Arc::new)
     }
 
+    /// Asks one more peer every [`HEDGE`], until one delivers or all have failed.
     async fn fetch(&self, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
         let (mut unasked, mut asked) = (self.peers.in_turn().into_iter(), FuturesUnordered::new());
         loop {

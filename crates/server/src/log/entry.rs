@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most that one entry can say.
 pub const MAX_PAYLOAD_BYTES: usize = 1536 << 10;
+/// The most that the rest of an entry takes to encode.
+const ENVELOPE_BYTES: usize = 128;
 
 /// Names one life of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +63,14 @@ impl Entry {
             && charter.operator(self.author).key.verify(charter.id(), &authored, &self.signature).is_ok()
     }
 
+    /// Whether it begins a life.
+    pub fn is_readmission(&self) -> bool {
+        self.index == 0
+    }
+
     /// An upper bound on its encoded length.
     pub fn bytes(&self) -> usize {
-        self.payload.len() + 128
+        self.payload.len() + ENVELOPE_BYTES
     }
 }
 
@@ -89,9 +96,10 @@ impl Cursors {
     /// Moves past `entry` if it is its author's next. If not, the entry must be ignored.
     pub fn advance(&mut self, entry: &Entry) -> bool {
         let cursor = &mut self.0[entry.author.index()];
-        let is_next = match entry.index {
-            0 => entry.life.number == cursor.life.number + 1,
-            index => entry.life == cursor.life && index == cursor.next,
+        let is_next = if entry.is_readmission() {
+            entry.life.number == cursor.life.number + 1
+        } else {
+            entry.life == cursor.life && entry.index == cursor.next
         };
         if is_next {
             *cursor = Cursor { life: entry.life, next: entry.index + 1 };

@@ -53,9 +53,10 @@ impl Log {
     fn apply(self: &Arc<Self>, block: &Block) {
         let mut position = *self.position.read();
         for entry in block.entries.iter().filter(|entry| position.cursors.advance(entry)) {
-            match entry.index {
-                0 => self.machine.readmit(entry.author),
-                _ => self.machine.apply(entry.author, &entry.payload),
+            if entry.is_readmission() {
+                self.machine.readmit(entry.author);
+            } else {
+                self.machine.apply(entry.author, &entry.payload);
             }
         }
         position.tip = block.id;

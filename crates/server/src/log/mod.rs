@@ -11,6 +11,7 @@ mod entry;
 mod follow;
 #[cfg(feature = "liar")]
 pub mod lies;
+mod messages;
 mod patience;
 mod queue;
 mod record;
@@ -19,13 +20,12 @@ mod snapshot;
 mod stamps;
 
 use std::sync::Arc;
-
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
-use gridlock_charter::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode, encode};
+use gridlock_charter::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -34,15 +34,15 @@ pub use self::amnesia::Report;
 pub use self::amnesia::waive_readmission;
 pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::BlockId;
+use self::entry::Cursors;
 pub use self::entry::MAX_PAYLOAD_BYTES;
-use self::entry::{Cursors, Entry};
+pub use self::messages::{Gossip, Query};
 pub use self::queue::Ticket;
 pub use self::record::found;
-use self::simplex::Channel;
 use crate::halt::Halt;
 use crate::peers::Peers;
 use crate::platform::{Platform, Runtime};
-use crate::store::{Store, StoreError};
+use crate::store::{Batch, Store, StoreError};
 use crate::watched::Watched;
 
 const FINALITY_KEY: &[u8] = b"finality";
@@ -57,42 +57,6 @@ pub trait Machine: Send + Sync {
     fn snapshot(&self) -> Vec<u8>;
     /// Replaces all of its state.
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError>;
-}
-
-/// What servers tell each other unasked.
-#[derive(Serialize, Deserialize)]
-pub enum Gossip {
-    /// A message of the consensus library.
-    Consensus(Channel, Bytes),
-    /// The sender's own entry, for whoever leads next.
-    Entry(Entry),
-    /// The sender's proposal.
-    Block(Bytes),
-    /// The sender's newest stamp, to be synced.
-    Stamp(stamps::SignedStamp),
-    /// The receiver's stamp is on the sender's disk.
-    Witnessed(stamps::Stamp),
-}
-
-/// What servers ask each other about the log.
-#[derive(Serialize, Deserialize)]
-pub enum Query {
-    /// How far are you, and how far was I?
-    Report,
-    /// A block and those before it.
-    Blocks {
-        /// The first to send.
-        newest: BlockId,
-        /// Where to stop.
-        above_view: u64,
-    },
-    /// A piece of a snapshot.
-    Chunk {
-        /// The view of the snapshot's last block.
-        view: u64,
-        /// The hash of the piece.
-        digest: Digest,
-    },
 }
 
 /// How far a server has come since it started.
@@ -171,29 +135,15 @@ pub struct Log {
     inboxes: simplex::Inboxes,
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
-    reports: Watched<[Option<amnesia::Report>; SERVERS]>,
+    reports: Watched<amnesia::Reports>,
     /// The record that was on the disk, until voting begins.
-    found: Mutex<Option<record::Record>>,
+    record_at_start: Mutex<Option<record::Record>>,
     draft: Watched<record::Draft>,
     witnesses: Watched<stamps::Witnesses>,
+    /// Each peer's newest stamp that waits to be synced here.
     to_witness: [Watched<Option<stamps::SignedStamp>>; SERVERS],
     /// Whether all checks at the start are over.
     may_vote: Watched<bool>,
-}
-
-#[cfg(test)]
-impl Gossip {
-    /// The view and the bytes of the vote that this is, if it is one.
-    pub fn vote(self) -> Option<(u64, Bytes)> {
-        let Self::Consensus(Channel::Votes, vote) = self else { return None };
-        Some((simplex::ballot_of(&vote)?.0, vote))
-    }
-
-    /// What a peer answers once it has synced this, if it is a stamp.
-    pub fn acknowledgement(&self) -> Option<Self> {
-        let Self::Stamp(signed) = self else { return None };
-        Some(Self::Witnessed(signed.stamp))
-    }
 }
 
 impl Log {
@@ -203,8 +153,8 @@ impl Log {
             parts;
         // Damage is best found now, while the store can still be swapped for an empty one.
         store.keys(&[])?.iter().try_for_each(|key| store.get(key).map(drop))?;
-        let found = record::Record::read(&*store)?;
-        let floor = found.as_ref().and_then(|record| record.floor.clone());
+        let record = record::Record::read(&*store)?;
+        let floor = record.as_ref().and_then(|record| record.floor.clone());
         let log = Self {
             keys: simplex::Keys::new(&charter, &key),
             standing: Watched::new(Standing::Checking),
@@ -223,7 +173,7 @@ impl Log {
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),
             reports: Watched::default(),
-            found: Mutex::new(found),
+            record_at_start: Mutex::new(record),
             draft: Watched::default(),
             witnesses: Watched::default(),
             to_witness: Default::default(),
@@ -267,7 +217,7 @@ impl Log {
             ("probe", probe.boxed()),
             ("follow", self.clone().follow().boxed()),
             ("send", send.boxed()),
-            ("vote", self.clone().vote(self.found.lock().take(), runtime).boxed()),
+            ("vote", self.clone().vote(self.record_at_start.lock().take(), runtime).boxed()),
         ]
     }
 
@@ -288,27 +238,9 @@ impl Log {
         self.platform.since(*self.moved_at.lock())
     }
 
-    /// Takes a peer's message.
-    pub fn hear(&self, from: ServerId, gossip: Gossip) {
-        match gossip {
-            Gossip::Consensus(channel, message) => self.deliver(from, channel, message),
-            Gossip::Stamp(signed) => self.hear_stamp(from, signed),
-            Gossip::Witnessed(stamp) => self.hear_witness(from, stamp),
-            Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
-                self.mempool.update(|mempool| mempool.insert(entry));
-            }
-            Gossip::Entry(_) => {}
-            Gossip::Block(bytes) => self.hear_block(from, bytes),
-        }
-    }
-
-    /// Answers a peer.
-    pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
-        match query {
-            Query::Report => encode(&self.report_to(from)),
-            Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
-            Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
-        }
+    /// Returns once `batch` is on the disk. If the write fails, the server stops and this never returns.
+    async fn sync(&self, batch: Batch) {
+        self.halt.unless(self.store.write(batch).await).await;
     }
 
     fn genesis(charter: &Charter) -> BlockId {

@@ -57,7 +57,9 @@ impl Record {
 pub struct Draft {
     record: Record,
     floor_view: u64,
+    /// Counts the changes to `record`.
     changes: u64,
+    /// How many of them are on the disk, under a stamp that four peers have synced.
     witnessed_changes: u64,
     is_contradicted: bool,
 }
@@ -83,7 +85,7 @@ impl Log {
                 draft.record.stamp = draft.record.stamp.next();
                 (draft.record.clone(), draft.changes)
             });
-            self.halt.unless(self.store.write(Batch::put(KEY, encode(&record).into())).await).await;
+            self.sync(Batch::put(KEY, encode(&record).into())).await;
             self.have_witnessed(record.stamp).await;
             self.draft.update(|draft| draft.witnessed_changes = changes);
             self.may_vote.update(|may_vote| *may_vote = true);
@@ -93,7 +95,7 @@ impl Log {
 
     /// For good, in case the next start is among peers that know less.
     pub(super) async fn erase_record(&self) {
-        self.halt.unless(self.store.write(Batch::remove([KEY.into()])).await).await;
+        self.sync(Batch::remove([KEY.into()])).await;
     }
 
     /// The last view in which this server may have voted and that it does not know to be over.

@@ -60,7 +60,7 @@ impl Log {
         // One chunk at a time, so that votes need not queue behind the whole.
         for (chunk, &digest) in state.chunks(CHUNK_BYTES).zip(&manifest.chunks) {
             let batch = Batch::put(chunk_key(manifest.view(), digest), Bytes::copy_from_slice(chunk));
-            self.halt.unless(self.store.write(batch).await).await;
+            self.sync(batch).await;
         }
         tracing::debug!(height = manifest.position.height, bytes = state.len(), "stored a snapshot");
         kept.push(manifest);
@@ -72,7 +72,7 @@ impl Log {
             batch.0.extend(Batch::remove(chunks.into_iter().filter(|key| *key < first_kept)).0);
             batch.0.extend(Batch::remove(self.block_keys_through(older.view())).0);
         }
-        self.halt.unless(self.store.write(batch).await).await;
+        self.sync(batch).await;
         *self.snapshots.lock() = kept;
     }
 

@@ -93,7 +93,7 @@ impl Log {
             waiting.when(Option::is_some).await;
             let Some(signed) = waiting.update(Option::take) else { continue };
             if synced < Some(signed.stamp) {
-                self.halt.unless(self.store.write(Batch::put(key(peer), encode(&signed).into())).await).await;
+                self.sync(Batch::put(key(peer), encode(&signed).into())).await;
                 synced = Some(signed.stamp);
             }
             // One ahead may be a version that was cut short. More means that the peer has been rolled back.

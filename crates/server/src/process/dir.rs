@@ -22,7 +22,7 @@ use crate::store::FjallStore;
 /// The parts of `data/`.
 #[derive(Clone, Copy)]
 pub(super) enum Data {
-    /// Blocks and snapshots.
+    /// Blocks, snapshots, the record of this server's votes, and its peers' stamps.
     Log,
     /// The consensus library's journal.
     Votes,

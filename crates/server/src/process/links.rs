@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::node::Node;
 use crate::peers::Transport;
 
+/// The first byte of a call says whether it wants an answer.
 pub const TELL: u8 = 0;
 const ASK: u8 = 1;
 /// What may be on its way to one peer. Beyond that, messages are dropped: the log sends them again.
@@ -69,9 +70,9 @@ impl Transport for Links {
         let peer = self.peers[to.index()].clone();
         async move {
             let link = peer.queries.lock().clone();
-            let mut abandoned = Abandoned(Some((&peer, &link)));
+            let mut unanswered = Unanswered(Some((&peer, &link)));
             let answer = link.call(ASK_PATIENCE, [&[ASK], &query[..]].concat()).await;
-            abandoned.0 = None;
+            unanswered.0 = None;
             answer.ok().map(Bytes::from)
         }
         .boxed()
@@ -80,9 +81,9 @@ impl Transport for Links {
 
 /// When a query is given up, later ones take a new connection. The other machine may have vanished
 /// without a word, which TCP takes minutes to notice.
-struct Abandoned<'a>(Option<(&'a PeerLinks, &'a Arc<Link>)>);
+struct Unanswered<'a>(Option<(&'a PeerLinks, &'a Arc<Link>)>);
 
-impl Drop for Abandoned<'_> {
+impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
         if let Some((peer, link)) = self.0 {
             let mut current = peer.queries.lock();

@@ -4,8 +4,8 @@ mod dir;
 mod error;
 pub(crate) mod links;
 mod monitor;
+mod runs;
 mod settings;
-mod worker;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
 const LOG_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 8;
+/// Calls that the kernel holds for us. It is enough for the rush before a cutoff.
+const BACKLOG: i32 = 4096;
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
@@ -68,22 +70,8 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
 
         let node = open_node(dir, &charter, me, &key, &Platform::new(runtime.child("node")))?;
-        let config = gridlock_runner::Config {
-            charter: charter.clone(),
-            key: key.clone(),
-            listener: for_runs,
-            dir: dir.data(Data::Runs),
-            segment: settings.segment_ms.map(Duration::from_millis),
-        };
-        let host = Arc::new(node.clone());
-        #[cfg(feature = "liar")]
-        let host = crate::liar::host(host);
-        let runner = Runner::start(config, host);
-        let runner = runner.map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
-        #[cfg(feature = "liar")]
-        crate::liar::start(&node, &runner);
-        let worker = Arc::new(worker::Blocking::new(runner));
-        let api = Api { node: node.clone(), worker: worker.clone() };
+        let runs = Arc::new(runs::Blocking::new(start_runner(dir, &settings, &node, for_runs)?));
+        let api = Api { node: node.clone(), runs: runs.clone() };
 
         tokio::spawn(links::serve_peers(register(private)?, node.clone()));
         {
@@ -95,7 +83,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         }
         let dir = dir.clone();
         tokio::spawn(async move {
-            worker.catch_up().await;
+            runs.catch_up().await;
             tracing::info!("caught up");
             dir.erase_set_aside();
         });
@@ -139,12 +127,36 @@ fn open_node(
             Err(OpenError::Books(error)) => (Data::Books, error),
         };
         swaps += 1;
+        // Each of the two stores may need one.
         if swaps > 2 || !matches!(error, StoreError::Damaged(_)) {
             return Err(error.into());
         }
         tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
         dir.set_aside(part)?;
     }
+}
+
+fn start_runner(
+    dir: &ServerDir,
+    settings: &Settings,
+    node: &Node,
+    listener: std::net::TcpListener,
+) -> Result<Runner, ServerError> {
+    let config = gridlock_runner::Config {
+        charter: node.core.charter.clone(),
+        key: node.core.key.clone(),
+        listener,
+        dir: dir.data(Data::Runs),
+        segment: settings.segment_ms.map(Duration::from_millis),
+    };
+    let host = Arc::new(node.clone());
+    #[cfg(feature = "liar")]
+    let host = crate::liar::host(host);
+    let runner = Runner::start(config, host)
+        .map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
+    #[cfg(feature = "liar")]
+    crate::liar::start(node, &runner);
+    Ok(runner)
 }
 
 async fn serve_firms(socket: TcpListener, api: Api) {
@@ -158,11 +170,10 @@ async fn serve_firms(socket: TcpListener, api: Api) {
     gridlock_net::serve_api(socket, charter, key, ListenerLimits::default(), handler).await;
 }
 
-/// Binds with a backlog long enough for the rush before a cutoff.
 fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {
     let bind = || {
         let socket = std::net::TcpListener::bind(address)?;
-        rustix::net::listen(&socket, 4096)?;
+        rustix::net::listen(&socket, BACKLOG)?;
         socket.set_nonblocking(true)?;
         Ok(socket)
     };

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::disk::{Disk, Mounted};
 use super::liar;
 use super::world::World;
-use crate::api::Worker;
+use crate::api::Runs;
 use crate::fixtures;
 use crate::node::Node;
 use crate::store::{Batch, Store};
@@ -196,7 +196,7 @@ impl Model {
 /// The model has no statements to give.
 pub struct NoResults;
 
-impl Worker for NoResults {
+impl Runs for NoResults {
     fn statement(&self, _: RunId, _: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>> {
         ready(Err(Refusal::NotYet)).boxed()
     }

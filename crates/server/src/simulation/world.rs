@@ -165,7 +165,7 @@ impl World {
                 open().unwrap()
             });
             world.machines[place].lock().api =
-                Some(Api { node: node.clone(), worker: Arc::new(model::NoResults) });
+                Some(Api { node: node.clone(), runs: Arc::new(model::NoResults) });
             drop(platform.spawn(model::take_part(world.clone(), node.clone(), disks[2].clone())));
             if world.liars.contains(&me) {
                 drop(platform.spawn(liar::make_false_motions(world.clone(), node.clone())));

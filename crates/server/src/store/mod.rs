@@ -35,9 +35,10 @@ pub struct Failure(Arc<Watched<Option<StoreError>>>);
 impl Failure {
     /// Does `write`, unless an earlier one has failed.
     pub fn guard(&self, write: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
-        let earlier = self.0.read().clone();
-        earlier
-            .map_or_else(|| write().inspect_err(|error| self.0.update(|it| *it = Some(error.clone()))), Err)
+        if let Some(earlier) = self.0.read().clone() {
+            return Err(earlier);
+        }
+        write().inspect_err(|error| self.0.update(|first| *first = Some(error.clone())))
     }
 
     /// See [`Store::failure`].

@@ -11,7 +11,7 @@ use gridlock_book::FirmTag;
 use gridlock_charter::{AuditShare, BookId, Refusal, RunId, RunStatus, StatementBundle};
 use gridlock_runner::{HeldBook, Host, Roster, RunEntry, RunState, Runner};
 
-use crate::api::Worker;
+use crate::api::Runs;
 use crate::ledger::Motion;
 use crate::node::Node;
 
@@ -67,7 +67,7 @@ impl Blocking {
     }
 }
 
-impl Worker for Blocking {
+impl Runs for Blocking {
     fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>> {
         self.ask(move |runner| runner.statement(run, firm))
     }

@@ -1,0 +1,60 @@
+//! The start of a round: who is ready, and when five of them are seated.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridlock_charter::{Charter, Digest, WITNESSES};
+use gridlock_sharing::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{ActiveRun, Attempt, FIRST_TIMEOUT, MAX_DOUBLINGS, MEMBERS, Nonce, Servers, Stage};
+
+/// The votes of a roll call.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// Who is ready.
+    pub ready: BTreeMap<ServerId, Nonce>,
+    /// Who has voted [`Proceed`](super::Vote::Proceed).
+    pub proceed: Servers,
+    /// Who has voted [`Refill`](super::Vote::Refill).
+    pub refill: Servers,
+}
+
+impl RollCall {
+    /// Who is ready.
+    pub fn present(&self) -> Servers {
+        self.ready.keys().copied().collect()
+    }
+}
+
+impl ActiveRun {
+    /// Seats the best committee at once, and a lesser one only when three servers are tired of waiting.
+    /// Otherwise a liar who is quick to report would sit in every committee.
+    pub(super) fn try_to_seat(&mut self, charter: &Charter) {
+        let Stage::RollCall(call) = &self.stage else { return };
+        let ready = call.present();
+        let refill = call.refill.len() >= WITNESSES && ready.len() >= MEMBERS;
+        if self.committees.untried() == 0 || refill && !self.has_untried_among(ready) {
+            self.committees.refill();
+            self.setbacks.refills = self.setbacks.refills.saturating_add(1);
+            self.refills_in_vain = self.refills_in_vain.saturating_add(1);
+        }
+        if let Some(committee) = self.committees.seat(ready, refill || call.proceed.len() >= WITNESSES) {
+            let mut nonces = call.ready.clone();
+            nonces.retain(|&server, _| committee.contains(server));
+            let bound = (charter.id(), self.run, self.round, self.checkpoint, &nonces);
+            let id = Digest::of("gridlock v1 attempt", &bound);
+            self.stage = Stage::Computing(Attempt::new(id, nonces));
+        }
+    }
+
+    /// How long to wait for more servers before trying failed committees again. It grows while that leads
+    /// nowhere, or liars could for ever keep out an honest server that is slow to get ready.
+    pub(crate) fn wait_before_refill(&self) -> Duration {
+        FIRST_TIMEOUT * (1 << self.refills_in_vain.min(MAX_DOUBLINGS))
+    }
+
+    /// Whether some five of these servers are still untried.
+    pub(crate) fn has_untried_among(&self, servers: Servers) -> bool {
+        self.committees.best_among(servers).is_some()
+    }
+}

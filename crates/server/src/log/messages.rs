@@ -1,0 +1,87 @@
+//! All that servers say to each other about the log, and where each message goes.
+
+use bytes::Bytes;
+use gridlock_charter::{Digest, ServerId, encode};
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use super::blocks::BlockId;
+use super::entry::Entry;
+use super::simplex::Channel;
+use super::stamps::{SignedStamp, Stamp};
+
+/// What servers tell each other unasked.
+#[derive(Serialize, Deserialize)]
+pub enum Gossip {
+    /// A message of the consensus library.
+    Consensus(Channel, Bytes),
+    /// The sender's own entry, for whoever leads next.
+    Entry(Entry),
+    /// The sender's proposal.
+    Block(Bytes),
+    /// The sender's newest stamp, to be synced.
+    Stamp(SignedStamp),
+    /// The receiver's stamp is on the sender's disk.
+    Witnessed(Stamp),
+}
+
+/// What servers ask each other about the log.
+#[derive(Serialize, Deserialize)]
+pub enum Query {
+    /// How far are you, and how far was I?
+    Report,
+    /// A block and those before it.
+    Blocks {
+        /// The first to send.
+        newest: BlockId,
+        /// Where to stop.
+        above_view: u64,
+    },
+    /// A piece of a snapshot.
+    Chunk {
+        /// The view of the snapshot's last block.
+        view: u64,
+        /// The hash of the piece.
+        digest: Digest,
+    },
+}
+
+impl Log {
+    /// Takes a peer's message.
+    pub fn hear(&self, from: ServerId, gossip: Gossip) {
+        match gossip {
+            Gossip::Consensus(channel, message) => self.deliver(from, channel, message),
+            Gossip::Stamp(signed) => self.hear_stamp(from, signed),
+            Gossip::Witnessed(stamp) => self.hear_witness(from, stamp),
+            Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
+                self.mempool.update(|mempool| mempool.insert(entry));
+            }
+            Gossip::Entry(_) => {}
+            Gossip::Block(bytes) => self.hear_block(from, bytes),
+        }
+    }
+
+    /// Answers a peer.
+    pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
+        match query {
+            Query::Report => encode(&self.report_to(from)),
+            Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
+            Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
+        }
+    }
+}
+
+#[cfg(test)]
+impl Gossip {
+    /// The view and the bytes of the vote that this is, if it is one.
+    pub fn vote(self) -> Option<(u64, Bytes)> {
+        let Self::Consensus(Channel::Votes, vote) = self else { return None };
+        Some((super::simplex::ballot_of(&vote)?.0, vote))
+    }
+
+    /// What a peer answers once it has synced this, if it is a stamp.
+    pub fn acknowledgement(&self) -> Option<Self> {
+        let Self::Stamp(signed) = self else { return None };
+        Some(Self::Witnessed(signed.stamp))
+    }
+}
