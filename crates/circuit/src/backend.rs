@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use crate::{Column, Parcel, Post, Shipment};
+use crate::{Column, Post};
 
 /// Runs the non-linear part of a circuit, in the clear or on shares.
 ///
@@ -35,17 +35,6 @@ pub trait Backend {
     /// Frees a route.
     fn forget(&mut self, route: RouteId);
 
-    /// Moves whole tables along their routes, with nothing beside them, and returns them in order.
-    fn exchange(&mut self, tables: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
-        let mut parcels = Vec::new();
-        let ship = |Parcel { route, table }| {
-            Shipment::new(table, |table, recipient| parcels.push((Parcel { route, table }, recipient)))
-        };
-        let shipments: Vec<_> = tables.into_iter().map(ship).collect();
-        self.engines().1.carry(&mut parcels.into_iter())?;
-        Ok(shipments.into_iter().map(Shipment::arrived).collect())
-    }
-
     /// Verifies everything computed so far, and only then makes the bits public.
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort>;
 
@@ -61,11 +50,6 @@ pub trait Lane: Send {
     /// One layer. Each gate is the XOR of one or more products, and costs as much traffic as a lone
     /// AND. All columns of a gate have the same length, which may be zero. Gates differ in length.
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort>;
-
-    /// A layer of plain AND gates.
-    fn and(&mut self, pairs: &[Product]) -> Result<Vec<Column>, Abort> {
-        self.multiply(&pairs.chunks(1).collect::<Vec<_>>())
-    }
 }
 
 /// Names a secret permutation inside the backend that made it.

@@ -65,7 +65,7 @@ impl Post for Tap {
         for (parcel, recipient) in parcels {
             self.note("along", [parcel.route.0 as usize]);
             self.note("exchange", parcel.table.iter().map(Column::len));
-            recipient(self.clear.exchange(vec![parcel])?.remove(0).into());
+            self.clear.engines().1.carry(&mut std::iter::once((parcel, recipient)))?;
         }
         Ok(())
     }

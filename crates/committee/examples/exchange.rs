@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use gridlock_circuit::{Abort, Backend, Column, Parcel};
-use gridlock_committee::testing::{Fate, Harness, Message};
+use gridlock_committee::testing::{Exchange, Fate, Harness, Message};
 use gridlock_committee::{Committee, Member, PLANES};
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::ServerId;

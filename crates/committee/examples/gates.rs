@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use gridlock_circuit::{Abort, Backend, Column, Lane};
-use gridlock_committee::testing::{Fate, Harness, Secret};
+use gridlock_committee::testing::{And, Fate, Harness, Secret};
 use gridlock_committee::{Committee, PLANES};
 use gridlock_kernels::simd::Level;
 use gridlock_sharing::Prg;

@@ -3,7 +3,7 @@
 mod tables;
 
 use gridlock_circuit::{Backend, Parcel};
-use gridlock_committee::testing::Harness;
+use gridlock_committee::testing::{And, Exchange, Harness};
 use gridlock_committee::{Committee, Fault};
 use tables::{Table, moved, noise, open, permutation};
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
-use gridlock_committee::testing::{Fate, Harness, Message, Secret};
+use gridlock_committee::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_committee::{Committee, Fault, Member, PLANES, Step, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column, Parcel};
-use gridlock_committee::testing::{Fate, Harness, Message};
+use gridlock_committee::testing::{Exchange, Fate, Harness, Message};
 use gridlock_committee::{Fault, Step, Tag};
 use gridlock_kernels::transpose::to_rows;
 use gridlock_sharing::{Gf8, ServerId};

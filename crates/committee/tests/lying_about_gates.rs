@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_committee::testing::{Fate, Harness, Message, Secret};
+use gridlock_committee::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_committee::{Committee, Fault, LinkError, PLANES, Step, Tag, Tuning};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 use lies::{Address, Lie, address, in_parallel};

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_committee::testing::{Fate, Harness, Message, Secret};
+use gridlock_committee::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_committee::{PLANES, Step};
 use gridlock_kernels::gf64::mul;
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};

@@ -19,17 +19,16 @@ use crate::seating::planes_mut;
 use crate::{Fault, PLANES, Step};
 
 /// Shares of `x`, `y` and `z`, in whole tiles. Each tile of `z` should be the XOR of `x AND y` over
-/// a run of their tiles.
+/// the next few of their tiles.
 #[derive(Default)]
 pub(super) struct Batch {
     x: Planes,
     /// Multiplied by `form` already, as in a [`Claim`].
     y: Planes,
     z: Planes,
-    /// The length of each run.
-    runs: Vec<usize>,
-    /// The words in `x` and in `y`.
-    len: usize,
+    /// For each tile of `z`, how many tiles of `x` and `y` belong to it. The planes may hold more,
+    /// left over from an earlier batch.
+    products: Vec<usize>,
     capacity: usize,
     form: Matrix,
     /// One tile of `y` on its way to the log.
@@ -44,40 +43,44 @@ impl Batch {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.products.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.len >= self.capacity
+        self.len() >= self.capacity
+    }
+
+    /// The words in `x` and in `y`.
+    fn len(&self) -> usize {
+        self.products.iter().sum::<usize>() * TILE_WORDS
     }
 
     /// Logs the first tile of `gates`.
     pub fn push(&mut self, gates: &Gates) {
-        for [x, y] in &gates.pairs {
+        for ([x, y], start) in gates.pairs.iter().zip((self.len()..).step_by(TILE_WORDS)) {
             let y = y.map(|plane| &plane[..TILE_WORDS]);
             planes::map(self.mapped.each_mut().map(Vec::as_mut_slice), self.form, y);
-            put_tile(&mut self.x, self.len, *x);
-            put_tile(&mut self.y, self.len, slices(&self.mapped));
-            self.len += TILE_WORDS;
+            put_tile(&mut self.x, start, *x);
+            put_tile(&mut self.y, start, slices(&self.mapped));
         }
-        put_tile(&mut self.z, self.runs.len() * TILE_WORDS, gates.z);
-        self.runs.push(gates.pairs.len());
+        put_tile(&mut self.z, self.products.len() * TILE_WORDS, gates.z);
+        self.products.push(gates.pairs.len());
     }
 
     /// Turns the log, in place, into a claim that is false if any gate is wrong, except with
     /// probability 3 / 2⁶⁴, and merges that into `so_far`. Transcripts must have been compared,
     /// since that is what fixes the errors.
     pub fn reduce(&mut self, party: &mut Party, so_far: &mut Claim) -> Result<(), Fault> {
-        let (len, runs) = (std::mem::take(&mut self.len), std::mem::take(&mut self.runs));
+        let (len, products) = (self.len(), std::mem::take(&mut self.products));
         let [x, y] = [&self.x, &self.y].map(|log| log.each_ref().map(|plane| &plane[..len]));
-        let z = self.z.each_ref().map(|plane| &plane[..runs.len() * TILE_WORDS]);
+        let z = self.z.each_ref().map(|plane| &plane[..products.len() * TILE_WORDS]);
 
         // Without these weights, two errors in one row could cancel.
-        let gate_weights = party.toss(Step::BatchWeights, runs.len() * TILE_WIDTH)?;
+        let gate_weights = party.toss(Step::BatchWeights, products.len() * TILE_WIDTH)?;
         let weights: Vec<u64> = gate_weights
             .chunks(TILE_WIDTH)
-            .zip(runs)
-            .flat_map(|(weights, run)| weights.repeat(run))
+            .zip(products)
+            .flat_map(|(weights, products)| weights.repeat(products))
             .collect();
         let mut matrix = party.reshare(Step::BatchGram, gram(x, y, &weights))?;
         // The diagonal is what the gates claim, in place of what was just computed.

@@ -2,7 +2,7 @@
 //!
 //! A [`Lane`] evaluates gates without waiting for any check, which is safe because everything it
 //! sends is masked afresh. It logs their inputs and outputs in a [`Batch`]. A checker, on a thread
-//! and a channel of its own, turns each full batch into a [`Claim`] about one inner product, and
+//! and a channel of its own, turns each full batch into a [`Claim`](claim::Claim) about one inner product, and
 //! merges that into the claim it already has. So memory does not grow with the circuit, and the
 //! round trips of the check hide behind later layers. Only when something is to be opened is the
 //! claim shrunk to a single product and tested.
@@ -41,17 +41,18 @@ pub(crate) struct Lane {
 }
 
 /// Some words of one gate of a layer.
-struct Span {
+struct Stretch {
     gate: usize,
     words: Range<usize>,
 }
 
-impl Span {
+impl Stretch {
     fn of<'a>(&self, column: &'a Column) -> [&'a [u64]; PLANES] {
         planes(column).map(|plane| &plane[self.words.clone()])
     }
 
-    /// Writes my part of a column with `words` in each plane. Most spans are whole, and need no zeroing first.
+    /// Writes my part of a column with `words` in each plane. Most stretches are a whole gate, and need
+    /// no zeroing first.
     fn put(&self, shares: [&[u64]; PLANES], column: &mut Vec<u64>, words: usize) {
         if self.words.len() == words {
             *column = shares.concat();
@@ -96,10 +97,10 @@ impl Lane {
     fn evaluate(
         &mut self,
         gates: &[&[Product]],
-        window: &[Span],
+        window: &[Stretch],
         sums: &mut [Vec<u64>],
     ) -> Result<(), Fault> {
-        let len = window.iter().map(|span| span.words.len()).sum();
+        let len = window.iter().map(|stretch| stretch.words.len()).sum();
         let mut scratch = std::mem::take(&mut self.scratch);
         let [xor_share, shares @ ..] = &mut scratch.each_mut().map(|plane| {
             plane.resize(plane.len().max(len), 0);
@@ -107,10 +108,10 @@ impl Lane {
         });
 
         let form = self.party.seating().product_form();
-        for (span, place) in places(window) {
+        for (stretch, place) in places(window) {
             xor_share[place.clone()].fill(0);
-            for (x, y) in gates[span.gate] {
-                bilinear(&mut xor_share[place.clone()], span.of(x), form, span.of(y));
+            for (x, y) in gates[stretch.gate] {
+                bilinear(&mut xor_share[place.clone()], stretch.of(x), form, stretch.of(y));
             }
         }
         self.party.reshare_into(
@@ -119,10 +120,10 @@ impl Lane {
             xor_share,
             shares.each_mut().map(|plane| &mut **plane),
         )?;
-        for (span, place) in places(window) {
-            let (gate, z) = (gates[span.gate], shares.each_ref().map(|plane| &plane[place.clone()]));
-            span.put(z, &mut sums[span.gate], gate[0].0.plane_words());
-            self.log(Gates { pairs: gate.iter().map(|(x, y)| [span.of(x), span.of(y)]).collect(), z })?;
+        for (stretch, place) in places(window) {
+            let (gate, z) = (gates[stretch.gate], shares.each_ref().map(|plane| &plane[place.clone()]));
+            stretch.put(z, &mut sums[stretch.gate], gate[0].0.plane_words());
+            self.log(Gates { pairs: gate.iter().map(|(x, y)| [stretch.of(x), stretch.of(y)]).collect(), z })?;
         }
         self.scratch = scratch;
         Ok(())
@@ -131,13 +132,9 @@ impl Lane {
     fn log(&mut self, mut gates: Gates) -> Result<(), Fault> {
         while !gates.is_empty() {
             let products = gates.pairs.len();
-            self.trays
-                .entry(products)
-                .or_insert_with(|| Tray::new(products))
-                .pour(&mut gates, &mut self.batch);
-            if self.batch.is_full() {
-                self.hand_over()?;
-            }
+            let tray = self.trays.entry(products).or_insert_with(|| Tray::new(products));
+            tray.pour(&mut gates, &mut self.batch);
+            self.hand_over_if_full()?;
         }
         Ok(())
     }
@@ -145,14 +142,15 @@ impl Lane {
     /// Hands in every gate that is not yet with the checker.
     fn flush(&mut self) -> Result<(), Fault> {
         self.rota.wait_for_trio(&mut self.party.wire)?;
-        let mut trays = std::mem::take(&mut self.trays);
-        for tray in trays.values_mut() {
+        for mut tray in std::mem::take(&mut self.trays).into_values() {
             tray.empty_into(&mut self.batch);
-            if self.batch.is_full() {
-                self.hand_over()?;
-            }
+            self.hand_over_if_full()?;
         }
         if self.batch.is_empty() { Ok(()) } else { self.hand_over() }
+    }
+
+    fn hand_over_if_full(&mut self) -> Result<(), Fault> {
+        if self.batch.is_full() { self.hand_over() } else { Ok(()) }
     }
 
     fn hand_over(&mut self) -> Result<(), Fault> {
@@ -161,8 +159,8 @@ impl Lane {
 }
 
 /// Cuts a layer into windows.
-fn windows(gates: &[&[Product]]) -> Vec<Vec<Span>> {
-    let (mut windows, mut room) = (Vec::<Vec<Span>>::new(), 0);
+fn windows(gates: &[&[Product]]) -> Vec<Vec<Stretch>> {
+    let (mut windows, mut room) = (Vec::<Vec<Stretch>>::new(), 0);
     for (gate, products) in gates.iter().enumerate() {
         let (x, mut start) = (products[0].0, 0);
         while start < x.plane_words() {
@@ -171,18 +169,18 @@ fn windows(gates: &[&[Product]]) -> Vec<Vec<Span>> {
                 room = WINDOW_WORDS;
             }
             let len = room.min(x.plane_words() - start);
-            windows.last_mut().expect("one with room").push(Span { gate, words: start..start + len });
+            windows.last_mut().expect("one with room").push(Stretch { gate, words: start..start + len });
             (start, room) = (start + len, room - len);
         }
     }
     windows
 }
 
-/// Each span, with where it lies in the window.
-fn places(window: &[Span]) -> impl Iterator<Item = (&Span, Range<usize>)> {
-    window.iter().scan(0, |end, span| {
-        *end += span.words.len();
-        Some((span, *end - span.words.len()..*end))
+/// Each stretch, with where it lies in the window.
+fn places(window: &[Stretch]) -> impl Iterator<Item = (&Stretch, Range<usize>)> {
+    window.iter().scan(0, |end, stretch| {
+        *end += stretch.words.len();
+        Some((stretch, *end - stretch.words.len()..*end))
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```
 //! use gridlock_circuit::Backend;
-//! use gridlock_committee::testing::{Harness, Secret};
+//! use gridlock_committee::testing::{And, Harness, Secret};
 //!
 //! let (x, y) = (Secret::new(4, &[0b1100]), Secret::new(4, &[0b1010]));
 //! let opened = Harness::new(1).run_honestly(|me, member| {
@@ -13,6 +13,7 @@
 //! ```
 
 mod network;
+mod shortcuts;
 
 use std::fmt::Debug;
 use std::sync::{Arc, OnceLock};
@@ -24,6 +25,7 @@ use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
 pub use self::network::{Fate, Message};
 use self::network::{Network, Tap};
+pub use self::shortcuts::{And, Exchange};
 pub use crate::keys::KeyUse;
 use crate::keys::Keys;
 use crate::{Committee, Fault, Member, PLANES, Transport, Tuning};

@@ -4,7 +4,7 @@ use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTa
 use gridlock_circuit::{Abort, Backend, Clear, Column};
 use gridlock_clearing::{Job, Mode, PartId, Participant, Run, rehearse};
 use gridlock_committee::Committee;
-use gridlock_committee::testing::Harness;
+use gridlock_committee::testing::{And, Harness};
 use gridlock_sharing::Prg;
 
 use crate::world::{Keyring, Sealed, Seat, World};

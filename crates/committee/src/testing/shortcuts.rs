@@ -1,0 +1,29 @@
+//! Drives a backend by hand, where a circuit would have a [`Machine`](gridlock_circuit::Machine).
+
+use gridlock_circuit::{Abort, Backend, Column, Lane, Parcel, Product, Shipment};
+
+/// Gates with one product each.
+pub trait And: Lane {
+    /// One layer of them.
+    fn and(&mut self, pairs: &[Product]) -> Result<Vec<Column>, Abort> {
+        self.multiply(&pairs.chunks(1).collect::<Vec<_>>())
+    }
+}
+
+impl<L: Lane + ?Sized> And for L {}
+
+/// Exchanges with no gates beside them.
+pub trait Exchange: Backend {
+    /// Moves whole tables along their routes, and returns them in order.
+    fn exchange(&mut self, tables: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+        let mut parcels = Vec::new();
+        let ship = |Parcel { route, table }| {
+            Shipment::new(table, |table, recipient| parcels.push((Parcel { route, table }, recipient)))
+        };
+        let shipments: Vec<_> = tables.into_iter().map(ship).collect();
+        self.engines().1.carry(&mut parcels.into_iter())?;
+        Ok(shipments.into_iter().map(Shipment::arrived).collect())
+    }
+}
+
+impl<B: Backend> Exchange for B {}
