@@ -59,9 +59,9 @@ A merging network within each book would need no shuffle and no opening, at abou
 
 ## Testing the ways that only large runs take
 
-Shorter steps left two holes. Only runs of millions of accounts end a step within a phase of the settlement, so no test did. And the
+Shorter steps left two holes. Only runs of millions of accounts end a step within a tide of the settlement, so no test did. And the
 committee's privacy test picked its steps by count, so it silently covered less. It now picks them by what they do.
 
 The thresholds are together in `sizes.rs`. A test sets them to their least on 40 firms, resumes from a checkpoint before every step,
-and compares every secret with that of an uncut run. Its first version passed even when we made a paused phase forget its slopes:
-so small an economy has all but settled before the first long phase. A second case, with a short descent and long phases, fails on that.
+and compares every secret with that of an uncut run. Its first version passed even when we made a paused tide forget its slopes:
+so small an economy has all but settled before the first long tide. A second case, with a short descent and long tides, fails on that.

@@ -79,7 +79,7 @@ Not built: five rotated copies of each route, which would use all twenty links. 
    measure their links before the cutoff.
 4. **The join's last step** takes as long as the whole sort: 29 billion gates to merge accounts, and five routes.
 5. **Steps are too long.** A segment should take 20 s, but a checkpoint can only fall between steps, and an epoch, a late
-   phase or the join's last step takes one to two minutes. That is what a failure throws away. A liar who is caught only at the
+   tide or the join's last step takes one to two minutes. That is what a failure throws away. A liar who is caught only at the
    checkpoint cost 87 s, and ours spoilt seven committees. Five of those came after a crash, when the one honest committee of six was
    tried last: its members had been swapped out as slow (8 points of suspicion) or had sat with the crashed server (4), and
    a failed check adds only 4. That run took 44 minutes, past our limit. [Committees are now chosen differently](committees-and-strikes.md#ordering-the-list).

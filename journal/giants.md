@@ -16,7 +16,7 @@ Our only defence was that limit of 2⁴⁴. Any two members could do it, and nob
 | That, and top up rings afterwards by passing their minimum round | About 200 ANDs an invoice for each two firms of a ring's length (estimate) |
 | **That, and set off the rings' bulk beforehand** | Chosen. Tightening has already passed the minimum round, so one check of balance is enough: about 150 ANDs an invoice. |
 
-The last leaves every giant a tip of at least one block, which is far more than the trade beside it. So the solver still sees which account is the ring's bottleneck.
+The last leaves every giant a tip of at least one slab, which is far more than the trade beside it. So the solver still sees which account is the ring's bottleneck.
 
 ## How large a tip
 

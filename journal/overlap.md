@@ -23,7 +23,7 @@ A ripple adder needs low bits first, so it starts on the first parcel without an
 fell from 63,322 layers to 58,114, with the same output. Every twelfth exchange still runs the graph so far, to bound its size.
 Over loopback the CPU time did not change: 17.8 to 19.4 s before and 17.3 to 19.2 s after, for an epoch of 40,000 firms.
 
-| Seconds, old and new alternately (`cd6b28e` and its parent) | Four passes of the descent | A phase of the settlement |
+| Seconds, old and new alternately (`cd6b28e` and its parent) | Four passes of the descent | A tide of the settlement |
 |---|---|---|
 | Near, before | 9.45, 9.44 | 7.99, 8.21 |
 | Near, after | 8.06, 8.14 | 7.44, 7.15 |

@@ -24,7 +24,7 @@ At 12 million invoices, 1 Gbit/s and 20 ms, a thousand ANDs an invoice and a tho
 2. **Glide.** Ten epochs of PDHG on a narrow window of the flows. The window's unit is a secret number. It follows the typical amount (the top
    eighth, which giants cannot move), or starts at the largest amount and falls three bits an epoch, whichever is coarser. Firms divide by
    shifting. In the last epochs each price is pulled towards its own running mean.
-3. **Settle.** One more window, whose grain is chosen so that the largest imbalance fits. Short phases push surpluses and pull shortfalls in turn,
+3. **Settle.** One more window, whose grain is chosen so that the largest imbalance fits. Short *tides* push surpluses and pull shortfalls in turn,
    each firm along one slot a round, on costs fixed by the glide's prices.
 
 Above 131,072 firms that is about 43,500 ANDs an invoice and 42,000 layers: the old warm start's gates, six tenths of its layers, and far less
@@ -65,15 +65,15 @@ random phase when the steps shrank. The pull damps it, and costs only per-firm g
 
 Early on, prices have far to travel and the pull only holds them back. `circle` likes it later still (7e-4 at worst from the ninth epoch, 1e-3 from the seventh).
 
-**One grain instead of coarse-to-fine.** We first gave each finishing phase its own window, coarse while a large imbalance remained and fine
+**One grain instead of coarse-to-fine.** We first gave each finishing tide its own window, coarse while a large imbalance remained and fine
 afterwards. It looked the obvious way to be free of scale, and it was our worst guess. Each change of scale wakes the dust at every firm and needs
 another trip across the graph. With a ring of 20 invoices near 10^12 cents, or of 50 near 10^9, grafted on `market` at two sizes, all four runs
 ended unbalanced after 220 rounds. Heavier penalties on thin slots, graded penalties, more headroom and wider words each rescued two at most, and
 holding the glide's scale up by feedback three, or all four at the expense of `deep` or `circle`. Choosing one grain and dropping what lies below it balanced all four (101 to 162
 rounds), needs one window instead of seventeen, and gives up value only in proportion to an imbalance that was going to cost value anyway.
 
-**Many short phases.** On `regions` at 400,000 firms, phases of 7 rounds balanced at round 82, of 5 at 68, of 3 at 59 and of 2 at about 50 (other
-things changed a little between these). Turning round is what merges the lumps. This was affordable only once a phase no longer opened a window.
+**Many short tides.** On `regions` at 400,000 firms, tides of 7 rounds balanced at round 82, of 5 at 68, of 3 at 59 and of 2 at about 50 (other
+things changed a little between these). Turning round is what merges the lumps. This was affordable only once a tide no longer opened a window.
 
 **The edge of stability.** A price step is a Newton step with look-ahead and momentum. Look-ahead 14/16 in place of 12/16 raised the loss on
 `nightly` from 3e-6 to 2e-4; no momentum raised it from 1e-5 to 3e-4 and left `deep` unbalanced. A power-of-two divisor spreads the loop gain over a factor of
@@ -89,9 +89,9 @@ rounds rooms up and is cut back to the amounts at the end. Four fraction bits ta
 
 | Dropped | Evidence |
 |---|---|
-| Blocks of 16 slots and prefix sums in a push | One slot a firm: 35 to 53 rounds against 36 to 55 on five economies |
-| Updating prices after each phase | sarafu 8e-6 against 9e-6, regions 4e-7 both |
-| Recomputing "thin" after each push | Once a phase: within noise, and it saves two comparisons a round |
+| Racks of 16 slots and prefix sums in a push | One slot a firm: 35 to 53 rounds against 36 to 55 on five economies |
+| Updating prices after each tide | sarafu 8e-6 against 9e-6, regions 4e-7 both |
+| Recomputing "thin" after each push | Once a tide: within noise, and it saves two comparisons a round |
 | Averaging prices for the finisher | 9e-6 against 1e-5 on `nightly` at 400,000 |
 | Fifteen or more epochs | Ten are as good at equal cost; seven are worse on `regions` (1e-5 against 3e-6) |
 | Labels that wait for the push | Running them side by side takes 10 to 20% more rounds and 37% fewer layers |
@@ -112,7 +112,7 @@ rounds rooms up and is cut back to the amounts at the end. Four fraction bits ta
 | Step classes a factor of 2 or 16 apart, in place of 4 | No better, and up to 2e-4 on `wild` |
 | Steps twice as large again | `deep` does not converge |
 | One root that absorbs everything | `circle` 250 rounds against 192; probably the paths near the root fill up |
-| Sinks that stay sinks for a whole phase | `circle` unbalanced |
+| Sinks that stay sinks for a whole tide | `circle` unbalanced |
 | No penalty on thin slots | `tiers` 53 rounds against 28 |
 | Letting open slots keep negative costs | `nightly` 68 rounds against 45, and more loss |
 | Narrower finishing words (12 to 16 bits) | Fine on ordinary nights, and 1,000 to 3,000 ANDs cheaper, but no headroom for giants |
@@ -141,7 +141,7 @@ easier by growing, so a schedule that shrinks as it grows is fitted to our test 
 8,192 firms now has one schedule. We minimised ANDs an invoice plus 1.3 times layers, with the circuit's real costs in the model, and with each firm's
 slots in random order, as in the circuit.
 
-**The result.** The descent is the long schedule's: ten epochs of 26 passes. The settlement has 230 rounds in 24 phases (290 in 30 before), two label
+**The result.** The descent is the long schedule's: ten epochs of 26 passes. The settlement has 230 rounds in 24 tides (290 in 30 before), two label
 passes a round (three), and a window of 19 bits (20). These are counted by `gridlock rehearse`, for the whole run:
 
 | Economy | Loss | ANDs an invoice | Layers |
@@ -172,8 +172,8 @@ The three smaller schedules did not change. Of 65 random graphs of up to 16 firm
 
 ### What worked
 
-**Fewer early phases, with longer floods.** On `circle` the first 36 rounds moved a third of the imbalance, because a flood of 12 or 20 passes reached only
-the nearest firms. Going from 16 such phases to 10, with floods of 32, took the median from 172 rounds to 137 (at 18 bits). A flood pass costs about a tenth of a round.
+**Fewer early tides, with longer floods.** On `circle` the first 36 rounds moved a third of the imbalance, because a flood of 12 or 20 passes reached only
+the nearest firms. Going from 16 such tides to 10, with floods of 32, took the median from 172 rounds to 137 (at 18 bits). A flood pass costs about a tenth of a round.
 
 **Counters that run a pass ahead.** A flood's arcs count down their lengths. Testing the sign that the previous pass left takes the borrows off the critical
 path, for one more AND a slot: by our count, 7 or 9 layers a pass in place of 9 or 12.

@@ -26,7 +26,7 @@ The first two count 6 layers for an exchange and the last 3, which is what the c
 
 A cost half as much again as its estimate of 151,000. Amounts have 40 bits rather than 31, padding adds a tenth, and we kept a label counter on both sides of each invoice.
 It also cleared nothing on `deep` at 4,000 firms, where it did not balance in time, and lost 8e-4 on `wild`. The new solver loses 2.5e-4 and 2e-9 there.
-A's noisy warm start was removed after 9b0cdbe. Its phases live on in `exact/`, because they lead to a certificate and B does not: `until-optimal` starts them
+A's noisy warm start was removed after 9b0cdbe. Its tides live on in `exact/`, because they lead to a certificate and B does not: `until-optimal` starts them
 from B's flow and prices.
 
 ## Making it shallow
@@ -38,9 +38,9 @@ cost as much as gates.
 |---|---|
 | Apply the divisor's second bit before the shift, where it overlaps the sum, and add the price with a look-ahead adder. Per-firm gates are 14 times cheaper than per-account gates. | 123 to 100 layers a pass |
 | Send a round's push in the same exchanges as its label passes | Two exchanges a round, and their gates overlap |
-| A phase's first labels as a countdown flood, with 2 to 5-bit counters in place of 9 | About half the gates of those passes |
+| A tide's first labels as a countdown flood, with 2 to 5-bit counters in place of 9 | About half the gates of those passes |
 | In that flood, OR a firm's accounts by XORing public 7-bit codes, which is free, and testing the sum. It misses a double arrival once in 127, which only makes a label too high. | 13 layers to 3, whatever the largest firm |
-| Keep each firm's excess ready for the next phase | A 32-bit negation, an exchange and a sum for each phase |
+| Keep each firm's excess ready for the next tide | A 32-bit negation, an exchange and a sum for each tide |
 
 Together: 85,842 to 71,643 layers on `circle` at 40,000 firms, on the same schedule.
 

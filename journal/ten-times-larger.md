@@ -24,7 +24,7 @@ operator's own network in the clear shares. The threat model stays as it is: it 
 **Gates spread as they are.** A lane owns whole firms, its own connections, keystreams and checker, and talks
 only to the same lane of the other four members. So machine *k* takes some lanes, and connects to the other
 operators' machines that have those lanes. Operators need not have equally many machines. What lanes do
-together is small: a few totals in each phase, and one claim each before an opening.
+together is small: a few totals in each tide, and one claim each before an opening.
 
 **Exchanges are the hard part,** because a secret permutation takes rows from every lane to every lane.
 
@@ -54,7 +54,7 @@ operator. It took 5,000 to 9,000 books a second here, so four million need a qua
   each costs a segment and the set-up of two routes. An operator could keep a spare machine, but a member that
   loses any state must not rejoin its attempt, so the committee would still start afresh.
 - **The largest firm** sits in one lane, and sets the depth of every sum. A firm with a tenth of all invoices would
-  have to be cut into pieces, as `Segments::blocks` does within a lane.
+  have to be cut into pieces, as `Segments::racks` does within a lane.
 - **The schedule** has been tried up to 400,000 firms. A larger economy may have longer paths, and need more rounds.
 - **Key collisions in the join** grow with the square of the size: from once in 20,000 years to once in 200.
 

@@ -18,7 +18,6 @@
 
 mod backend;
 mod bits;
-mod blocks;
 mod clear;
 mod column;
 mod compaction;
@@ -29,6 +28,7 @@ mod int;
 mod machine;
 mod post;
 mod program;
+mod racks;
 mod rows;
 mod schedule;
 mod segments;
@@ -38,7 +38,6 @@ mod tally;
 
 pub use backend::{Abort, Backend, Lane, Product, RouteId};
 pub use bits::Bits;
-pub use blocks::{Blocks, Marks};
 pub use clear::Clear;
 pub use column::Column;
 pub use compaction::Compaction;
@@ -46,6 +45,7 @@ pub use frozen::Frozen;
 pub use int::{Int, width_of};
 pub use machine::{Machine, Route};
 pub use post::{PARCEL_COLUMNS, Parcel, Post, Recipient, Shipment};
+pub use racks::{Marks, Racks};
 pub use rows::Rows;
 pub use segments::{Segments, Shift};
 pub use span::{Selection, Span};

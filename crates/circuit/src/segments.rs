@@ -64,13 +64,13 @@ impl Segments {
         Self::new(span.pieces().iter().map(|&len| Vec::from_iter((len > 0).then_some(len))).collect())
     }
 
-    /// Cuts each segment into blocks of at most `size`. Returns the positions by block, and the
-    /// blocks by segment.
-    pub fn blocks(&self, size: usize) -> (Self, Self) {
+    /// Cuts each segment into racks of at most `size`. Returns the positions by rack, and the
+    /// racks by segment.
+    pub fn racks(&self, size: usize) -> (Self, Self) {
         let cut = |len: usize| (0..len).step_by(size).map(move |start| size.min(len - start));
-        let blocks = self.lengths.iter().map(|lane| lane.iter().copied().flat_map(cut).collect());
+        let racks = self.lengths.iter().map(|lane| lane.iter().copied().flat_map(cut).collect());
         let counts = self.lengths.iter().map(|lane| lane.iter().map(|len| len.div_ceil(size)).collect());
-        (Self::new(blocks.collect()), Self::new(counts.collect()))
+        (Self::new(racks.collect()), Self::new(counts.collect()))
     }
 
     /// The span of the positions.

@@ -29,15 +29,15 @@ impl Int {
     /// [`Int::thermometer`] for the output of an adder, whose bits come one a layer. It ends about three
     /// layers after the last of them, for twice the gates.
     pub fn prompt_thermometer(&self) -> Self {
-        // The sooner a block of bits is complete, the longer it may be.
-        let (mut bits, mut higher_blocks) = (self.bits().to_vec(), Vec::new());
+        // The sooner a group of bits is complete, the longer it may be.
+        let (mut bits, mut higher_groups) = (self.bits().to_vec(), Vec::new());
         let mut rest = &mut bits[..];
         while !rest.is_empty() {
-            let block;
-            (rest, block) = rest.split_at_mut(rest.len().saturating_sub(1 << higher_blocks.len()));
-            let (own, higher) = (Self::unsigned(block).thermometer(), Bits::any(self.span(), &higher_blocks));
-            block.iter_mut().zip(own.bits()).for_each(|(bit, own)| *bit = own | &higher);
-            higher_blocks.push(own.bit(0));
+            let group;
+            (rest, group) = rest.split_at_mut(rest.len().saturating_sub(1 << higher_groups.len()));
+            let (own, higher) = (Self::unsigned(group).thermometer(), Bits::any(self.span(), &higher_groups));
+            group.iter_mut().zip(own.bits()).for_each(|(bit, own)| *bit = own | &higher);
+            higher_groups.push(own.bit(0));
         }
         Self::unsigned(&bits)
     }

@@ -1,17 +1,17 @@
 //! The hidden graph: a firm is a public segment of accounts, and only an account's mate is secret.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Blocks, Int, Machine, Route, Segments, Span};
+use gridlock_circuit::{Abort, Bits, Int, Machine, Racks, Route, Segments, Span};
 
 use crate::layout::{Layout, Sides};
 
-/// The accounts in a block.
-const BLOCK: usize = 8;
+/// The accounts in a rack.
+const RACK_ACCOUNTS: usize = 8;
 
 pub struct Graph {
     pub firms: Span,
     accounts: Sides<Segments>,
-    blocks: Sides<Blocks>,
+    racks: Sides<Racks>,
     capacity: Sides<Int>,
     to_mates: Sides<Route>,
     /// Each account's [`codes`].
@@ -34,7 +34,7 @@ impl Graph {
         let accounts = Sides::from_fn(|side| layout.accounts(side));
         Ok(Self {
             firms: layout.firms.clone(),
-            blocks: Sides::from_fn(|side| Blocks::new(&accounts[side], BLOCK)),
+            racks: Sides::from_fn(|side| Racks::new(&accounts[side], RACK_ACCOUNTS)),
             accounts,
             capacity,
             to_mates,
@@ -52,9 +52,9 @@ impl Graph {
         &self.accounts[side]
     }
 
-    /// The same, in short blocks.
-    pub fn blocks(&self, side: Side) -> &Blocks {
-        &self.blocks[side]
+    /// The same, in short racks.
+    pub fn racks(&self, side: Side) -> &Racks {
+        &self.racks[side]
     }
 
     /// Each account's confirmed sum, which is the same at its mate.

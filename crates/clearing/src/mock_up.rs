@@ -15,7 +15,7 @@ use crate::{Cost, Error, Job, Run, join};
 pub enum Landmark {
     /// After the descent's first step.
     Descent,
-    /// At the settlement's first phase.
+    /// At the settlement's first tide.
     Settlement,
 }
 
@@ -28,7 +28,7 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
         run.step(backend)?;
     }
     if landmark == Landmark::Settlement {
-        run.stage = Some(Stage::Round);
+        run.stage = Some(Stage::BeginSettlement);
         while !matches!(run.stage, Some(Stage::Settle { .. })) {
             run.step(backend)?;
         }

@@ -11,9 +11,9 @@ pub struct Sizes {
     pub narrow_pairs: usize,
     /// A step of the descent has about this many passes times accounts, which takes a few seconds.
     pub step_work: usize,
-    /// The most rounds in one part of a settlement's phase. At full scale a round takes about a second.
-    pub rounds_a_part: usize,
-    /// With more payable accounts than this, each such part is a step of the run.
+    /// The most rounds in one stint of a settlement's tide. At full scale a round takes about a second.
+    pub rounds_a_stint: usize,
+    /// With more payable accounts than this, each such stint is a step of the run.
     pub many_accounts: usize,
 }
 
@@ -23,7 +23,7 @@ impl Sizes {
         finishing_pairs: 1 << 14,
         narrow_pairs: 1 << 16,
         step_work: 32_000_000,
-        rounds_a_part: 8,
+        rounds_a_stint: 8,
         many_accounts: 1 << 20,
     };
 }

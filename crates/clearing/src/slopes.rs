@@ -21,9 +21,9 @@ pub enum Direction {
 }
 
 impl Direction {
-    /// Phases take turns: a lone surplus finds one of many shortfalls quickly, but not the reverse.
-    pub fn of_phase(phase: usize) -> Self {
-        if phase.is_multiple_of(2) { Self::Surplus } else { Self::Shortfall }
+    /// Tides take turns: a lone surplus finds one of many shortfalls quickly, but not the reverse.
+    pub fn of_tide(tide: usize) -> Self {
+        if tide.is_multiple_of(2) { Self::Surplus } else { Self::Shortfall }
     }
 
     /// The side on which a firm sheds its excess by lowering a flow. On the other it raises one.

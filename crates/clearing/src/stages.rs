@@ -15,7 +15,7 @@ use crate::Job;
 use crate::graph::Graph;
 use crate::layout::Layout;
 use crate::meeting::Meeting;
-use crate::solver::schedule::{Phase, Schedule};
+use crate::solver::schedule::{Schedule, Tide};
 use crate::vault::Vault;
 
 // The names of the secrets that outlive a step.
@@ -39,11 +39,11 @@ pub enum Stage {
     Tighten,
     Survey,
     Descend { pass: usize },
-    Round,
-    Settle { phase: usize, part: usize },
+    BeginSettlement,
+    Settle { tide: usize, stint: usize },
     Fallback,
     Certify { blocks: u32 },
-    Refine { blocks: u32, phase: usize },
+    Refine { blocks: u32, tide: usize },
     Distribute(Ending),
     Finish(Ending),
     Done(Ending),
@@ -57,12 +57,13 @@ pub struct Ending {
 }
 
 impl Stage {
+    /// The stages are grouped into phases, under the names that operators see.
     pub fn phase(&self) -> &'static str {
         match self {
             Self::Read | Self::CatchUp { .. } => "carry forward",
             Self::Convene | Self::Join(_) | Self::Merge | Self::Pair => "join",
             Self::CutChains | Self::Tighten | Self::Survey | Self::Descend { .. } => "descent",
-            Self::Round | Self::Settle { .. } => "settlement",
+            Self::BeginSettlement | Self::Settle { .. } => "settlement",
             Self::Fallback => "fallback",
             Self::Certify { .. } => "certificate",
             Self::Refine { .. } => "further blocks",
@@ -73,7 +74,7 @@ impl Stage {
 
     /// A rough share of the work that is done. Further blocks count for little, being unknown.
     pub fn progress(&self, schedule: &Schedule) -> f64 {
-        let rounds = |phases: &[Phase]| phases.iter().map(|phase| phase.rounds as f64 + 2.0).sum::<f64>();
+        let rounds = |tides: &[Tide]| tides.iter().map(|tide| tide.rounds as f64 + 2.0).sum::<f64>();
         let between = |start: f64, end: f64, share: f64| start + (end - start) * share;
         match self {
             Self::Read | Self::CatchUp { .. } | Self::Convene => 0.0,
@@ -81,9 +82,9 @@ impl Stage {
             Self::Merge | Self::Pair => 0.17,
             Self::CutChains | Self::Tighten | Self::Survey => 0.2,
             Self::Descend { pass } => between(0.22, 0.6, *pass as f64 / schedule.passes() as f64),
-            Self::Round => 0.6,
-            Self::Settle { phase, .. } => {
-                between(0.61, 0.93, rounds(&schedule.phases[..*phase]) / rounds(&schedule.phases))
+            Self::BeginSettlement => 0.6,
+            Self::Settle { tide, .. } => {
+                between(0.61, 0.93, rounds(&schedule.tides[..*tide]) / rounds(&schedule.tides))
             }
             Self::Fallback => 0.93,
             Self::Certify { blocks } | Self::Refine { blocks, .. } => 0.96 - 0.01 / f64::from(1 + blocks),
@@ -130,11 +131,11 @@ impl Step<'_, '_> {
             Stage::Tighten => self.tighten(graph),
             Stage::Survey => self.survey(graph),
             Stage::Descend { pass } => self.descend(graph, pass),
-            Stage::Round => self.round(graph),
-            Stage::Settle { phase, part } => self.settle(graph, phase, part),
+            Stage::BeginSettlement => self.begin_settlement(graph),
+            Stage::Settle { tide, stint } => self.settle(graph, tide, stint),
             Stage::Fallback => self.fallback(graph),
             Stage::Certify { blocks } => self.certify(graph, blocks),
-            Stage::Refine { blocks, phase } => self.refine(graph, blocks, phase),
+            Stage::Refine { blocks, tide } => self.refine(graph, blocks, tide),
             Stage::Distribute(ending) => self.distribute(graph, ending),
             _ => unreachable!("it was done above"),
         }

@@ -18,10 +18,10 @@ pub struct PartId {
 }
 
 /// The public description of each part.
-pub type Catalogue = BTreeMap<String, Label>;
+pub type Catalogue = BTreeMap<String, Description>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Label {
+pub struct Description {
     step: u32,
     format: Format,
 }
@@ -43,7 +43,7 @@ enum Secret {
 pub struct Vault {
     /// The number of steps done.
     pub step: u32,
-    parts: BTreeMap<String, (Label, Secret)>,
+    parts: BTreeMap<String, (Description, Secret)>,
 }
 
 impl Vault {
@@ -63,7 +63,7 @@ impl Vault {
     }
 
     fn insert(&mut self, name: &str, format: Format, secret: Secret) {
-        self.parts.insert(name.to_owned(), (Label { step: self.step, format }, secret));
+        self.parts.insert(name.to_owned(), (Description { step: self.step, format }, secret));
     }
 
     pub fn get(&mut self, name: &str, span: &Span) -> Int {
@@ -82,7 +82,7 @@ impl Vault {
     }
 
     fn thaw(&mut self, name: &str, how: impl Fn(&mut Frozen) -> Bits) -> Int {
-        let Some((Label { format: Format::Int { min, max }, .. }, Secret::Int(bits))) =
+        let Some((Description { format: Format::Int { min, max }, .. }, Secret::Int(bits))) =
             self.parts.get_mut(name)
         else {
             panic!("no step has stored numbers as `{name}`");
@@ -106,11 +106,14 @@ impl Vault {
     }
 
     pub fn catalogue(&self) -> Catalogue {
-        self.parts.iter().map(|(name, (label, _))| (name.clone(), label.clone())).collect()
+        self.parts.iter().map(|(name, (description, _))| (name.clone(), description.clone())).collect()
     }
 
     pub fn ids(&self) -> Vec<PartId> {
-        self.parts.iter().map(|(name, (label, _))| PartId { name: name.clone(), step: label.step }).collect()
+        self.parts
+            .iter()
+            .map(|(name, (description, _))| PartId { name: name.clone(), step: description.step })
+            .collect()
     }
 
     /// A part as one column: its rows end to end, or its bits one after another.
@@ -124,15 +127,15 @@ impl Vault {
     pub fn import(step: u32, mut catalogue: Catalogue, parts: Vec<(PartId, Column)>) -> Result<Self, Error> {
         let mut vault = Self { step, parts: BTreeMap::new() };
         for (id, column) in parts {
-            let label = catalogue
+            let description = catalogue
                 .remove(&id.name)
-                .filter(|label| label.step == id.step)
+                .filter(|description| description.step == id.step)
                 .ok_or(Error::BadCheckpoint)?;
-            let secret = match label.format {
+            let secret = match description.format {
                 Format::Rows { row_words } => Secret::Rows(Rc::new(Rows::new(column, row_words))),
                 Format::Int { min, max } => Secret::Int(Frozen::split(&column, width_of(&(min..=max)))),
             };
-            vault.parts.insert(id.name, (label, secret));
+            vault.parts.insert(id.name, (description, secret));
         }
         if catalogue.is_empty() { Ok(vault) } else { Err(Error::BadCheckpoint) }
     }

@@ -22,7 +22,7 @@ const FLOW: &str = "exact: flows";
 const PRICE: &str = "exact: prices";
 const WEIGHT: &str = "exact: weight";
 
-/// The exact solver between phases.
+/// The exact solver between tides.
 pub struct Exact {
     solution: Solution,
     /// A scalar, and a secret power of two.
@@ -36,14 +36,14 @@ impl Exact {
         Self { solution, weight: Int::constant(&Span::scalar(machine.lanes()), 1 << FIRST_WEIGHT_LOG) }
     }
 
-    pub fn phase(
+    pub fn tide(
         &mut self,
         machine: &mut Machine,
         graph: &Graph,
         direction: Direction,
         rounds: usize,
     ) -> Result<(), Abort> {
-        self.solution = relaxation::phase(machine, graph, &self.solution, &self.weight, direction, rounds)?;
+        self.solution = relaxation::tide(machine, graph, &self.solution, &self.weight, direction, rounds)?;
         Ok(())
     }
 

@@ -16,11 +16,11 @@ use crate::slopes::{Direction, Slopes};
 
 /// Prices are kept to this many bits, sign included.
 pub const PRICE_BITS: usize = 21;
-/// Label passes at the start of a phase, and before each push.
+/// Label passes at the start of a tide, and before each push.
 const FIRST_LABELS: usize = 16;
 const LABELS: usize = 4;
-/// Accounts in a block, of which one can push at a time.
-const BLOCK: usize = 16;
+/// Accounts in a rack, of which one can push at a time.
+const RACK_ACCOUNTS: usize = 16;
 
 /// A flow on the payables, which need not balance, and each firm's price.
 pub struct Solution {
@@ -28,8 +28,8 @@ pub struct Solution {
     pub price: Int,
 }
 
-/// One phase: rounds of labelling and pushing, all in one direction.
-pub fn phase(
+/// One tide: rounds of labelling and pushing, all in one direction.
+pub fn tide(
     machine: &mut Machine,
     graph: &Graph,
     start: &Solution,
@@ -90,15 +90,15 @@ fn complement(graph: &Graph, side: Side, amount: &Int) -> Int {
 struct Pusher<'a> {
     graph: &'a Graph,
     slopes: Slopes<'a>,
-    /// The accounts by block, and the blocks by firm.
-    blocks: Sides<(Segments, Segments)>,
+    /// The accounts by rack, and the racks by firm.
+    racks: Sides<(Segments, Segments)>,
     /// How much more can pass along each arc. An arc's room and its mate's add up to the capacity.
     room: Sides<Int>,
     /// The same by firm. A firm's excess is the sum of its two sides, less `balanced_room`.
     firm_room: Sides<Int>,
     balanced_room: Int,
     excess: Int,
-    /// How far each firm has been lifted in this phase.
+    /// How far each firm has been lifted in this tide.
     label: Int,
 }
 
@@ -111,11 +111,11 @@ impl<'a> Pusher<'a> {
         let firm_room = Sides::from_fn(|side| graph.accounts(side).sum(&room[side]));
         let balanced_room = graph.accounts(raising).sum(graph.capacity(raising));
         let excess = &firm_room[Payable] + &firm_room[Receivable] - &balanced_room;
-        let blocks = Sides::from_fn(|side| graph.accounts(side).blocks(BLOCK));
+        let racks = Sides::from_fn(|side| graph.accounts(side).racks(RACK_ACCOUNTS));
         Self {
             graph,
             slopes,
-            blocks,
+            racks,
             room,
             firm_room,
             balanced_room,
@@ -134,24 +134,24 @@ impl<'a> Pusher<'a> {
         Ok(())
     }
 
-    /// Firms shed their excess through one side. Each block offers its first downhill arc, and the
-    /// blocks take their fill in order.
+    /// Firms shed their excess through one side. Each rack offers its first downhill arc, and the
+    /// racks take their fill in order.
     fn push(&mut self, machine: &mut Machine, side: Side) -> Result<(), Abort> {
-        let ((blocks, firm_blocks), other) = (&self.blocks[side], opposite(side));
-        let chosen = blocks.first(&self.slopes.downhill(side));
-        let offer = blocks.xor(&self.room[side].when(&chosen));
+        let ((racks, firm_racks), other) = (&self.racks[side], opposite(side));
+        let chosen = racks.first(&self.slopes.downhill(side));
+        let offer = racks.xor(&self.room[side].when(&chosen));
 
-        let (surfeit, offered) = firm_blocks.prefix_sums(&-&self.excess, &offer);
+        let (surfeit, offered) = firm_racks.prefix_sums(&-&self.excess, &offer);
         let used = surfeit.is_negative();
         let left = Int::choose(&used, &(surfeit + &offer).positive_part().within(offer.range()), &offer);
-        self.room[side] = self.room[side].merge(&blocks.spread(&offer.merge(&left)).when(&chosen));
+        self.room[side] = self.room[side].merge(&racks.spread(&offer.merge(&left)).when(&chosen));
         let has_room = &mut self.slopes.has_room;
-        has_room[side] = &has_room[side] ^ (&chosen & blocks.spread_bits(&!left.is_nonzero()));
+        has_room[side] = &has_room[side] ^ (&chosen & racks.spread_bits(&!left.is_nonzero()));
         let shed = self.excess.positive_part().min(&offered);
         self.firm_room[side] = (&self.firm_room[side] - shed).within(self.firm_room[side].range());
 
         let mut news = Sides::default();
-        news[side] = [&[chosen & blocks.spread_bits(&used)], self.room[side].bits()].concat();
+        news[side] = [&[chosen & racks.spread_bits(&used)], self.room[side].bits()].concat();
         let news = &self.graph.swap(machine, &news)?[other];
         has_room[other] = &has_room[other] | &news[0];
         self.room[other] = complement(self.graph, other, &self.room[side].with_bits(&news[1..]));

@@ -4,12 +4,12 @@ use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 
 use super::*;
 use crate::sizes::Sizes;
-use crate::solver::schedule::Phase;
+use crate::solver::schedule::Tide;
 use crate::{History, Participant};
 
 const FIRMS: u64 = 40;
 
-/// One batch, and whole epochs and phases.
+/// One batch, and whole epochs and tides.
 const FEWEST_STEPS: Sizes = Sizes { batch_records: usize::MAX, ..Sizes::USUAL };
 /// Several batches, wide levels of the sort, single passes and single rounds.
 const MOST_STEPS: Sizes = Sizes {
@@ -17,7 +17,7 @@ const MOST_STEPS: Sizes = Sizes {
     finishing_pairs: 0,
     narrow_pairs: 0,
     step_work: 1,
-    rounds_a_part: 1,
+    rounds_a_stint: 1,
     many_accounts: 0,
 };
 
@@ -73,7 +73,11 @@ impl Trace {
             alter(&mut run.schedule);
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
-            if let Stage::Convene | Stage::CutChains | Stage::Round | Stage::Fallback | Stage::Done(_) = stage
+            if let Stage::Convene
+            | Stage::CutChains
+            | Stage::BeginSettlement
+            | Stage::Fallback
+            | Stage::Done(_) = stage
             {
                 trace.secrets.push(run.parts().iter().map(|id| (id.name.clone(), run.part(id))).collect());
             }
@@ -82,7 +86,7 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, within an epoch, and within a phase.
+    /// The steps that began with a further batch, within an epoch, and within a tide.
     fn boundaries(&self) -> [usize; 3] {
         let schedule = Schedule::for_firms(FIRMS as usize);
         let is_first = |pass: usize| schedule.epochs.iter().any(|epoch| epoch.passes.start == pass);
@@ -91,7 +95,7 @@ impl Trace {
         [
             count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., meeting: None })),
             count(&|stage| matches!(stage, Stage::Descend { pass } if !is_first(*pass))),
-            count(&|stage| matches!(stage, Stage::Settle { part: 1.., .. })),
+            count(&|stage| matches!(stage, Stage::Settle { stint: 1.., .. })),
         ]
     }
 
@@ -103,8 +107,8 @@ impl Trace {
 
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
-    let [batches, passes, parts] = cut_up.boundaries();
-    assert!(whole.boundaries() == [0; 3] && batches >= 2 && passes >= 30 && parts >= 30);
+    let [batches, passes, stints] = cut_up.boundaries();
+    assert!(whole.boundaries() == [0; 3] && batches >= 2 && passes >= 30 && stints >= 30);
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());
@@ -115,11 +119,11 @@ fn no_secret_depends_on_where_the_steps_end() {
     assert_no_secret_depends_on_the_steps(|_| {});
 }
 
-/// On its own schedule so small an economy has all but settled before the first long phase.
+/// On its own schedule so small an economy has all but settled before the first long tide.
 #[test]
 fn nor_when_the_settlement_has_much_to_do() {
     assert_no_secret_depends_on_the_steps(|schedule| {
         schedule.epochs.truncate(2);
-        schedule.phases = vec![Phase { weight: 8, first_labels: 4, rounds: 8 }; 4];
+        schedule.tides = vec![Tide { weight: 8, first_labels: 4, rounds: 8 }; 4];
     });
 }

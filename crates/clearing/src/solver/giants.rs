@@ -16,7 +16,7 @@ use crate::graph::Graph;
 
 /// The fixed schedule sees at most this many bits of a capacity, which is 16 of the largest invoices.
 const CAPACITY_BITS: usize = 44;
-/// A block is this many bits longer than the typical account, and a tip at most one more.
+/// A slab is this many bits longer than the typical account, and a tip at most one more.
 const ABOVE_TYPICAL: usize = 13;
 /// It is also this many bits longer than a size that a crowd of accounts reaches. Those are no
 /// outliers, but a second economy on a larger scale.
@@ -39,12 +39,12 @@ pub fn limit(machine: &mut Machine, graph: &Graph) -> Result<(Int, Bits), Abort>
     Ok((capacity.saturate(CAPACITY_BITS), machine.any(&(capacity >> CAPACITY_BITS).is_nonzero())?))
 }
 
-/// A bulk is a whole number of *blocks*, and leaves a tip of between one block and two.
+/// A bulk is a whole number of *slabs*, and leaves a tip of between one slab and two.
 pub fn split(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Split, Abort> {
-    let (span, below_block) = (capacity.span(), below_block(machine, capacity)?);
+    let (span, below_slab) = (capacity.span(), below_slab(machine, capacity)?);
     let coarse = capacity >> ABOVE_TYPICAL;
-    let blocks = Int::from_fn(coarse.range(), |i| coarse.bit(i) & !below_block.bit(i).fill(span));
-    let bulk = (blocks - below_block.plus(1).fill(span)).positive_part().within(coarse.range());
+    let slabs = Int::from_fn(coarse.range(), |i| coarse.bit(i) & !below_slab.bit(i).fill(span));
+    let bulk = (slabs - below_slab.plus(1).fill(span)).positive_part().within(coarse.range());
 
     let bulks = graph.share(machine, &bulk)?;
     let gave_up = machine.any(&graph.imbalance(&bulks).is_nonzero())?;
@@ -52,8 +52,8 @@ pub fn split(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Spl
     Ok(Split { tips, bulk_flow: &bulk.when(&!gave_up.fill(span)) << ABOVE_TYPICAL, gave_up })
 }
 
-/// A scalar: one less than the size of a block, both without their lowest [`ABOVE_TYPICAL`] bits.
-fn below_block(machine: &mut Machine, capacity: &Int) -> Result<Int, Abort> {
+/// A scalar: one less than the size of a slab, both without their lowest [`ABOVE_TYPICAL`] bits.
+fn below_slab(machine: &mut Machine, capacity: &Int) -> Result<Int, Abort> {
     let census = Census::take(machine, capacity)?;
     let crowd = census.reached_by(CROWD.max(capacity.span().len() / 1024));
     let crowd = &Int::unsigned(&crowd) >> (ABOVE_TYPICAL - ABOVE_CROWD);

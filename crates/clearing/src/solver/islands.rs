@@ -13,7 +13,7 @@ use crate::graph::Graph;
 use crate::layout::{Sides, opposite};
 
 /// Each group of firms, by rank in size, starts a flood of its own.
-const ANCHORS: [std::ops::Range<usize>; 3] = [0..1, 1..5, 5..37];
+const SPRINGS: [std::ops::Range<usize>; 3] = [0..1, 1..5, 5..37];
 /// Most passes are quick, but may miss a firm. One in so many misses none, and so does the last.
 const SURE_EVERY: usize = 8;
 
@@ -29,7 +29,7 @@ pub fn mainland(
     let trades = graph.share(machine, &Int::from(&capacity.is_nonzero()))?;
     let trades = Sides::from_fn(|side| trades[side].bit(0));
     let mut mainland = Bits::constant(&graph.firms, false);
-    for Flood { wet, rising } in flood(machine, graph, anchors(job, graph), &trades, &Side::BOTH, passes)? {
+    for Flood { wet, rising } in flood(machine, graph, springs(job, graph), &trades, &Side::BOTH, passes)? {
         mainland = mainland | (wet & !machine.any(&rising)?.fill(&graph.firms));
     }
     let mainland = mainland & graph.any(|side| trades[side].clone());
@@ -55,7 +55,7 @@ pub fn keep_balanced(
 ) -> Result<(Int, Bits), Abort> {
     let flows = graph.share(machine, flow)?;
     let unbalanced = graph.imbalance(&flows).is_nonzero();
-    let sources = [vec![unbalanced.clone()], anchors(job, graph)].concat();
+    let sources = [vec![unbalanced.clone()], springs(job, graph)].concat();
     let carries = Sides::from_fn(|side| flows[side].is_nonzero());
     let floods = flood(machine, graph, sources, &carries, &[Receivable], passes)?;
 
@@ -105,12 +105,12 @@ fn flood(
     Ok(floods.into_iter().zip(before).map(|(wet, before)| Flood { rising: &wet ^ before, wet }).collect())
 }
 
-fn anchors(job: &Job, graph: &Graph) -> Vec<Bits> {
+fn springs(job: &Job, graph: &Graph) -> Vec<Bits> {
     let mut by_size: Vec<usize> = (0..job.firms.len()).collect();
     by_size.sort_by_key(|&firm| std::cmp::Reverse(job.firms[firm].shape.slots()));
-    let anchor = |ranks: std::ops::Range<usize>| {
+    let spring = |ranks: std::ops::Range<usize>| {
         let group: Vec<usize> = by_size.iter().copied().take(ranks.end).skip(ranks.start).collect();
         Bits::marking(&Selection::from_fn(&graph.firms, |firm| group.contains(&firm)))
     };
-    ANCHORS.map(anchor).into()
+    SPRINGS.map(spring).into()
 }

@@ -38,7 +38,7 @@ pub enum Anchor {
 
 /// The settlement in one direction.
 #[derive(Clone)]
-pub struct Phase {
+pub struct Tide {
     /// Zero, or a power of two up to [`MAX_WEIGHT`].
     pub weight: usize,
     pub first_labels: usize,
@@ -50,11 +50,11 @@ pub struct Schedule {
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
     /// An even number of them.
-    pub phases: Vec<Phase>,
+    pub tides: Vec<Tide>,
     pub flood_passes: usize,
     pub certificate_passes: usize,
-    /// The phases of each further block of [`crate::Mode::UntilOptimal`], and their rounds.
-    pub block_phases: usize,
+    /// The tides of each further block of [`crate::Mode::UntilOptimal`], and their rounds.
+    pub block_tides: usize,
     pub block_rounds: usize,
     pub sizes: Sizes,
 }
@@ -64,12 +64,12 @@ const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
 /// In each epoch. Small cooperatives need no fewer, for their trade is sparse.
 const PASSES: usize = 26;
 
-/// Runs of like phases: how many, their weight, first labels and rounds.
-type Phases = &'static [[usize; 4]];
-const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
-const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
+/// Runs of like tides: how many, their weight, first labels and rounds.
+type Tides = &'static [[usize; 4]];
+const TINY: Tides = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
+const SMALL: Tides = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
 /// Ordinary economies balance within 70 rounds. The rest is for long, thin ones, like a ring of towns.
-const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
+const FULL: Tides = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
 
 impl Schedule {
     /// The descent's passes, in all epochs.
@@ -82,7 +82,7 @@ impl Schedule {
     }
 
     pub fn for_firms(firms: usize) -> Self {
-        let (first_to_lean, phases) = match firms {
+        let (first_to_lean, tides) = match firms {
             0..=16 => (6, TINY),
             17..=63 => (6, SMALL),
             64..=8192 => (6, FULL),
@@ -105,17 +105,17 @@ impl Schedule {
             },
         };
         let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
-            vec![Phase { weight, first_labels, rounds }; count]
+            vec![Tide { weight, first_labels, rounds }; count]
         };
         Self {
             longest_chain: firms.min(32),
             // Sparse trade has long dead ends, and a small run can afford to follow them.
             tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
-            phases: phases.iter().flat_map(run).collect(),
+            tides: tides.iter().flat_map(run).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),
-            block_phases: 6,
+            block_tides: 6,
             block_rounds: (firms / 2).clamp(4, 12),
             sizes: Sizes::USUAL,
         }

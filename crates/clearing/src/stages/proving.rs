@@ -23,18 +23,18 @@ impl Step<'_, '_> {
         let certified = self.machine.open(&optimal)?[0];
         Ok(match self.job.mode {
             Mode::UntilOptimal { max_blocks } if !certified && blocks < max_blocks => {
-                Stage::Refine { blocks, phase: 0 }
+                Stage::Refine { blocks, tide: 0 }
             }
             _ => Stage::Distribute(Ending { blocks, certified: Some(certified) }),
         })
     }
 
-    pub(super) fn refine(&mut self, graph: &Graph, blocks: u32, phase: usize) -> Result<Stage, Abort> {
+    pub(super) fn refine(&mut self, graph: &Graph, blocks: u32, tide: usize) -> Result<Stage, Abort> {
         let mut exact = Exact::load(self.machine, self.vault, graph);
-        exact.phase(self.machine, graph, Direction::of_phase(phase), self.schedule.block_rounds)?;
+        exact.tide(self.machine, graph, Direction::of_tide(tide), self.schedule.block_rounds)?;
         exact.store(self.machine, self.vault)?;
-        Ok(match phase + 1 {
-            phase if phase < self.schedule.block_phases => Stage::Refine { blocks, phase },
+        Ok(match tide + 1 {
+            tide if tide < self.schedule.block_tides => Stage::Refine { blocks, tide },
             _ => Stage::Certify { blocks: blocks + 1 },
         })
     }

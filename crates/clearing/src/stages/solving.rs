@@ -51,23 +51,23 @@ impl Step<'_, '_> {
 
     pub(super) fn descend(&mut self, graph: &Graph, pass: usize) -> Result<Stage, Abort> {
         let next = Descent::advance(self.machine, self.vault, graph, self.schedule, pass)?;
-        Ok(next.map_or(Stage::Round, |pass| Stage::Descend { pass }))
+        Ok(next.map_or(Stage::BeginSettlement, |pass| Stage::Descend { pass }))
     }
 
-    pub(super) fn round(&mut self, graph: &Graph) -> Result<Stage, Abort> {
+    pub(super) fn begin_settlement(&mut self, graph: &Graph) -> Result<Stage, Abort> {
         let descent = Descent::load(self.machine, self.vault, graph);
         let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
         Settlement::new(self.machine, self.vault, graph).start(&descent, &mainland)?;
         Descent::retire(self.vault);
-        Ok(Stage::Settle { phase: 0, part: 0 })
+        Ok(Stage::Settle { tide: 0, stint: 0 })
     }
 
-    pub(super) fn settle(&mut self, graph: &Graph, phase: usize, part: usize) -> Result<Stage, Abort> {
+    pub(super) fn settle(&mut self, graph: &Graph, tide: usize, stint: usize) -> Result<Stage, Abort> {
         let mainland = self.vault.get(MAINLAND, &graph.firms).bit(0);
         let mut settlement = Settlement::new(self.machine, self.vault, graph);
-        Ok(match settlement.advance(self.schedule, phase, part, &mainland)? {
-            Some(part) => Stage::Settle { phase, part },
-            None if phase + 1 < self.schedule.phases.len() => Stage::Settle { phase: phase + 1, part: 0 },
+        Ok(match settlement.advance(self.schedule, tide, stint, &mainland)? {
+            Some(stint) => Stage::Settle { tide, stint },
+            None if tide + 1 < self.schedule.tides.len() => Stage::Settle { tide: tide + 1, stint: 0 },
             None => Stage::Fallback,
         })
     }

@@ -1,17 +1,17 @@
 //! How far each firm is from where its excess is wanted.
 //!
 //! An arc's length is one, plus what a cent loses along it at the descent's prices, plus a penalty
-//! if it is too thin to be of much use. Later phases ignore the losses, to finish sooner.
+//! if it is too thin to be of much use. Later tides ignore the losses, to finish sooner.
 
 use gridlock_book::Side;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 
-use super::AMOUNT_BITS;
+use super::PUSH_BITS;
 use super::push::LIFTS;
 use crate::graph::Graph;
 use crate::layout::Sides;
 use crate::slopes::{Direction, Slopes};
-use crate::solver::schedule::{MAX_WEIGHT, Phase};
+use crate::solver::schedule::{MAX_WEIGHT, Tide};
 
 const LOSS_BITS: usize = 4;
 const THIN_PENALTY: i128 = 3;
@@ -22,10 +22,10 @@ pub struct Arcs {
     delay: Int,
 }
 
-/// The start of one phase.
+/// The start of one tide.
 pub struct Flood<'a> {
     pub graph: &'a Graph,
-    pub phase: &'a Phase,
+    pub tide: &'a Tide,
     pub direction: Direction,
 }
 
@@ -38,7 +38,7 @@ impl<'a> Flood<'a> {
         gains: &Sides<Int>,
         excess: &Int,
     ) -> Result<Sides<Arcs>, Abort> {
-        let Self { graph, phase, direction } = *self;
+        let Self { graph, tide, direction } = *self;
         let reaches = Sides::from_fn(|side| rooms[side].thermometer());
         let mate_has_room = graph.swap(machine, &Sides::from_fn(|side| vec![reaches[side].bit(0)]))?;
         let levels = thin_bits(machine, excess)?;
@@ -47,7 +47,7 @@ impl<'a> Flood<'a> {
             let at_level =
                 levels.iter().enumerate().map(|(i, level)| level.fill(span) & reaches[side].bit(i));
             let mut delay = Int::constant(span, THIN_PENALTY).when(&!Bits::parity_of(span, at_level));
-            if let Some(unit) = MAX_WEIGHT.checked_div(phase.weight) {
+            if let Some(unit) = MAX_WEIGHT.checked_div(tide.weight) {
                 // To lower a flow loses what to raise it gains. If that gain could still be had, the
                 // prices are off there, and we do not trust them.
                 let loses = gains[side].bit(0) ^ Bits::constant(span, side == direction.lowering_side());
@@ -70,10 +70,10 @@ impl<'a> Flood<'a> {
         arcs: &Sides<Arcs>,
         targets: &Bits,
     ) -> Result<Slopes<'a>, Abort> {
-        let Self { graph, phase, .. } = *self;
+        let Self { graph, tide, .. } = *self;
         let taps = Sides::from_fn(|side| arcs[side].delay.one_hot(&arcs[side].has_room));
         let (mut reached, mut told, mut heard) = (targets.clone(), Vec::new(), Sides::<Vec<Bits>>::default());
-        for _ in 0..phase.first_labels {
+        for _ in 0..tide.first_labels {
             let mut news = graph.neighbours(machine, std::slice::from_ref(&reached))?;
             Side::BOTH.into_iter().for_each(|side| heard[side].append(&mut news[side]));
             told.push(reached.clone());
@@ -89,12 +89,7 @@ impl<'a> Flood<'a> {
         let slack = Sides::from_fn(|side| {
             &arcs[side].delay + label(&heard[side]) - graph.accounts(side).spread(&label(&told))
         });
-        Ok(Slopes::new(
-            graph,
-            Sides::from_fn(|side| arcs[side].has_room.clone()),
-            slack,
-            LIFTS * phase.rounds,
-        ))
+        Ok(Slopes::new(graph, Sides::from_fn(|side| arcs[side].has_room.clone()), slack, LIFTS * tide.rounds))
     }
 }
 
@@ -102,6 +97,6 @@ impl<'a> Flood<'a> {
 fn thin_bits(machine: &mut Machine, excess: &Int) -> Result<Vec<Bits>, Abort> {
     let sums = machine.totals(&[excess.positive_part(), Int::from(&excess.is_positive())])?;
     let mean = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part();
-    let bits = mean.min(&Int::constant(mean.span(), AMOUNT_BITS as i128 - 1));
+    let bits = mean.min(&Int::constant(mean.span(), PUSH_BITS as i128 - 1));
     Ok(bits.one_hot(&Bits::constant(bits.span(), true)))
 }

@@ -1,11 +1,11 @@
 //! Balancing a flow to the cent, by synchronous push-relabel (after Goldberg and Tarjan, 1988).
 //!
-//! In each phase the firms with one kind of imbalance, their *excess*, push it towards firms with the
+//! In each *tide* the firms with one kind of imbalance, their *excess*, push it towards firms with the
 //! other kind. Every account is an arc from its firm to the counterparty, with some *room*.
 //!
 //! 1. A [`flood`] labels every firm with its distance from where excess is wanted.
 //! 2. In each round of [`push`], every firm moves its excess one arc downhill.
-//! 3. Then the settlement turns round: what has passed along an arc becomes room the other way.
+//! 3. Then the tide turns: what has passed along an arc becomes room the other way.
 
 mod flood;
 mod push;
@@ -16,7 +16,7 @@ use gridlock_circuit::{Abort, Bits, Int, Machine};
 use self::flood::Flood;
 use self::push::Pusher;
 use super::descent::{Descent, FLOW_FRACTION, GAIN_FRACTION, gain};
-use super::schedule::{MAX_WEIGHT, Phase, Schedule};
+use super::schedule::{MAX_WEIGHT, Schedule, Tide};
 use crate::graph::Graph;
 use crate::layout::Sides;
 use crate::slopes::{Direction, Slopes};
@@ -25,13 +25,13 @@ use crate::vault::Vault;
 /// The bits of the largest imbalance at the start, at most.
 const IMBALANCE_BITS: i128 = 16;
 /// The bits of what a firm pushes in one round.
-const AMOUNT_BITS: usize = 17;
+const PUSH_BITS: usize = 17;
 /// The bits of an account's room, both ways together.
 const ROOM_BITS: usize = 20;
 /// The bits of an excess, sign included. One that outgrew them could not drain in time anyway, and
 /// would only wrap around: the flows stay valid, and the fallback sums them afresh.
 const EXCESS_BITS: usize = 27;
-/// The bits of an account's gain, in units of `1 / MAX_WEIGHT`, that any phase looks at.
+/// The bits of an account's gain, in units of `1 / MAX_WEIGHT`, that any tide looks at.
 const GAIN_BITS: usize = 6;
 
 /// What a step of the settlement works with. Rooms and excesses are in units of the *grain*.
@@ -47,7 +47,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
     }
 
     /// Rounds the descent's flow to the grain: whole cents, or more if the mainland's imbalance
-    /// would be too wide. The first phase must move surpluses.
+    /// would be too wide. The first tide must move surpluses.
     pub fn start(&mut self, descent: &Descent, mainland: &Bits) -> Result<(), Abort> {
         let graph = self.graph;
         let largest = self.machine.union(&(&descent.inflow >> FLOW_FRACTION).abs().when(mainland))?;
@@ -81,32 +81,32 @@ impl<'a, 'b> Settlement<'a, 'b> {
         self.vault.put(self.machine, &parts)
     }
 
-    /// Runs a step's worth of a phase from `part` on, and returns the next part if there is one.
-    /// The first part is the flood, and each other one is a few rounds.
+    /// Runs a step's worth of a tide from `stint` on, and returns the next stint if there is one.
+    /// A tide is cut into *stints*: the first is the flood, and each other one is a few rounds.
     pub fn advance(
         &mut self,
         schedule: &Schedule,
-        phase: usize,
-        part: usize,
+        tide: usize,
+        stint: usize,
         mainland: &Bits,
     ) -> Result<Option<usize>, Abort> {
-        let (direction, phase, sizes) = (Direction::of_phase(phase), &schedule.phases[phase], schedule.sizes);
-        let last = phase.rounds.div_ceil(sizes.rounds_a_part);
+        let (direction, tide, sizes) = (Direction::of_tide(tide), &schedule.tides[tide], schedule.sizes);
+        let last = tide.rounds.div_ceil(sizes.rounds_a_stint);
         let until =
-            if self.graph.accounts(Payable).inner().len() > sizes.many_accounts { part } else { last };
-        for part in part..=until {
-            match part {
-                0 => self.flood(phase, direction, mainland)?,
-                // The rounds are shared evenly among the parts.
-                _ => self.push((phase.rounds + part - 1) / last, part == 1, part == last)?,
+            if self.graph.accounts(Payable).inner().len() > sizes.many_accounts { stint } else { last };
+        for stint in stint..=until {
+            match stint {
+                0 => self.flood(tide, direction, mainland)?,
+                // The rounds are shared evenly among the stints.
+                _ => self.push((tide.rounds + stint - 1) / last, stint == 1, stint == last)?,
             }
         }
         Ok((until < last).then_some(until + 1))
     }
 
-    fn flood(&mut self, phase: &Phase, direction: Direction, mainland: &Bits) -> Result<(), Abort> {
+    fn flood(&mut self, tide: &Tide, direction: Direction, mainland: &Bits) -> Result<(), Abort> {
         let (rooms, gains, excess) = (self.accounts(ROOM), self.accounts(GAIN), self.excess());
-        let flood = Flood { graph: self.graph, phase, direction };
+        let flood = Flood { graph: self.graph, tide, direction };
         let arcs = flood.arcs(self.machine, &rooms, &gains, &excess.when(mainland))?;
         flood.slopes(self.machine, &arcs, &excess.is_negative())?.store(self.machine, self.vault)
     }
@@ -121,7 +121,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         if is_last { self.turn(&left, &excess) } else { self.pause(&slopes, &left, &excess) }
     }
 
-    /// Keeps the state of a phase that has rounds to go.
+    /// Keeps the state of a tide that has rounds to go.
     fn pause(&mut self, slopes: &Slopes, left: &Sides<Int>, excess: &Int) -> Result<(), Abort> {
         let mut parts = vec![(EXCESS, excess)];
         parts.extend(Side::BOTH.map(|side| (ROOM_LEFT[side], &left[side])));
@@ -130,7 +130,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         self.vault.put(self.machine, &parts)
     }
 
-    /// Ends a phase. An arc now stands for what its mate stood for: it has the room that its mate
+    /// Ends a tide. An arc now stands for what its mate stood for: it has the room that its mate
     /// has left, and room to take back what it carried itself.
     fn turn(&mut self, left: &Sides<Int>, excess: &Int) -> Result<(), Abort> {
         let (before, excess) = (self.accounts(ROOM), (-excess).within(excess.range()));
@@ -145,7 +145,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         self.vault.put(self.machine, &parts)
     }
 
-    /// The flow in whole cents, after an even number of phases. It is within every capacity,
+    /// The flow in whole cents, after an even number of tides. It is within every capacity,
     /// whether or not it balances.
     pub fn finish(&mut self) -> Int {
         let span = self.graph.accounts(Payable).inner();
@@ -171,9 +171,9 @@ const FIRST_ROOM: &str = "settlement: payables' first rooms";
 const GRAIN: &str = "settlement: grain";
 /// Each account's gain: its sign, and then its size.
 const GAIN: Sides<&str> = Sides(["settlement: payables' gains", "settlement: receivables' gains"]);
-/// In the direction of the phase that is under way, or is next.
+/// In the direction of the tide that is under way, or is next.
 const EXCESS: &str = "settlement: excesses";
-/// When that phase begins, and after its rounds so far.
+/// When that tide begins, and after its rounds so far.
 const ROOM: Sides<&str> = Sides(["settlement: payables' rooms", "settlement: receivables' rooms"]);
 const ROOM_LEFT: Sides<&str> =
     Sides(["settlement: payables' rooms left", "settlement: receivables' rooms left"]);

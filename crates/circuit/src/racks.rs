@@ -2,23 +2,23 @@
 
 use crate::{Bits, Int, Segments, Selection, Shift};
 
-/// Segments cut into short blocks.
+/// Segments cut into *racks* of a few neighbouring positions.
 ///
-/// A vector is [split](Blocks::split) into one vector for each *place* in a block. Those all have
-/// one span, so that a sum of products over a block is one gate.
-pub struct Blocks {
-    /// For each place, the positions that are at it, and the blocks that are long enough to have it.
+/// A vector is [split](Racks::split) into one vector for each *place* in a rack. Those all have
+/// one span, so that a sum of products over a rack is one gate.
+pub struct Racks {
+    /// For each place, the positions that are at it, and the racks that are long enough to have it.
     places: Vec<(Selection, Selection)>,
     by_segment: Segments,
-    /// Shifts of the blocks by 1, 2, 4 and so on.
+    /// Shifts of the racks by 1, 2, 4 and so on.
     strides: Vec<Shift>,
 }
 
-impl Blocks {
-    /// Cuts each segment into blocks of `size` positions. Its last block may be shorter.
+impl Racks {
+    /// Cuts each segment into racks of `size` positions. Its last rack may be shorter.
     pub fn new(segments: &Segments, size: usize) -> Self {
-        let (blocks, by_segment) = segments.blocks(size);
-        let place = |place| (blocks.select(|i, _| i == place), blocks.longer_than(place));
+        let (racks, by_segment) = segments.racks(size);
+        let place = |place| (racks.select(|i, _| i == place), racks.longer_than(place));
         let strides = 0..=by_segment.longest().ilog2();
         Self {
             places: (0..size).map(place).collect(),
@@ -27,34 +27,34 @@ impl Blocks {
         }
     }
 
-    /// The blocks of each segment.
+    /// The racks of each segment.
     pub fn by_segment(&self) -> &Segments {
         &self.by_segment
     }
 
-    /// For each place, what every block has there, or zero. This is free.
+    /// For each place, what every rack has there, or zero. This is free.
     pub fn split(&self, values: &Int) -> Vec<Int> {
-        self.places.iter().map(|(positions, blocks)| values.compress(positions).expand(blocks)).collect()
+        self.places.iter().map(|(positions, racks)| values.compress(positions).expand(racks)).collect()
     }
 
-    /// Undoes [`Blocks::split`].
+    /// Undoes [`Racks::split`].
     pub fn join(&self, split: &[Int]) -> Int {
-        let place = |(values, (positions, blocks)): (&Int, &(Selection, Selection))| {
-            values.compress(blocks).expand(positions)
+        let place = |(values, (positions, racks)): (&Int, &(Selection, Selection))| {
+            values.compress(racks).expand(positions)
         };
         merge_all(split.iter().zip(&self.places).map(place))
     }
 
-    /// Marks the first set bit of each block.
+    /// Marks the first set bit of each rack.
     pub fn first_in_each(&self, bits: &Bits) -> Marks {
         let backwards: Vec<Bits> = self.split(&bits.into()).iter().rev().map(|bit| bit.bit(0)).collect();
         let seen = Int::unsigned(&backwards).shallow_thermometer();
         Marks((0..backwards.len()).rev().map(|i| seen.bit(i) ^ seen.bit(i + 1)).collect())
     }
 
-    /// Keeps only the first set bit of each segment, of bits that stand for blocks. It takes half
+    /// Keeps only the first set bit of each segment, of bits that stand for racks. It takes half
     /// the layers of [`Segments::first`] (Kogge and Stone, 1973).
-    pub fn first_block(&self, bits: &Bits) -> Bits {
+    pub fn first_rack(&self, bits: &Bits) -> Bits {
         let reach = |seen: Bits, Shift { early, late }: &Shift| {
             let news = seen.compress(early) & !seen.compress(late);
             seen ^ news.expand(late)
@@ -69,14 +69,14 @@ impl Blocks {
     }
 }
 
-/// At most one place in each block.
+/// At most one place in each rack.
 #[derive(Clone)]
 pub struct Marks(Vec<Bits>);
 
 impl Marks {
-    /// Takes bits of which at most one is set in each block. This is free.
-    pub fn new(blocks: &Blocks, bits: &Bits) -> Self {
-        Self(blocks.split(&bits.into()).iter().map(|bit| bit.bit(0)).collect())
+    /// Takes bits of which at most one is set in each rack. This is free.
+    pub fn new(racks: &Racks, bits: &Bits) -> Self {
+        Self(racks.split(&bits.into()).iter().map(|bit| bit.bit(0)).collect())
     }
 
     /// For each place, one where it is marked.
@@ -84,27 +84,27 @@ impl Marks {
         self.0.iter().map(Int::from).collect()
     }
 
-    /// The blocks that have a mark. This is free.
-    pub fn blocks(&self) -> Bits {
+    /// The racks that have a mark. This is free.
+    pub fn racks(&self) -> Bits {
         merge_all(self.places()).bit(0)
     }
 
-    /// Only the marks in some blocks.
-    pub fn when(&self, blocks: &Bits) -> Self {
-        Self(self.0.iter().map(|mark| mark & blocks).collect())
+    /// Only the marks in some racks.
+    pub fn when(&self, racks: &Bits) -> Self {
+        Self(self.0.iter().map(|mark| mark & racks).collect())
     }
 
-    /// Each block's marked value, or zero, for one gate a bit.
+    /// Each rack's marked value, or zero, for one gate a bit.
     pub fn pick(&self, split: &[Int]) -> Int {
         merge_all(split.iter().zip(&self.0).map(|(values, mark)| values.when(mark)))
     }
 
-    /// XORs each block's number into its marked value.
+    /// XORs each rack's number into its marked value.
     pub fn flip(&self, split: &[Int], by: &Int) -> Vec<Int> {
         split.iter().zip(&self.0).map(|(values, mark)| values.merge(&by.when(mark))).collect()
     }
 }
 
 fn merge_all(values: impl IntoIterator<Item = Int>) -> Int {
-    values.into_iter().reduce(|all, one| all.merge(&one)).expect("a block has at least one place")
+    values.into_iter().reduce(|all, one| all.merge(&one)).expect("a rack has at least one place")
 }
