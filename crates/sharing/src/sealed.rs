@@ -58,19 +58,12 @@ impl Seeds {
 
     /// Turns a secret into its public blob.
     pub fn seal(&self, label: &Label, secret: &mut [u8]) {
-        self.unseal_at(label, 0, secret);
+        self.0.iter().for_each(|seed| seed.prg(label).mask_bytes(secret));
     }
 
     /// Turns a blob back into its secret.
     pub fn unseal(&self, label: &Label, blob: &mut [u8]) {
-        self.unseal_at(label, 0, blob);
-    }
-
-    /// Unseals the part of a longer blob that starts `offset` bytes in.
-    pub fn unseal_at(&self, label: &Label, offset: u64, part: &mut [u8]) {
-        for seed in &self.0 {
-            keystream(seed, label, offset, part.len(), |range, pad| xor(&mut part[range], pad));
-        }
+        self.seal(label, blob);
     }
 }
 

@@ -17,6 +17,14 @@ fn element(share: &[Vec<u8>; 3], bit: usize) -> Gf8 {
     Gf8::new((0..3).fold(0, |bits, plane| bits | (share[plane][bit / 8] >> (bit % 8) & 1) << plane))
 }
 
+/// The polynomial through three servers' shares of one bit, at zero.
+fn interpolate(trio: [ServerId; 3], share_of: impl Fn(ServerId) -> Gf8) -> Gf8 {
+    trio.iter().fold(Gf8::ZERO, |sum, &server| {
+        let others = trio.iter().filter(|&&other| other != server).map(|other| other.point());
+        sum + Gf8::lagrange(server.point(), others, Gf8::ZERO) * share_of(server)
+    })
+}
+
 #[test]
 fn any_three_shares_give_the_secret() {
     let (seeds, secret) = (Seeds::deal(), *b"nineteen bytes long");
@@ -28,11 +36,7 @@ fn any_three_shares_give_the_secret() {
         for third in pair.holders() {
             let trio = [pair.members()[0], pair.members()[1], third];
             for bit in 0..8 * secret.len() {
-                let value = trio.iter().fold(Gf8::ZERO, |sum, server| {
-                    let others = trio.iter().filter(|&other| other != server).map(|other| other.point());
-                    sum + Gf8::lagrange(server.point(), others, Gf8::ZERO)
-                        * element(&shares[server.index()], bit)
-                });
+                let value = interpolate(trio, |server| element(&shares[server.index()], bit));
                 assert_eq!(value, Gf8::new(secret[bit / 8] >> (bit % 8) & 1));
             }
         }
@@ -102,8 +106,14 @@ proptest! {
         let held = seeds.held_by(ServerId::ALL[len % 7]);
         let whole = share_of(&held, 0, &blob).map(|plane| plane[part.clone()].to_vec());
         prop_assert_eq!(share_of(&held, part.start, &blob[part.clone()]), whole);
-        seeds.unseal_at(&label(), part.start as u64, &mut blob[part.clone()]);
-        prop_assert!(blob[part].iter().all(|&byte| byte == 0x5a));
+        let shares = ServerId::ALL.map(|server| share_of(&seeds.held_by(server), part.start, &blob[part.clone()]));
+        let trio = [0, 1, 3].map(|ahead| ServerId::ALL[(len + ahead) % 7]);
+        for bit in 0..8 * part.len() {
+            let value = interpolate(trio, |server| element(&shares[server.index()], bit));
+            prop_assert_eq!(value, Gf8::new(0x5a >> (bit % 8) & 1));
+        }
+        seeds.unseal(&label(), &mut blob);
+        prop_assert!(blob.iter().all(|&byte| byte == 0x5a));
     }
 }
 
