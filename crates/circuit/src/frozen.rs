@@ -67,6 +67,7 @@ pub(crate) fn joined<'a>(
     len: usize,
 ) -> Column {
     let padding = Column::zeros(1, len.saturating_sub(pieces.clone().map(Column::len).sum()));
+    // The cast shortens the borrows to that of the padding.
     let whole = Column::concat(planes, pieces.map(|piece| piece as &Column).chain([&padding]));
     if whole.len() == len { whole } else { whole.window(0, len) }
 }

@@ -35,6 +35,7 @@ mod segments;
 mod shifts;
 mod span;
 mod tally;
+mod totals;
 
 pub use backend::{Abort, Backend, Lane, Product, RouteId};
 pub use bits::Bits;

@@ -58,7 +58,7 @@ impl Rows {
     }
 
     /// The rows, end to end.
-    pub fn into_column(self) -> Column {
+    pub(crate) fn into_column(self) -> Column {
         self.column
     }
 
@@ -85,7 +85,7 @@ impl Rows {
     }
 
     /// [`Rows::pick`] for one lane.
-    pub(crate) fn gather(&self, rows: usize, width: usize, source: impl Fn(usize) -> usize) -> Vec<Column> {
+    fn gather(&self, rows: usize, width: usize, source: impl Fn(usize) -> usize) -> Vec<Column> {
         let mut table = vec![Column::zeros(self.column.planes(), rows); width];
         let (mut starts, mut words) = (Vec::new(), Vec::new());
         for first in (0..rows).step_by(BATCH_ROWS) {

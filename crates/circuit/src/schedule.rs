@@ -18,10 +18,20 @@ const JOURNEY_BITS_A_LAYER: usize = 4 << 20;
 /// A layer of up to this many gates takes little more than its round trip.
 const LAYER_GATES: usize = 7 << 20;
 
+/// What a lane does next, and to which registers.
 pub(crate) enum Step {
     Linear(usize),
     Depart(usize),
     Layer(Vec<usize>),
+}
+
+/// One layer, and the parcels that leave just before it.
+#[derive(Clone, Default)]
+struct Stage {
+    parcels: Vec<usize>,
+    layer: Vec<usize>,
+    /// The lengths of the layer's registers together.
+    gates: usize,
 }
 
 pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
@@ -37,23 +47,22 @@ pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
     // Time is counted in layers. A gate that can wait takes the first layer with room to spare, and
     // any other runs as soon as it can. A parcel leaves as soon as it can, but if nothing needs it
     // yet, it is expected only once those ahead of it have had the links.
-    let mut stages: Vec<(Vec<usize>, Vec<usize>)> = vec![Default::default(); depth];
+    let mut stages = vec![Stage::default(); depth];
     let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
-    let mut loads = vec![0; depth];
     for register in by_deadline {
         let gate = &gates[register];
         let start = gate.operands().map(|operand| done[operand]).max().unwrap_or(0);
         done[register] = start + layers(gate);
         match gate {
             Gate::Sum { len, .. } => {
-                let has_room = |&stage: &usize| loads[stage] + len <= LAYER_GATES;
+                let has_room = |&stage: &usize| stages[stage].gates + len <= LAYER_GATES;
                 let stage = (start..limits[register]).find(has_room).unwrap_or(start);
-                stages[stage].1.push(register);
-                loads[stage] += len;
+                stages[stage].layer.push(register);
+                stages[stage].gates += len;
                 done[register] = stage + 1;
             }
             Gate::Parcel { rows, columns, .. } => {
-                stages[start].0.push(register);
+                stages[start].parcels.push(register);
                 queued_until_bit = (start * PARCEL_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
                 let expected = (queued_until_bit / PARCEL_BITS_A_LAYER + EXCHANGE_LAYERS).max(done[register]);
                 done[register] = expected.min(deadlines[register]);
@@ -61,7 +70,7 @@ pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
             _ => {}
         }
     }
-    let steps = |(parcels, layer): (Vec<usize>, Vec<usize>)| {
+    let steps = |Stage { parcels, layer, .. }| {
         parcels.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
     };
     with_linear_gates(gates, stages.into_iter().flat_map(steps).collect())

@@ -10,6 +10,7 @@ use crate::{Bits, Column, Int, Selection, Span};
 /// each segment. A reduction costs one operation for each inner position, less one for each segment.
 pub struct Segments {
     lengths: Vec<Vec<usize>>,
+    /// The first position of each segment.
     starts: Selection,
     levels: Vec<Level>,
 }
@@ -81,11 +82,6 @@ impl Segments {
     /// The span of the segments.
     pub fn outer(&self) -> &Span {
         self.starts.chosen()
-    }
-
-    /// The first position of each segment.
-    pub fn starts(&self) -> &Selection {
-        &self.starts
     }
 
     /// The positions for which `keep(place in its segment, the segment's length)` holds.

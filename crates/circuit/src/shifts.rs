@@ -1,4 +1,6 @@
 //! Shifts by secret amounts, and the bit lengths that say how far to shift.
+//!
+//! A *thermometer* is a number in unary: some ones from the lowest bit up, and then only zeros.
 
 use crate::{Bits, Int};
 
@@ -49,7 +51,7 @@ impl Int {
         at_least.windows(2).map(|pair| &pair[0] ^ &pair[1]).collect()
     }
 
-    /// The number of ones in a thermometer: bits of which none is set after one is clear. This is free.
+    /// The number of ones in a thermometer. This is free.
     pub fn reading(thermometer: &[Bits]) -> Self {
         Self::from_fn(0..=thermometer.len() as i128, |digit| {
             // Counting up, this digit flips at every multiple of its value.
@@ -103,12 +105,10 @@ impl Int {
             let shifts = cases.iter().enumerate().rev().map(|(digit, is)| {
                 let start = end.min(kept + digit * place);
                 (loses, end) = (&loses | Bits::any(self.span(), &value.bits()[start..end]), start);
-                (
-                    is,
-                    Self::unsigned(
-                        &[(&value >> (digit * place)).low_bits(kept), vec![loses.clone()]].concat(),
-                    ),
-                )
+                // Whether any ones were lost goes along as one more bit.
+                let mut bits = (&value >> (digit * place)).low_bits(kept);
+                bits.push(loses.clone());
+                (is, Self::unsigned(&bits))
             });
             let shifted = Self::select(shifts);
             (value, overflows) = (shifted.within(0..=(1 << kept) - 1), overflows | shifted.bit(kept));

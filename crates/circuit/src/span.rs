@@ -40,7 +40,7 @@ impl Span {
     }
 
     /// The length of each lane's piece.
-    pub fn pieces(&self) -> &[usize] {
+    pub(crate) fn pieces(&self) -> &[usize] {
         &self.0
     }
 
