@@ -11,7 +11,7 @@ pub struct Cost {
 }
 
 impl Cost {
-    /// All the work as AND gates, with an exchanged bit counted as two.
+    /// All the work, as [`Tally::and_gates`] counts it.
     pub fn and_gates(&self) -> u64 {
         self.phases.iter().map(|(_, tally)| tally.and_gates()).sum()
     }

@@ -8,7 +8,9 @@ use crate::layout::{Layout, Sides};
 /// The accounts in a rack.
 const RACK_ACCOUNTS: usize = 8;
 
+/// The accounts of all firms, and the routes between each and its mate.
 pub struct Graph {
+    /// One position for each firm.
     pub firms: Span,
     accounts: Sides<Segments>,
     racks: Sides<Racks>,
@@ -52,7 +54,7 @@ impl Graph {
         &self.accounts[side]
     }
 
-    /// The same, in short racks.
+    /// The same, in racks.
     pub fn racks(&self, side: Side) -> &Racks {
         &self.racks[side]
     }

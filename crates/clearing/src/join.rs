@@ -49,12 +49,13 @@ pub fn mate_span(lanes: usize, sides: Sides<&Span>) -> Span {
     Span::even(lanes, sides[Payable].len().max(sides[Receivable].len()))
 }
 
-/// Lists all places: those without a twin from the front, and the others from the back.
-fn lonely_first(machine: &mut Machine, found: &Bits) -> Result<Int, Abort> {
-    let (span, places) = (found.span(), Int::positions(found.span()));
-    let lonely_before = machine.prefix_sums(&Int::from(&!found))?;
+/// Lists all places: those without a link from the front, and the others from the back.
+fn lonely_first(machine: &mut Machine, is_linked: &Bits) -> Result<Int, Abort> {
+    let (span, places) = (is_linked.span(), Int::positions(is_linked.span()));
+    let lonely_before = machine.prefix_sums(&Int::from(&!is_linked))?;
     let last = span.len() - 1;
     let from_the_back = Int::public(span, places.range(), |i| (last - i) as i64);
-    let rank = (lonely_before + from_the_back.when(found)).within(places.range());
+    // For a linked place, this is the last less the number of linked places before it.
+    let rank = (lonely_before + from_the_back.when(is_linked)).within(places.range());
     Ok(places.with_bits(&machine.scatter(places.bits(), &rank, span)?))
 }

@@ -19,7 +19,7 @@ pub struct Run {
     pub(crate) stage: Option<Stage>,
     vault: Vault,
     cost: Cost,
-    /// What is derived from the above for one backend.
+    /// These two are derived from the above, for one backend.
     layout: Option<Layout>,
     graph: Option<Graph>,
 }

@@ -11,9 +11,9 @@ pub struct Sizes {
     pub narrow_pairs: usize,
     /// A step of the descent has about this many passes times accounts, which takes a few seconds.
     pub step_work: usize,
-    /// The most rounds in one stint of a settlement's tide. At full scale a round takes about a second.
+    /// The most rounds in one stint of a tide of the settlement. At full scale a round takes about a second.
     pub rounds_a_stint: usize,
-    /// With more payable accounts than this, each such stint is a step of the run.
+    /// With more payable accounts than this, each stint is a step of the run.
     pub many_accounts: usize,
 }
 

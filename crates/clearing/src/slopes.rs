@@ -32,6 +32,7 @@ impl Direction {
     }
 }
 
+/// For every arc, whether it has room and how steep it is.
 pub struct Slopes<'a> {
     graph: &'a Graph,
     pub has_room: Sides<Bits>,

@@ -24,27 +24,58 @@ pub const STATEMENTS: &str = "statements";
 pub const AUDIT: &str = "audit";
 /// The best balanced flow so far.
 const BEST: &str = "best flows";
+/// A scalar: see [`Audit::fell_back`](crate::Audit::fell_back).
 const FELL_BACK: &str = "fell back";
 
 /// The next thing to do. All of it is public.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
+    /// Takes from each standing book what its last run set off.
     Read,
-    CatchUp { batch: usize, meeting: Option<Meeting> },
+    /// The same for one batch of the books that missed runs. It takes a step for each level of a sort.
+    CatchUp {
+        batch: usize,
+        meeting: Option<Meeting>,
+    },
+    /// Makes a record of every slot, and shuffles them.
     Convene,
+    /// Sorts them by one more level. After the last, each slot learns whether it has a twin.
     Join(Meeting),
+    /// Adds up the confirmed invoices between two firms to an account.
     Merge,
+    /// Finds each account's mate.
     Pair,
+    /// Gives up the chains of debt that are too long to balance.
     CutChains,
+    /// Lowers the capacities to what could be used.
     Tighten,
+    /// Takes the bulk out of giant accounts, and finds the typical size.
     Survey,
-    Descend { pass: usize },
+    /// A few passes of the descent, from this one on.
+    Descend {
+        pass: usize,
+    },
+    /// Rounds the descent's flow, to whole cents or more.
     BeginSettlement,
-    Settle { tide: usize, stint: usize },
+    /// One tide of the settlement, or in a large run one stint of it.
+    Settle {
+        tide: usize,
+        stint: usize,
+    },
+    /// Keeps what is balanced. That ends the fixed schedule.
     Fallback,
-    Certify { blocks: u32 },
-    Refine { blocks: u32, tide: usize },
+    /// Tries to prove the best flow optimal, after so many further blocks.
+    Certify {
+        blocks: u32,
+    },
+    /// One tide of the next block.
+    Refine {
+        blocks: u32,
+        tide: usize,
+    },
+    /// Spreads each account's flow over its invoices.
     Distribute(Ending),
+    /// Checks the setoffs, and writes the statements and the audit.
     Finish(Ending),
     Done(Ending),
 }
@@ -105,40 +136,46 @@ pub struct Step<'a, 'b> {
 }
 
 impl Step<'_, '_> {
-    /// Does one stage and returns the next. The graph is set up when it is first needed, and again
-    /// on a new backend.
+    /// Does one stage and returns the next.
     pub fn run(&mut self, stage: Stage, graph: &mut Option<Graph>) -> Result<Stage, Abort> {
         match stage {
-            Stage::Read => return self.read(),
-            Stage::CatchUp { batch, meeting } => return self.catch_up(batch, meeting),
-            Stage::Convene => return self.convene(),
-            Stage::Join(meeting) => return self.join(meeting),
-            Stage::Merge => return self.merge(),
-            Stage::Pair => return self.pair(),
+            Stage::Read => self.read(),
+            Stage::CatchUp { batch, meeting } => self.catch_up(batch, meeting),
+            Stage::Convene => self.convene(),
+            Stage::Join(meeting) => self.join(meeting),
+            Stage::Merge => self.merge(),
+            Stage::Pair => self.pair(),
+            Stage::CutChains => self.on(graph, Self::cut_chains),
+            Stage::Tighten => self.on(graph, Self::tighten),
+            Stage::Survey => self.on(graph, Self::survey),
+            Stage::Descend { pass } => self.on(graph, |step, graph| step.descend(graph, pass)),
+            Stage::BeginSettlement => self.on(graph, Self::begin_settlement),
+            Stage::Settle { tide, stint } => self.on(graph, |step, graph| step.settle(graph, tide, stint)),
+            Stage::Fallback => self.on(graph, Self::fallback),
+            Stage::Certify { blocks } => self.on(graph, |step, graph| step.certify(graph, blocks)),
+            Stage::Refine { blocks, tide } => self.on(graph, |step, graph| step.refine(graph, blocks, tide)),
+            Stage::Distribute(ending) => self.on(graph, |step, graph| step.distribute(graph, ending)),
             Stage::Finish(ending) => {
-                let graph = graph.take().map_or_else(|| self.graph(), Ok)?;
-                return self.finish(graph, ending);
+                let graph = self.take_or_set_up(graph)?;
+                self.finish(graph, ending)
             }
-            Stage::Done(_) => return Ok(stage),
-            _ => {}
+            Stage::Done(_) => Ok(stage),
         }
-        let graph = match graph {
-            Some(graph) => graph,
-            None => graph.insert(self.graph()?),
-        };
-        match stage {
-            Stage::CutChains => self.cut_chains(graph),
-            Stage::Tighten => self.tighten(graph),
-            Stage::Survey => self.survey(graph),
-            Stage::Descend { pass } => self.descend(graph, pass),
-            Stage::BeginSettlement => self.begin_settlement(graph),
-            Stage::Settle { tide, stint } => self.settle(graph, tide, stint),
-            Stage::Fallback => self.fallback(graph),
-            Stage::Certify { blocks } => self.certify(graph, blocks),
-            Stage::Refine { blocks, tide } => self.refine(graph, blocks, tide),
-            Stage::Distribute(ending) => self.distribute(graph, ending),
-            _ => unreachable!("it was done above"),
-        }
+    }
+
+    fn on(
+        &mut self,
+        kept: &mut Option<Graph>,
+        work: impl FnOnce(&mut Self, &Graph) -> Result<Stage, Abort>,
+    ) -> Result<Stage, Abort> {
+        let graph = self.take_or_set_up(kept)?;
+        work(self, kept.insert(graph))
+    }
+
+    /// The graph's routes live in the backend. So it is set up when it is first needed, and again
+    /// after a checkpoint.
+    fn take_or_set_up(&mut self, kept: &mut Option<Graph>) -> Result<Graph, Abort> {
+        kept.take().map_or_else(|| self.graph(), Ok)
     }
 
     fn best(&mut self, graph: &Graph) -> Int {

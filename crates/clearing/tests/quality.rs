@@ -38,7 +38,7 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
 /// Nights of the fault schedules, with few circles and amounts from cents to six figures. Descents of ten
 /// or sixteen passes an epoch cleared between 96.7% and 99.98% of their optima.
 #[test]
-fn so_it_does_for_twenty_firms_with_few_circles() {
+fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
     for seed in [31, 53, 58, 67, 129] {
         let file = format!("tests/economies/sparse-{seed}.csv");
         let economy = Economy::read(file.as_ref()).unwrap();

@@ -1,4 +1,6 @@
 //! The way on from the fixed schedule to an optimum that is proved: [`crate::Mode::UntilOptimal`].
+//!
+//! Each further *block* is a few tides of [`relaxation`], and then a try at a [`certificate`].
 
 mod certificate;
 mod relaxation;
@@ -14,8 +16,9 @@ use crate::solver::descent::PRICE_FRACTION;
 use crate::solver::tightening::tighten;
 use crate::vault::Vault;
 
-/// The weight starts as 2 to the first power, and may double up to the second.
+/// The weight starts as 2 to this power…
 const FIRST_WEIGHT_LOG: usize = 5;
+/// …and may double until it is 2 to this one.
 const LAST_WEIGHT_LOG: usize = 10;
 
 const FLOW: &str = "exact: flows";

@@ -36,6 +36,7 @@ fn links(machine: &mut Machine, graph: &Graph) -> Result<Sides<Bits>, Abort> {
     Ok(Sides::from_fn(|side| &dominant[side][0] & &at_mate[side][0]))
 }
 
+/// The firms on a path or ring of more than `hops` links.
 fn on_long_chain(
     machine: &mut Machine,
     graph: &Graph,

@@ -105,6 +105,7 @@ fn flood(
     Ok(floods.into_iter().zip(before).map(|(wet, before)| Flood { rising: &wet ^ before, wet }).collect())
 }
 
+/// For each of the [`SPRINGS`], its firms.
 fn springs(job: &Job, graph: &Graph) -> Vec<Bits> {
     let mut by_size: Vec<usize> = (0..job.firms.len()).collect();
     by_size.sort_by_key(|&firm| std::cmp::Reverse(job.firms[firm].shape.slots()));

@@ -39,19 +39,26 @@ pub enum Anchor {
 /// The settlement in one direction.
 #[derive(Clone)]
 pub struct Tide {
-    /// Zero, or a power of two up to [`MAX_WEIGHT`].
+    /// What a loss of one cent a cent adds to an arc's length: zero, or a power of two up to
+    /// [`MAX_WEIGHT`].
     pub weight: usize,
+    /// The passes of the flood that it begins with.
     pub first_labels: usize,
     pub rounds: usize,
 }
 
+/// The counts for one run. `journal/solver-search.md` says how they were found.
 pub struct Schedule {
+    /// A chain of more firms is cut loose.
     pub longest_chain: usize,
+    /// Passes of [`tighten`](super::tightening::tighten).
     pub tightenings: usize,
     pub epochs: Vec<Epoch>,
     /// An even number of them.
     pub tides: Vec<Tide>,
+    /// Passes of the floods that find [`islands`](super::islands).
     pub flood_passes: usize,
+    /// Passes that mend the levels of a certificate.
     pub certificate_passes: usize,
     /// The tides of each further block of [`crate::Mode::UntilOptimal`], and their rounds.
     pub block_tides: usize,
@@ -64,7 +71,7 @@ const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
 /// In each epoch. Small cooperatives need no fewer, for their trade is sparse.
 const PASSES: usize = 26;
 
-/// Runs of like tides: how many, their weight, first labels and rounds.
+/// Series of like tides: how many, their weight, first labels and rounds.
 type Tides = &'static [[usize; 4]];
 const TINY: Tides = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
 const SMALL: Tides = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
@@ -82,7 +89,8 @@ impl Schedule {
     }
 
     pub fn for_firms(firms: usize) -> Self {
-        let (first_to_lean, tides) = match firms {
+        // The anchor follows the price for one epoch before the first in which it pulls.
+        let (first_to_pull, tides) = match firms {
             0..=16 => (6, TINY),
             17..=63 => (6, SMALL),
             64..=8192 => (6, FULL),
@@ -97,14 +105,14 @@ impl Schedule {
             stride_bits: if firms > 8192 && j == 0 { 1 } else { 2 },
             fall: 1 + 3 * j as i128,
             passes: j * PASSES..(j + 1) * PASSES,
-            anchor: match (j + 1).checked_sub(first_to_lean) {
+            anchor: match (j + 1).checked_sub(first_to_pull) {
                 None => Anchor::Stowed,
                 Some(0) => Anchor::Follows,
                 Some(1) => Anchor::Pulls(4),
                 Some(_) => Anchor::Pulls(3),
             },
         };
-        let run = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
+        let series = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
             vec![Tide { weight, first_labels, rounds }; count]
         };
         Self {
@@ -112,7 +120,7 @@ impl Schedule {
             // Sparse trade has long dead ends, and a small run can afford to follow them.
             tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
             epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
-            tides: tides.iter().flat_map(run).collect(),
+            tides: tides.iter().flat_map(series).collect(),
             flood_passes: firms.min(64),
             certificate_passes: (2 * firms).min(253),
             block_tides: 6,

@@ -18,6 +18,7 @@ const ANCHOR_LAG: usize = 4;
 /// The memory halves once in so many passes.
 const HALF_LIFE: usize = 4;
 
+/// What each firm keeps from one pass to the next.
 pub struct Prices {
     pub price: Int,
     /// By how much the last Newton step lowered it.

@@ -16,6 +16,7 @@ use crate::vault::Vault;
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;
 
+/// One epoch's view of the flows.
 pub struct Window {
     /// For each payable, the units of room below its flow, and below and above together.
     position: Int,

@@ -13,9 +13,12 @@ use crate::layout::Sides;
 use crate::slopes::{Direction, Slopes};
 use crate::solver::schedule::{MAX_WEIGHT, Tide};
 
+/// The bits of what a loss adds to an arc's length.
 const LOSS_BITS: usize = 4;
+/// What being thin adds.
 const THIN_PENALTY: i128 = 3;
 
+/// The arcs of one side, as a flood sees them.
 pub struct Arcs {
     has_room: Bits,
     /// By how much each is longer than one.

@@ -97,7 +97,7 @@ impl<'a, 'b> Settlement<'a, 'b> {
         for stint in stint..=until {
             match stint {
                 0 => self.flood(tide, direction, mainland)?,
-                // The rounds are shared evenly among the stints.
+                // These shares of the rounds differ by one at most, and add up to all of them.
                 _ => self.push((tide.rounds + stint - 1) / last, stint == 1, stint == last)?,
             }
         }

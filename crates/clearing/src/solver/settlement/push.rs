@@ -19,6 +19,7 @@ use crate::slopes::Slopes;
 /// How often in a round the firms that have nowhere to push are lifted.
 pub const LIFTS: usize = 2;
 
+/// The state of a tide between its rounds.
 pub struct Pusher<'a> {
     graph: &'a Graph,
     slopes: Slopes<'a>,
