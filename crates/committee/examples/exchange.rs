@@ -5,6 +5,8 @@
 //! along every route, and verifies. With no routes it shuffles one table instead. The last two
 //! numbers put each member behind a simulated link.
 
+mod cpu;
+
 use std::error::Error;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier, Mutex};
@@ -16,6 +18,8 @@ use gridlock_committee::testing::{Exchange, Fate, Harness, Message};
 use gridlock_committee::{Committee, Member, PLANES};
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::ServerId;
+
+use self::cpu::cpu_seconds;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -139,10 +143,4 @@ impl Meter {
         }
         self.restart();
     }
-}
-
-/// User and system time of this process, which Linux reports in hundredths of a second.
-fn cpu_seconds() -> f64 {
-    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
-    stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>() / 100.0
 }

@@ -4,17 +4,21 @@
 //! runs `LAYERS` dependent layers of `WORDS` words on each lane, then opens one bit. `BATCH_WORDS`,
 //! `ONE_TRIP_WORDS` and `CHUNK_WORDS` in the environment override the tuning.
 
+mod cpu;
+
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{env, thread};
 
 use gridlock_circuit::{Abort, Backend, Column, Lane};
 use gridlock_committee::testing::{And, Fate, Harness, Secret};
 use gridlock_committee::{Committee, PLANES};
 use gridlock_kernels::simd::Level;
 use gridlock_sharing::Prg;
+
+use self::cpu::cpu_seconds;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let numbers = env::args().skip(1).map(|number| number.parse()).collect::<Result<Vec<usize>, _>>()?;
@@ -60,7 +64,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!(
         "{:?}: {:.3} ns CPU and {:.3} bits a gate a server; {:.0} million gates/s, {:.2} ms a layer, {:.0} ms to open",
         Level::current(),
-        per_server(cpu_seconds()? * 1e9),
+        per_server(cpu_seconds() * 1e9),
         per_server(8.0 * sent_bytes.load(Ordering::Relaxed) as f64),
         gates / seconds / 1e6,
         (seconds - opening) * 1e3 / layers as f64,
@@ -71,11 +75,4 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn chain(lane: &mut dyn Lane, input: &Column, layers: usize) -> Result<(), Abort> {
     (0..layers).try_fold(input.clone(), |last, _| Ok(lane.and(&[(&last, input)])?.remove(0))).map(drop)
-}
-
-/// User and system time of this process, which Linux reports in hundredths of a second.
-fn cpu_seconds() -> Result<f64, Box<dyn Error>> {
-    let stat = fs::read_to_string("/proc/self/stat")?;
-    let ticks = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
-    Ok(ticks / 100.0)
 }

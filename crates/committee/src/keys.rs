@@ -20,7 +20,7 @@ pub(crate) struct Keys {
     quartets: [Option<Seed>; Committee::SIZE],
 }
 
-/// What a key is for. A trio has one of each kind, and the others only have pads.
+/// What a key is for. A trio has one of each kind, and pairs and quartets only have pads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyUse {
     /// Masks, random sharings and sharings of zero.

@@ -20,7 +20,9 @@ use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
 /// Every [`Abort`] that it returns holds a [`Fault`]. It closes its transport at the first one,
 /// and when it is dropped.
 pub struct Member {
+    /// For coins, verdicts and short openings.
     party: Party,
+    /// They share a long opening among themselves.
     heralds: Vec<Party>,
     lanes: Vec<Lane>,
     exchanges: Exchanges,
@@ -85,7 +87,7 @@ impl Member {
     }
 
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
-    pub(crate) fn verify(&mut self) -> Result<Verified<'_>, Fault> {
+    fn verify(&mut self) -> Result<Verified<'_>, Fault> {
         Verified::establish(
             &mut self.party,
             &mut self.heralds,

@@ -68,7 +68,7 @@ pub enum Step {
     And,
     /// The number of the layer that a trio has begun, for an outsider.
     AndProgress,
-    /// AND check: hashes of what the kings of a batch announced.
+    /// AND check: hashes of what the trios of a batch were told.
     BatchTranscript,
     /// AND check: the coin that weighs the words of a batch.
     BatchWeights,

@@ -14,9 +14,10 @@ const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
 /// What may be unread from earlier passes when one starts.
 const BACKLOG_BYTES: usize = MAX_UNREAD_BYTES / 8;
 const WINDOW_MESSAGES: usize = WINDOW_BYTES / MAX_MESSAGE_BYTES;
+/// A report of progress. Only its coming counts.
 const PROGRESS: [u64; 1] = [0];
 
-/// One worker's end of its channel.
+/// One thread's end of its channel. It makes one pass at a time.
 pub struct Courier {
     pub party: Party,
     /// The most that anyone has sent anyone since all five last reported. It is the same for all.
@@ -71,6 +72,7 @@ impl Courier {
         Ok(())
     }
 
+    /// Reports to the others, if they will wait for that.
     pub fn end_pass(&mut self, sheet_words: usize) -> Result<(), Fault> {
         self.backlog_bytes += 2 * 8 * sheet_words;
         if self.backlog_bytes > BACKLOG_BYTES {
@@ -90,7 +92,7 @@ impl Courier {
     ) -> Result<Option<Sheet>, Fault> {
         // Once a window has been sent, each further stride waits for the receiver to have read one.
         let (messages, window, stride) = (packing.messages(), WINDOW_MESSAGES, WINDOW_MESSAGES / 6);
-        let needs_leave = |message: usize| {
+        let needs_report = |message: usize| {
             (window..messages).contains(&message) && (message - window).is_multiple_of(stride)
         };
         // Sending leads, so that a late sender upstream does not hold up the receiver downstream.
@@ -101,12 +103,12 @@ impl Courier {
                 words.resize(packing.words(message), 0);
                 wire.recv(from, Step::ExchangeHop, &mut words)?;
                 blocks.extend(packing.unpack(&words).map(<[u64]>::to_vec));
-                if needs_leave(message + 1 + window - stride) {
+                if needs_report(message + 1 + window - stride) {
                     wire.send(from, Step::ExchangeProgress, &PROGRESS)?;
                 }
             }
             if let (true, Some((to, sheet))) = (turn < messages, &out) {
-                if needs_leave(turn) {
+                if needs_report(turn) {
                     wire.recv(*to, Step::ExchangeProgress, &mut [0])?;
                 }
                 wire.send(*to, Step::ExchangeHop, &sheet.blocks[packing.blocks(turn)].concat())?;

@@ -33,6 +33,7 @@ pub struct Trace {
 }
 
 impl Pass<'_> {
+    /// Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
     pub fn run(self, courier: &mut Courier, baton: &Baton) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
         assert!(

@@ -7,7 +7,7 @@ use crate::seating::{Seat, Trio};
 /// One hop for each trio.
 pub const HOPS: usize = Trio::COUNT;
 /// Each of the three shares has four holders in turn.
-pub const LEGS: usize = 4;
+const LEGS: usize = 4;
 
 /// The seats that hold the three XOR shares, hop by hop.
 ///

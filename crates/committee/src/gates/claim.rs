@@ -125,6 +125,7 @@ impl Claim {
 pub(super) struct BlindClaim([Element; 3]);
 
 impl BlindClaim {
+    /// Opens them all at once, and fails unless every one is true.
     pub fn test_all(claims: &[Self], party: &mut Party) -> Result<(), Fault> {
         if claims.is_empty() {
             return Ok(());

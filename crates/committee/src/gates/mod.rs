@@ -29,6 +29,7 @@ use crate::{Fault, PLANES, Step, Tuning};
 /// A layer wider than this takes several round trips, which bounds the lane's working space.
 const WINDOW_WORDS: usize = 1 << 19;
 
+/// One stream of gates, with its own channel and its own checker.
 pub(crate) struct Lane {
     party: Party,
     rota: Rota,
