@@ -6,6 +6,7 @@ prints its sum on a second line.
 
 This is the reference for every figure about cleared value, so it shares nothing with the Rust code:
 pandas reads the files and OR-Tools solves. Needs `pip install ortools pandas`.
+`python3 -m doctest optimum.py` tests it.
 """
 import sys
 
@@ -15,18 +16,33 @@ from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 
 
 def read_economy(path):
-    """The rows with firms as numbers, and with 0 cents unless two different firms agree."""
+    """The rows with firms as numbers, and with the cents that may be set off on each.
+
+    Rows with one id, debtor and creditor are one invoice. It counts, on the debtor's row, if two
+    different firms each list it exactly once, with the same amount.
+
+    >>> import io
+    >>> rows = "twice,a,b,7,1,1 twice,a,b,8,0,1 split,a,b,5,0,1 split,a,b,5,1,0 twice,b,a,9,1,1"
+    >>> header = "invoice,debtor,creditor,amount_cents,debtor_confirms,creditor_confirms"
+    >>> read_economy(io.StringIO("\\n".join([header, *rows.split()]))).cents.tolist()
+    [0, 0, 0, 5, 9]
+    """
     table = pd.read_csv(path, dtype=str, keep_default_na=False)
     table["debtor"], table["creditor"] = np.split(pd.factorize(pd.concat([table.debtor, table.creditor]))[0], 2)
-    agreed = table.debtor != table.creditor
-    for column in ("debtor_confirms", "creditor_confirms"):
-        book = table[table[column] != "0"] if column in table else table
-        # An invoice that one book lists twice is left out.
-        once = ~book.duplicated(["invoice", "debtor", "creditor"], keep=False)
-        agreed &= once.reindex(table.index, fill_value=False)
-    if "creditor_amount_cents" in table:
-        agreed &= (table.creditor_amount_cents == table.amount_cents) | (table.creditor_amount_cents == "")
-    return table[["invoice", "debtor", "creditor"]].assign(cents=table.amount_cents.astype(np.int64) * agreed)
+    invoice = table.groupby(["invoice", "debtor", "creditor"], sort=False).ngroup().to_numpy(np.int64)
+    cents = table.amount_cents.to_numpy(np.int64)
+    stated = table.get("creditor_amount_cents", table.amount_cents)
+    creditor_cents = stated.where(stated != "", table.amount_cents).to_numpy(np.int64)
+    by_debtor, by_creditor = (
+        (table[column] != "0").to_numpy(bool) if column in table else np.ones(len(table), bool)
+        for column in ("debtor_confirms", "creditor_confirms")
+    )
+
+    is_listed_once = (np.bincount(invoice, by_debtor) == 1) & (np.bincount(invoice, by_creditor) == 1)
+    due_cents = np.zeros(len(table), np.int64)
+    due_cents[invoice[by_creditor]] = creditor_cents[by_creditor]
+    counts = by_debtor & is_listed_once[invoice] & (due_cents[invoice] == cents) & (table.debtor != table.creditor)
+    return table[["invoice", "debtor", "creditor"]].assign(cents=cents * counts)
 
 
 def net_debts(debtors, creditors, cents):

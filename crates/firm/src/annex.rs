@@ -59,6 +59,7 @@ pub struct OpenBook {
 }
 
 impl OpenBook {
+    /// Unseals a book.
     pub fn of(book: &SealedBook) -> Result<Self, Error> {
         let draft = book.unseal();
         let rows = unpack(draft.shape, &draft.annex).unwrap_or_default();

@@ -8,6 +8,7 @@
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
+//! lock                       empty; locked by the program that is changing the rest
 //! ```
 
 use std::{
@@ -30,6 +31,7 @@ const CHARTER: &str = "charter.toml";
 const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
+const LOCK: &str = "lock";
 const BOOKS: &str = "books";
 const RECEIPTS: &str = "receipts";
 const STATEMENTS: &str = "statements";
@@ -50,6 +52,19 @@ struct Versioned<T> {
 #[derive(Clone)]
 pub struct Directory(pub PathBuf);
 
+fn book_file(id: BookId) -> String {
+    format!("{BOOKS}/{id}.book")
+}
+
+fn receipts_file(sequence: u64) -> String {
+    format!("{RECEIPTS}/{sequence}.json")
+}
+
+fn statement_file(run: RunId) -> String {
+    format!("{STATEMENTS}/{run}.statement")
+}
+
+/// Adds to a failure the path at which it happened.
 fn at<T>(path: &Path, outcome: io::Result<T>) -> Result<T, Error> {
     outcome.map_err(|problem| Error::File { path: path.into(), problem })
 }
@@ -79,7 +94,7 @@ impl Directory {
 
     /// Keeps other programs from changing the directory until the file is dropped.
     pub fn lock(&self) -> Result<File, Error> {
-        let path = self.0.join("lock");
+        let path = self.0.join(LOCK);
         let file = at(&path, File::create(&path))?;
         match file.try_lock() {
             Ok(()) => Ok(file),
@@ -105,9 +120,9 @@ impl Directory {
         self.write_json(PROFILE, profile)
     }
 
-    /// `None` if there has never been a list here.
-    pub fn invoices(&self) -> Result<Option<Vec<Listed>>, Error> {
-        self.0.join(INVOICES).exists().then(|| self.read_json(INVOICES)).transpose()
+    /// Empty if there has never been a list here.
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        if self.0.join(INVOICES).exists() { self.read_json(INVOICES) } else { Ok(Vec::new()) }
     }
 
     pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
@@ -120,20 +135,20 @@ impl Directory {
 
     /// The book, checked against its name.
     pub fn book(&self, id: BookId) -> Result<SealedBook, Error> {
-        let name = format!("{BOOKS}/{id}.book");
+        let name = book_file(id);
         let book: SealedBook = self.read(&name)?;
         let checked = if book.id() == id { book.check() } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| book).map_err(damaged))
     }
 
     pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
-        self.write(&format!("{BOOKS}/{}.book", book.id()), &encode(book))
+        self.write(&book_file(book.id()), &encode(book))
     }
 
     /// All receipts, verified, oldest first.
     pub fn receipts(&self, charter: &Charter) -> Result<Vec<Saved>, Error> {
         let read = |sequence: u64| {
-            let name = format!("{RECEIPTS}/{sequence}.json");
+            let name = receipts_file(sequence);
             let saved: Saved = self.read_json(&name)?;
             at(&self.0.join(name), saved.verify(charter).map(|()| saved).map_err(damaged))
         };
@@ -141,7 +156,7 @@ impl Directory {
     }
 
     pub fn write_receipts(&self, saved: &Saved) -> Result<(), Error> {
-        self.write_json(&format!("{RECEIPTS}/{}.json", saved.admission.sequence), saved)
+        self.write_json(&receipts_file(saved.admission.sequence), saved)
     }
 
     /// Oldest first.
@@ -151,7 +166,7 @@ impl Directory {
 
     /// The statement, verified.
     pub fn statement(&self, charter: &Charter, run: RunId) -> Result<StatementBundle, Error> {
-        let name = format!("{STATEMENTS}/{run}.statement");
+        let name = statement_file(run);
         let bundle: StatementBundle = self.read(&name)?;
         let checked = if bundle.run() == run { bundle.verify(charter) } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| bundle).map_err(damaged))
@@ -159,12 +174,12 @@ impl Directory {
 
     /// When the statement was written here.
     pub fn statement_time(&self, run: RunId) -> Result<SystemTime, Error> {
-        let path = self.0.join(format!("{STATEMENTS}/{run}.statement"));
+        let path = self.0.join(statement_file(run));
         at(&path, fs::metadata(&path).and_then(|file| file.modified()))
     }
 
     pub fn write_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {
-        self.write(&format!("{STATEMENTS}/{}.statement", bundle.run()), &encode(bundle))
+        self.write(&statement_file(bundle.run()), &encode(bundle))
     }
 
     /// The names in a folder that are a `T` and an extension, in order.

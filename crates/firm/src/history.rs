@@ -63,6 +63,9 @@ impl History {
     }
 
     /// Learns from a statement of a book that was added before. Add statements oldest first.
+    ///
+    /// A line tells two totals: that on the eve of the run, by how far the open amount has fallen since
+    /// the book was sent, and that after it.
     pub fn add_statement(&mut self, run: RunId, book: &OpenBook, lines: &[Line]) {
         let eve = Basis::AfterRun(RunId(run.0.saturating_sub(1)));
         for (sent, line) in book.slots.iter().zip(lines) {

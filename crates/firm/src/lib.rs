@@ -38,7 +38,7 @@ mod sealed;
 
 pub use self::{
     annex::usual_annex_bytes,
-    client::{Client, Observer, Options, Survey},
+    client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
     firm::{Fetched, Firm, Statement, Verified},
     history::{Basis, Listed},

@@ -12,6 +12,7 @@ mod runtime;
 mod server;
 mod simulate;
 mod status;
+mod words;
 
 use std::process::ExitCode;
 
@@ -47,7 +48,7 @@ enum Command {
     Simulate(simulate::Args),
     /// Show each server's health, and the run's progress.
     Status(status::Args),
-    /// Assemble a charter, enrol firms, replace a key, close a run early, or audit one.
+    /// Assemble a charter, enrol firms, replace a key, close a run early, abandon one, or audit one.
     Charter(charter::Args),
     /// A firm's own tool: its key, its book, its statements and its web page.
     Firm(firm::Args),

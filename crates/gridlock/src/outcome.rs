@@ -8,6 +8,8 @@ use gridlock_clearing::Audit;
 use gridlock_testbed::{Economy, Totals};
 use serde::Serialize;
 
+use crate::words::{grouped, money};
+
 /// How to run, and where to write the result.
 #[derive(clap::Args)]
 pub struct Options {
@@ -153,19 +155,5 @@ impl Outcome {
                  The result is valid, but may be well short of the optimum.{advice}"
             );
         }
-    }
-}
-
-/// `123456` cents is `1,234.56`.
-pub fn money(cents: u128) -> String {
-    format!("{}.{:02}", grouped(cents / 100), cents % 100)
-}
-
-/// `1234` is `1,234`.
-pub fn grouped(number: u128) -> String {
-    if number < 1000 {
-        number.to_string()
-    } else {
-        format!("{},{:03}", grouped(number / 1000), number % 1000)
     }
 }

@@ -8,8 +8,9 @@ use gridlock_clearing::{Mode, rehearse};
 use gridlock_testbed::{Books, Economy, check};
 use serde::Serialize;
 
-use crate::outcome::{Circuit, Options, Outcome, grouped};
+use crate::outcome::{Circuit, Options, Outcome};
 use crate::progress::Progress;
+use crate::words::grouped;
 
 /// What to rehearse.
 #[derive(clap::Args)]

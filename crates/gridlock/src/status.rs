@@ -33,7 +33,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
             let (operator, error) =
                 (charter.operator(*server), answer.as_ref().err().map(Trouble::to_string));
             json!({
-                "server": server.index() + 1, "name": operator.name, "address": operator.address,
+                "server": server.get(), "name": operator.name, "address": operator.address,
                 "status": answer.as_ref().ok(), "error": error,
             })
         };

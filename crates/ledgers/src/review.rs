@@ -23,18 +23,22 @@ struct Candidate {
 }
 
 impl Candidate {
+    /// Sorts the oldest first, and the undated last.
     fn age(&self) -> (bool, &str) {
         (self.invoice.issued.is_empty(), &self.invoice.issued)
     }
 }
 
-pub struct Review<'a> {
+/// Takes in the records of all files, and ends as an [`Import`].
+pub(crate) struct Review<'a> {
     own_id: String,
     currency: &'a str,
+    /// By key. `None` is not a member.
     contacts: HashMap<String, Option<&'a str>>,
     candidates: Vec<Candidate>,
     /// The invoices that a credit note or a correction names, and where it is.
     amendments: HashMap<Identity, Place>,
+    /// Those reported as lacking a country, which is said once for each.
     doubted_ids: HashSet<String>,
     /// By key: the first spelling, and a count.
     unknown_contacts: HashMap<String, (String, usize)>,
@@ -59,6 +63,8 @@ impl<'a> Review<'a> {
         self.findings.push(Finding { place, problem });
     }
 
+    /// Makes a record a candidate, or says why not.
+    ///
     /// Reasons that need nothing from the user come first, so that nobody is asked for the id of a
     /// contact whose invoices would be left out anyway.
     pub fn consider(&mut self, record: Record, file: usize, place: &Place) -> Result<(), Problem> {
@@ -109,8 +115,8 @@ impl<'a> Review<'a> {
 
     /// Ends the review, and counts each file's invoices.
     pub fn finish(mut self, mut files: Vec<FileSummary>) -> Import {
-        let mut accepted = self.without_duplicates();
-        // Undated invoices go last.
+        let standing = self.without_amended();
+        let mut accepted = self.without_duplicates(standing);
         accepted.sort_by(|a, b| a.age().cmp(&b.age()));
         for candidate in &accepted {
             files[candidate.file].invoices += 1;
@@ -173,8 +179,8 @@ impl<'a> Review<'a> {
         }
     }
 
-    /// Keeps one of several records that agree, and none of several that do not.
-    fn without_duplicates(&mut self) -> Vec<Candidate> {
+    /// Takes the candidates, less those that a credit note or a correction names.
+    fn without_amended(&mut self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
         for candidate in std::mem::take(&mut self.candidates) {
             match self.amendments.get(&candidate.identity) {
@@ -186,7 +192,11 @@ impl<'a> Review<'a> {
                 _ => candidates.push(candidate),
             }
         }
+        candidates
+    }
 
+    /// Keeps one of several records that agree, and none of several that do not.
+    fn without_duplicates(&mut self, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
         candidates.sort_by(|a, b| a.identity.cmp(&b.identity));
         let mut is_kept = Vec::with_capacity(candidates.len());
         for group in candidates.chunk_by(|a, b| a.identity == b.identity) {

@@ -1,7 +1,7 @@
 //! The largest setoff, found in the clear.
 //!
 //! The `nightly` economy needs this once for each night, and the demo shows it beside what the
-//! servers cleared. Published figures use `tools/optimum.py` instead, which is not our code.
+//! servers cleared. Published figures use `tools/optimum.py` instead, whose solver is not ours.
 //!
 //! The debt that remains after clearing is a cheapest flow from net debtors to net creditors, at a
 //! cost of 1 an invoice. This is the primal-dual method: price each firm at its distance from a

@@ -47,7 +47,8 @@ impl Default for Options {
 }
 
 /// Is shown each request that was answered or failed: the server, the time it took, and the outcome.
-/// A question is signed for no connection. A deposit holds seeds, so this is as secret as the books.
+/// A question is shown with a signature that is good on no connection. A deposit holds seeds, so what
+/// it is shown is as secret as the books.
 pub type Observer = dyn Fn(ServerId, &Request, Duration, &Result<Response, NetError>) + Send + Sync;
 
 /// Speaks to one cooperative. Clones share their connections, which are made when first needed.
@@ -64,9 +65,11 @@ pub struct Client {
 struct Shared {
     charter: Charter,
     links: [Vec<Arc<Link>>; SERVERS],
+    /// Counts requests, so that a server's connections take turns.
     turn: [AtomicUsize; SERVERS],
     /// Whether a server failed or kept silent when last asked.
     suspect: [AtomicBool; SERVERS],
+    /// A permit is held for each saved book that is still on its way to a slow server.
     lingering: Arc<Semaphore>,
     /// Signatures found good. Many receipts share one, and all statements of a run share five.
     verified: Mutex<HashSet<Digest>>,
@@ -74,7 +77,7 @@ struct Shared {
 
 /// What the servers say of a firm.
 #[derive(Clone, Debug)]
-pub enum Survey {
+pub(crate) enum Survey {
     /// Five said the same. That includes every book that was saved before they were asked.
     Agreed(Box<Account>),
     /// Fewer did. These are the accounts heard, any of which may be false.
@@ -115,7 +118,7 @@ impl Client {
     }
 
     /// The same connections, allowing time to download a book or a statement as large as this book.
-    pub fn expecting(&self, book: &BookHeader) -> Self {
+    pub(crate) fn expecting(&self, book: &BookHeader) -> Self {
         Self {
             download_bytes: book.shape.book_bytes().saturating_add(book.annex_bytes as usize),
             ..self.clone()
@@ -123,7 +126,7 @@ impl Client {
     }
 
     /// How long an operation is tried before it fails.
-    pub fn patience(&self) -> Duration {
+    pub(crate) fn patience(&self) -> Duration {
         self.options.patience
     }
 
@@ -144,7 +147,7 @@ impl Client {
     }
 
     /// [`Self::save`], showing each valid receipt as it arrives.
-    pub async fn save_watching(
+    pub(crate) async fn save_watching(
         &self,
         book: &SealedBook,
         mut watch: impl FnMut(&Receipt),
@@ -252,7 +255,7 @@ impl Client {
     }
 
     /// Like [`Self::account`], but it soon settles for what it has heard.
-    pub async fn survey(&self, owner: &Owner) -> Result<Survey, Error> {
+    pub(crate) async fn survey(&self, owner: &Owner) -> Result<Survey, Error> {
         let mut poll = self.ask(Reach::All, &owner.key, Question::Account(owner.tag));
         let mut heard = BTreeMap::new();
         let mut agreed = hear_account(&mut poll, &mut heard).await?;

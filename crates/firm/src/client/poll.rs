@@ -148,8 +148,9 @@ impl<'a> Poll<'a> {
 
     /// Lets attempts under way finish in the background, unless too many are doing so already.
     pub fn linger(mut self) {
-        let all_heard = self.servers.iter().all(|standing| standing.heard);
-        if !all_heard && let Ok(permit) = self.client.shared.lingering.clone().try_acquire_owned() {
+        if !self.has_heard_all()
+            && let Ok(permit) = self.client.shared.lingering.clone().try_acquire_owned()
+        {
             tokio::spawn(timeout(LINGER + self.extra, async move {
                 while self.attempts.join_next().await.is_some() {}
                 drop(permit);
@@ -174,6 +175,10 @@ impl<'a> Poll<'a> {
         });
     }
 
+    fn has_heard_all(&self) -> bool {
+        self.servers.iter().all(|standing| standing.heard)
+    }
+
     /// Later polls ask these last.
     fn suspect_the_silent(&self) {
         for (standing, suspect) in self.servers.iter().zip(&self.client.shared.suspect) {
@@ -181,7 +186,9 @@ impl<'a> Poll<'a> {
         }
     }
 
-    /// Two liars cannot end a poll. Nor can any number end a fetch before the rest had their chance.
+    /// The refusal that ends the poll, if any. It takes three alike, so two liars cannot end it, and
+    /// they must stand for [`SETTLE`]. Five alike end it at once, unless a server that has yet to answer
+    /// could settle the matter alone, as with a statement.
     fn final_refusal(&mut self) -> Option<Refusal> {
         let refusals = || {
             self.servers.iter().filter_map(|standing| match &standing.trouble {
@@ -198,9 +205,9 @@ impl<'a> Poll<'a> {
             return None;
         };
         let now = Instant::now();
-        let no_hope = self.reach == Reach::All || self.servers.iter().all(|standing| standing.heard);
+        let is_hopeless = alike >= QUORUM && (self.reach == Reach::All || self.has_heard_all());
         let settled = now >= *self.settles_at.get_or_insert(now + SETTLE);
-        (settled || alike >= QUORUM && no_hope).then(|| refusal.clone())
+        (settled || is_hopeless).then(|| refusal.clone())
     }
 
     fn troubles(&self) -> Troubles {

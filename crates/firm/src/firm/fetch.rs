@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::Firm;
-use crate::{Error, Survey, annex::OpenBook};
+use crate::{Error, annex::OpenBook, client::Survey};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -35,7 +35,8 @@ impl Firm {
     }
 
     /// Fetches all that the servers keep for the firm, and makes its newest book the list. This is for
-    /// a directory that holds only a key, be it the old one or its replacement.
+    /// a directory that holds only a key, be it the old one or its replacement. The choice of padding
+    /// is not among what the servers keep.
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let account = self.account().await?;

@@ -55,7 +55,8 @@ pub struct Verified {
 }
 
 impl Firm {
-    /// Sets up a directory for a firm. `id` must be spelt as it is enrolled.
+    /// Sets up a directory for a firm. `id` must be spelt as it is enrolled, which for
+    /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
         Directory(path.into()).create(charter, &Profile { id, padding: Padding::default() }, key)?;
         Self::open(path)
@@ -107,7 +108,7 @@ impl Firm {
 
     /// The list, with amounts as they were given.
     pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
-        Ok(self.directory.invoices()?.unwrap_or_default())
+        self.directory.invoices()
     }
 
     /// The list, with amounts less the setoffs in all statements fetched so far.
@@ -178,7 +179,7 @@ impl Firm {
         Ok(Verified { saved_books: self.receipts()?.len(), statements: self.runs()? })
     }
 
-    /// Verifies and reads all books and statements here.
+    /// Verifies and reads all books and statements here. The books' headers come too, oldest first.
     fn history(&self) -> Result<(History, Vec<BookHeader>), Error> {
         let mut runs_of: HashMap<_, _> =
             self.directory.book_ids()?.into_iter().map(|id| (id, Vec::new())).collect();

@@ -12,7 +12,7 @@ use crate::{
     history::{History, key},
 };
 
-/// How often a book is made anew because a run was published, or another book saved, meanwhile.
+/// How many books are made in all, if a run is published, or another book saved, while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
 
 impl Firm {
@@ -70,6 +70,9 @@ impl Firm {
     }
 
     /// Finds books whose last statement was erased before the firm came for it.
+    ///
+    /// A book stands from the run on its receipts until it expires or its successor begins. Only the
+    /// last of those runs matters, since that statement covers the ones before it.
     fn note_losses(
         &self,
         history: &mut History,

@@ -139,7 +139,7 @@ async fn abandon(Abandon { run, signing }: Abandon) -> anyhow::Result<Report> {
     signing.begin(&signing.charter.load()?, Proposal::Abandon(wish)).await
 }
 
-/// The third highest that any server names, which two liars cannot raise.
+/// The third highest open run that the servers name, which two liars cannot raise.
 async fn open_run(charter: &Charter) -> anyhow::Result<RunId> {
     let statuses = Client::new(charter.clone()).statuses(Duration::from_secs(3)).await;
     let mut runs: Vec<RunId> = statuses.into_iter().filter_map(|(_, status)| status.ok()?.open_run).collect();
@@ -159,7 +159,7 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
     let bytes = Client::new(charter).audit(&key, run).await?;
     let Audit { total_cents, upper_bound_cents, fell_back } =
         Audit::from_bytes(&bytes.try_into().map_err(|_| anyhow!("the audit comes from another release"))?);
-    let money = |cents: u128| format!("{}.{:02} {currency}", cents / 100, cents % 100);
+    let money = |cents: u128| format!("{} {currency}", crate::words::money(cents));
     let text = format!(
         "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",
         money(total_cents),

@@ -61,6 +61,10 @@ struct ProposalFile<P> {
 
 impl Signing {
     pub async fn begin(&self, charter: &Charter, proposal: Proposal) -> anyhow::Result<Report> {
+        ensure!(
+            !self.keys.is_empty() || self.out.is_some(),
+            "nothing was proposed: give --key FILE to sign it, and --out FILE to pass it on"
+        );
         proposal.advance(charter, &self.keys, self.out.as_deref()).await
     }
 }

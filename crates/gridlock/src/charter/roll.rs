@@ -89,12 +89,15 @@ fn read_firms(path: &Path, usual_slots: u32) -> anyhow::Result<Vec<Member>> {
     }
 
     let name = || path.display().to_string();
-    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).with_context(name)?;
+    // The line that `firm init` prints has no quota, and may stand among lines that have one.
+    let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_path(path);
+    let mut reader = reader.with_context(name)?;
     let headers = reader.headers().with_context(name)?.clone();
     let (mut members, mut seen) = (Vec::new(), HashSet::new());
     for record in reader.records() {
         let record = record.with_context(name)?;
         let mut read = || {
+            ensure!(record.len() <= headers.len(), "the line has more cells than the header");
             let Row { id, key, max_slots } = record.deserialize(Some(&headers))?;
             let member = member(&id, key, max_slots.unwrap_or(usual_slots))?;
             ensure!(seen.insert(member.id.tag()), "{id} is listed twice");

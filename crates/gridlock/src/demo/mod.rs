@@ -14,8 +14,9 @@ use gridlock_testbed::generate::{Kind, Recipe, Twists};
 use gridlock_testbed::{Books, Crowd, Economy, RunCosts, Told, Visit, check, optimum};
 use serde::Serialize;
 
-use crate::outcome::{Circuit, Options, Outcome, grouped};
+use crate::outcome::{Circuit, Options, Outcome};
 use crate::progress::{Progress, follow_run};
+use crate::words::grouped;
 
 const RUN: RunId = RunId::FIRST;
 /// Somebody may be killing servers on purpose, and the demo waits for them to come back.

@@ -4,7 +4,7 @@ use gridlock_book::Side;
 use gridlock_testbed::Books;
 
 use super::Report;
-use crate::outcome::{grouped, money};
+use crate::words::{grouped, money};
 
 pub fn print(report: &Report) {
     println!();
@@ -30,7 +30,8 @@ pub fn print(report: &Report) {
     );
 }
 
-/// Shows the firm with the most setoffs among those whose statement fits on a screen.
+/// Shows the firm with the most setoffs among those whose statement fits on a screen. If none
+/// fits, it shows the start of the shortest.
 pub fn print_a_statement(books: &Books, setoffs: &[u64]) {
     const MAX_LINES: usize = 14;
     let (firms, rows) = (books.economy().firms(), books.economy().rows());
@@ -42,12 +43,12 @@ pub fn print_a_statement(books: &Books, setoffs: &[u64]) {
 
     println!("\nAll that firm {} learns:", firms[firm]);
     let print =
-        |[what, open, setoff, left]: [&str; 4]| println!("  {what:<36} {open:>14} {setoff:>14} {left:>14}");
+        |[what, open, setoff, rest]: [&str; 4]| println!("  {what:<36} {open:>14} {setoff:>14} {rest:>14}");
     let print_amounts = |what: &str, open: u128, setoff: u128| {
         print([what, &money(open), &money(setoff), &money(open - setoff)]);
     };
     for (side, heading) in [(Side::Payable, "It owes"), (Side::Receivable, "It is owed")] {
-        print([heading, "Open", "Set off", "Left"]);
+        print([heading, "Open", "Setoff", "Remainder"]);
         let (mut open_total, mut setoff_total) = (0, 0);
         for (line, (place, _)) in books.rows_of(firm).filter(|&(_, its_side)| its_side == side).enumerate() {
             let (other, open) = match (side, rows[place]) {

@@ -49,7 +49,7 @@ enum Command {
     Contact(setup::Contact),
     /// Say which columns hold what, for a CSV file that is not recognised.
     Columns(setup::Columns),
-    /// Choose how much of the book's size to hide, from the next book on.
+    /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
     Padding(setup::Hide),
 }
 
@@ -90,9 +90,4 @@ impl Output {
 /// Names and numbers come from other firms' files, and must not steer the terminal.
 fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n', " ")
-}
-
-/// `1 invoice`, `2 invoices`.
-fn count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -1,7 +1,6 @@
 //! What the firm holds: statements and receipts.
 
 use std::fmt::Write as _;
-use std::io::Write as _;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -12,7 +11,8 @@ use serde_json::{Value, json};
 
 use super::desk::Desk;
 use super::outlook::Outlook;
-use super::{Output, count, printable};
+use super::{Output, printable};
+use crate::words::count;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -75,8 +75,7 @@ pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
         _ => bail!("{} should end in .html, .csv or .json", path.display()),
     };
     let bytes = format.render(&statement)?;
-    let written = std::fs::File::create(&path).and_then(|mut file| file.write_all(&bytes));
-    written.with_context(|| format!("cannot write {}", path.display()))?;
+    std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
     out.print(
         json!({"run": run, "file": path}),
         format!("Wrote the statement of run {run} to {}.", path.display()),
@@ -135,7 +134,7 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
 }
 
 pub fn describe_saved(saved: &Saved) -> Value {
-    let servers: Vec<usize> = saved.receipts.iter().map(|receipt| receipt.server.index() + 1).collect();
+    let servers: Vec<u8> = saved.receipts.iter().map(|receipt| receipt.server.get()).collect();
     json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
 }
 
@@ -174,7 +173,10 @@ pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
         }
         Ok(())
     })?;
-    let text =
-        format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
+    let text = format!(
+        "Recovered {} and {}.\nIf you had chosen padding, choose it again before you send: `gridlock firm padding`.",
+        count(invoices.len(), "invoice"),
+        count(runs.len(), "statement")
+    );
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
 }

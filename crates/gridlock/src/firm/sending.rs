@@ -11,7 +11,8 @@ use gridlock_ledgers::{Import, Money, Problem, Severity, Source};
 use serde_json::{Value, json};
 
 use super::desk::{Desk, Earlier};
-use super::{Output, count, printable};
+use super::{Output, printable};
+use crate::words::count;
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);

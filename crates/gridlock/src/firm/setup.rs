@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Padding, normalise_firm_id};
-use gridlock_charter::{Charter, FirmId, SecretKey};
+use gridlock_charter::{FirmId, SecretKey};
 use gridlock_firm::Firm;
 use gridlock_ledgers::{DateOrder, DecimalMark, Field, Mapping, Source, read_contacts};
 use serde_json::json;
 
+use super::Output;
 use super::desk::{Desk, learn_contacts};
-use super::{Output, count};
+use crate::words::count;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -26,11 +27,10 @@ pub struct Init {
 }
 
 pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
-    let cannot_read = |path: &Path| format!("cannot read {}", path.display());
-    let charter = Charter::load(&args.charter).with_context(|| cannot_read(&args.charter))?;
+    let charter = crate::charter::load(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
     let key = match &args.key {
-        Some(path) => SecretKey::load(path).with_context(|| cannot_read(path))?,
+        Some(path) => SecretKey::load(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => SecretKey::generate(),
     };
     let firm = Firm::create(dir, &charter, id, &key)?;
@@ -184,5 +184,14 @@ pub fn padding(desk: &Desk, args: Hide, out: Output) -> Result<()> {
     ensure!(args.at_least <= most, "the charter allows {most} at most");
     let padding = Padding { min_slots_a_side: args.at_least, hide_partners: args.hide_partners };
     desk.firm.set_padding(padding)?;
-    out.print(padding, "Remembered. It applies from the next book that you send.")
+    // Each choice replaces the last one whole, so the user is told both halves.
+    let size = match args.at_least {
+        0 => "roughly how many invoices you have".to_owned(),
+        least => format!("roughly how many invoices you have, but never fewer than {least} on a side"),
+    };
+    let partners = if args.hide_partners { "They do not see" } else { "They also see roughly" };
+    out.print(
+        padding,
+        format!("From your next book on, servers see {size}.\n{partners} how many firms you trade with."),
+    )
 }

@@ -74,13 +74,14 @@ async fn seven_operators_found_a_cooperative_enrol_firms_and_replace_a_key() {
 
     let page = include_str!("../../../../docs/enrol-a-firm.md");
     let sample = page.split_once("```csv\n").and_then(|(_, rest)| rest.split_once("   ```")).unwrap().0;
-    let firms = format!("{sample}si-1,{},\nde.2,{},\n", init("a", "SI1"), init("b", "DE2"));
+    let firms = format!("{sample}si-1,{},\nde.2,{}\n", init("a", "SI1"), init("b", "DE2"));
     fs::write(dir.join("firms.csv"), format!("{firms}SI 1,{},\n", init("c", "SI1"))).unwrap();
     assert!(
         complaint(dir, &format!("charter enrol {CHARTER} --firms firms.csv"))
             .contains("firms.csv:6: SI 1 is listed twice")
     );
     fs::write(dir.join("firms.csv"), firms).unwrap();
+    assert!(complaint(dir, &format!("charter enrol {CHARTER} --firms firms.csv")).contains("nothing was"));
     pass_round(dir, "enrol --firms firms.csv", 3);
 
     // From here on one server is dead and one is frozen.

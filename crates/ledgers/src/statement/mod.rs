@@ -21,7 +21,7 @@ pub struct Heading {
     pub date: String,
 }
 
-/// A statement whose sums have been checked. It serialises as the documented JSON.
+/// A statement whose sums have been checked. It serialises as the JSON that `docs/bookkeeper.md` describes.
 #[derive(Serialize)]
 pub struct Statement {
     version: u32,

@@ -1,5 +1,6 @@
 //! CSV files, from plain lists to reports that were laid out for the eye.
 
+mod contacts;
 mod layout;
 mod rows;
 
@@ -8,13 +9,14 @@ use std::collections::BTreeMap;
 use gridlock_book::Side;
 use serde::Serialize;
 
+pub use self::contacts::read_contacts;
 use self::layout::{Layout, Style};
 use self::rows::{DELIMITERS, Row, rows};
 use crate::date::parse_date;
 use crate::money::{AmountError, parse_amount};
 use crate::record::{Kind, Parties, Party, Reading, Record};
 use crate::settings::key;
-use crate::{DateOrder, DecimalMark, Field, Mapping, Money, Problem, Source};
+use crate::{DateOrder, DecimalMark, Field, Mapping, Money, Problem};
 
 /// The header must be among this many rows at the top.
 const TOP_ROWS: usize = 30;
@@ -93,6 +95,7 @@ struct Table<'a> {
     layout: &'a Layout,
     header: &'a Row,
     side: Option<Side>,
+    /// Whether the side is the user's word, which beats what a row's type suggests.
     is_side_chosen: bool,
     decimal_mark: Option<DecimalMark>,
     date_order: DateOrder,
@@ -110,6 +113,7 @@ impl Table<'_> {
     fn read_body(&self, body: &[Row], reading: &mut Reading) {
         // Headings nest: a customer, then its projects.
         let mut headings = Vec::new();
+        // Since the last grand total. It is unknown once an amount could not be read.
         let mut summed_cents = Some(0i128);
         let mut is_side_reported = false;
         for (at, row) in body.iter().enumerate() {
@@ -157,6 +161,7 @@ impl Table<'_> {
                     return Role::Heading(first);
                 }
                 // A supplier may be called Total, but its row then has a number or a date as well.
+                // The label itself may stand in one of those columns, hence the test for the very cell.
                 let is_bare = [Field::Number, Field::Issued, Field::Due]
                     .into_iter()
                     .all(|field| cell(field).is_empty() || std::ptr::eq(cell(field), first));
@@ -260,32 +265,4 @@ fn side_of_type(text: &str) -> Option<Side> {
     } else {
         None
     }
-}
-
-/// The names and tax ids in an accounting package's list of contacts, or `None` if it is not one.
-/// A contact without an id comes with an empty one.
-pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
-    const NAMES: [&str; 6] = ["CONTACTNAME", "NAME", "VENDOR", "SUPPLIER", "CUSTOMER", "COMPANYNAME"];
-    const IDS: [&str; 7] =
-        ["FIRMID", "TAXNUMBER", "VATNUMBER", "VATID", "VATREGISTRATIONNO", "TAXID", "TAXREGISTRATIONNUMBER"];
-    const LEDGER_HEADERS: [&str; 8] =
-        ["AMOUNT", "INVOICE", "INVOICENUMBER", "INVOICENO", "NUMBER", "NUM", "DATE", "INVOICEDATE"];
-    let text = source.text();
-    DELIMITERS.into_iter().find_map(|delimiter| {
-        let mut rows = rows(&text, delimiter);
-        let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(|header| {
-            let column = |names: &[&str]| {
-                names.iter().find_map(|name| header.cells.iter().position(|cell| key(cell) == *name))
-            };
-            // A ledger may have these two columns as well.
-            let is_ledger = column(&LEDGER_HEADERS).is_some();
-            column(&NAMES).zip(column(&IDS)).filter(|_| !is_ledger)
-        })?;
-        let cell = |row: &Row, column| row.cells.get(column).unwrap_or_default().to_owned();
-        Some(
-            rows.map(|row| (cell(&row, name), cell(&row, id)))
-                .filter(|(name, _)| !key(name).is_empty())
-                .collect(),
-        )
-    })
 }

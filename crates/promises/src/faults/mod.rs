@@ -14,7 +14,7 @@ use fastrand::Rng;
 use gridlock_charter::Limits;
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 
-pub use self::network::Network;
+use self::network::Network;
 use self::night::Night;
 pub use self::schedule::{Episode, Fault, Moment, episodes, snapshot_episodes};
 use crate::check::{Verdict, check};
@@ -22,7 +22,7 @@ use crate::history::{self, What};
 use crate::record::{Load, Recording};
 
 /// The history's name in a schedule's folder.
-pub const HISTORY: &str = "history.jsonl";
+const HISTORY: &str = "history.jsonl";
 
 /// Books expire soon enough for a history to show it, and a firm may send as many as it likes.
 pub fn limits() -> Limits {

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 type Cuts = [[bool; SERVERS]; SERVERS];
 
 /// The relays between seven servers. They stop when it is dropped.
-pub struct Network {
+pub(super) struct Network {
     cuts: watch::Sender<Cuts>,
     _relays: JoinSet<()>,
 }

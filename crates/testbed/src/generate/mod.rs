@@ -27,7 +27,7 @@ pub enum Kind {
     /// The same towns without the distant links.
     Circle,
     /// An ordinary night: what earlier nights' clearing left of a market, and one day's invoices.
-    /// About three quarters of the invoices asked for are still open.
+    /// About 70% of the invoices asked for are still open.
     Nightly,
 }
 

@@ -27,7 +27,7 @@ pub struct Progress {
     #[serde(skip)]
     is_sending: bool,
     /// The servers, from 1, whose receipts have come.
-    receipts: Vec<usize>,
+    receipts: Vec<u8>,
     outcome: Option<Outcome>,
 }
 
@@ -69,7 +69,7 @@ async fn send(app: &App, items: Vec<Item>, order: Order) -> Result<RunId> {
     app.desk.list(items, order.booked_through, Earlier::Withdraw)?;
     let show = |receipt: &Receipt| {
         app.progress.send_modify(|progress| {
-            let server = receipt.server.index() + 1;
+            let server = receipt.server.get();
             if !progress.receipts.contains(&server) {
                 progress.receipts.push(server);
             }

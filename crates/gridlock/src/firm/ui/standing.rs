@@ -23,6 +23,7 @@ use crate::firm::records::Format;
 /// The page soon asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// What the page has learnt so far, so that it need not fetch and verify again every few seconds.
 #[derive(Default)]
 pub struct Fetched {
     /// The first unpublished run when the firm was last known to have all its statements.
