@@ -50,7 +50,9 @@ at 400,000 firms in 196 s. It would be slow on a graph with a very long chain: o
 It agreed with OR-Tools to the cent on all 38 economies that we tried, from 4,000 to 400,000 firms
 (`cargo run --release --example optimum`, against `tools/optimum.py`), and a property test looks for an improving
 cycle with Bellman-Ford. Even so, every published share of the optimum comes from OR-Tools. That script also reads the
-CSV and checks the result on its own, so a mistake in our parser cannot hide on both sides.
+CSV and checks the result on its own, so a mistake in our parser cannot hide on both sides. Reading the two side by side
+later found one difference: the script did not count an invoice whose two sides stand in two rows, and called a right result
+wrong. `generate` writes no such rows, so no figure changed.
 
 Those 20 s on one core are also the honest yardstick for the price of privacy.
 

@@ -36,6 +36,8 @@ no fault in the system. Only Chromium has been tried. Looking at the screenshots
 - The column dialog cut off its fifth column, and kept its error after the choice was mended.
 - "What remains is carried forward" read as reassurance, where it is a duty: send again when an invoice is paid.
 - A first `send`, with every contact unknown, advised emptying the book instead of naming the errors.
+- The line that `firm init` prints was refused in a list with a column for quotas, which is just where the guide put it.
+- A firm that recovered from its key lost its padding without a word. It still does lose it, but is told.
 
 A statement is dated by the day it was received. The servers certify a run's number and no time, since they have no agreed
 clock. A recovered statement therefore bears the day of recovery.
