@@ -1,8 +1,8 @@
 //! A server that lies, for tests. The operators' binary is built without this module.
 //!
-//! It is the real server with five of its edges wrapped: the [`host`] through which its runner votes,
-//! the [`transport`] to its peers, the [`peer_port`] on which they reach it, the [`api`] for firms, and
-//! what it does unasked from its [`start`]. Without a [`Plot`], all five leave everything as it is.
+//! It is the real server with five of its edges wrapped: the `host` through which its runner votes,
+//! the `transport` to its peers, the `peer_port` on which they reach it, the `api` for firms, and
+//! what it does unasked from its `start`. Without a [`Plot`], all five leave everything as it is.
 
 mod firms;
 mod peers;
