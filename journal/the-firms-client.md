@@ -70,7 +70,8 @@ books. It keeps its slot, with amount 0, until the firm itself takes it off the 
 
 The annex's length would tell how long names are. It is compressed and then padded to 64 bytes a slot. That is 2.7 times the
 book's own 24, or 1.5 GB a server at 24 million slots, which **simulated firms do not send**. Without compression an invoice
-with a name and two dates needs about 80 bytes.
+with a name and two dates needs about 80 bytes. At first an annex that did not fit was doubled, which
+[let a supplier test guesses](protocol-review.md#around-the-computation). Now the longest names are left out first.
 
 ## Half a million invoices
 

@@ -6,9 +6,8 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditShare, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, PublicKey, Receipt,
-    RunId, ScheduleMode, SecretKey, Signable, Signature, SignedHeader, StatementBundle, Status, VERSION,
-    decode,
+    AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, PublicKey,
+    Receipt, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -188,8 +187,9 @@ pub struct Account {
     pub max_slots: u32,
     /// The sequence number of its newest admitted book, even if that has expired; 0 before the first.
     pub sequence: u64,
-    /// Its newest admitted book, while that is kept.
-    pub book: Option<SignedHeader>,
+    /// Its newest admitted book, while that is kept. Servers may hold different signatures on it, so an account
+    /// has none.
+    pub book: Option<BookHeader>,
     /// The run for which books are being taken.
     pub open_run: RunId,
     /// The latest published run.

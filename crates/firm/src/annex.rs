@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Basis, Error, Listed, SealedBook};
 
 /// An annex is padded to this for each slot, and [`SPARE_BYTES`] more, so that its length tells the
-/// servers nothing beyond the shape. Only names of a hundred letters or so, all different, overflow it.
+/// servers nothing beyond the shape.
 const BYTES_A_SLOT: usize = 64;
 const SPARE_BYTES: usize = 1024;
+/// While the rows do not fit, names longer than each of these in turn are left out.
+const NAME_LIMITS_BYTES: [usize; 4] = [128, 64, 32, 0];
 /// A limit on what an annex may unpack to.
 const MAX_UNPACKED_BYTES: usize = 2 << 30;
 
@@ -25,15 +27,26 @@ pub struct Row {
     pub slot: u32,
 }
 
-/// How long the annex of a book of this shape is, unless its names are very long.
+/// How long the annex of a book of this shape is, unless its numbers and ids are very long.
 pub fn usual_annex_bytes(shape: Shape) -> usize {
     BYTES_A_SLOT * shape.slots() + SPARE_BYTES
 }
 
-/// Packs and pads. If the rows do not fit, the length is doubled until they do.
-pub fn pack(shape: Shape, rows: &[Row]) -> Result<Vec<u8>, Error> {
-    let mut annex = compress_to_vec(&encode(&rows), 4);
-    let usual = usual_annex_bytes(shape);
+/// Packs and pads. Only if the rows do not fit even without names is the length doubled until they do.
+///
+/// Suppliers choose their own names. If one could tip the length over, it could write a guess at the rest
+/// of the book into its name, and a server would see whether that compressed.
+pub fn pack(shape: Shape, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
+    let compress = |rows: &Vec<Row>| compress_to_vec(&encode(rows), 4);
+    let (usual, mut annex) = (usual_annex_bytes(shape), compress(&rows));
+    for limit in NAME_LIMITS_BYTES {
+        if annex.len() <= usual {
+            break;
+        }
+        let names = rows.iter_mut().map(|row| &mut row.listed.invoice.name);
+        names.filter(|name| name.len() > limit).for_each(String::clear);
+        annex = compress(&rows);
+    }
     let padded = usual * annex.len().div_ceil(usual).next_power_of_two();
     if padded as u64 > BookHeader::MAX_ANNEX_BYTES_A_SLOT * shape.slots() as u64 {
         return Err(Error::Annex);

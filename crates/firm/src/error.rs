@@ -48,8 +48,8 @@ pub enum Error {
         /// The last such run.
         run: RunId,
     },
-    /// Names and numbers do not fit in the annex.
-    #[error("the invoices' names and numbers are too long to store: shorten the names")]
+    /// Numbers and ids do not fit in the annex.
+    #[error("the invoices' numbers and ids are too long to store: leave out the longest")]
     Annex,
     /// A file of the firm's cannot be read or written.
     #[error("{}: {problem}", path.display())]

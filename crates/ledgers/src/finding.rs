@@ -67,6 +67,8 @@ pub enum Problem {
     TooLarge(Money),
     #[error("the invoice number \"{0}\" was damaged by a spreadsheet. Export the file again")]
     DamagedNumber(String),
+    #[error("the {0} is too long to be one")]
+    TooLong(&'static str),
     #[error("the file's total is {stated}, but its rows add up to {summed}. Was it cut or edited?")]
     WrongTotal { stated: Money, summed: Money },
     #[error("no firm id is known for \"{0}\". Give its id, or say that it is not a member")]
@@ -132,6 +134,7 @@ impl Problem {
             Self::OpenQuote | Self::WrongWidth { .. } | Self::BadSide(_) => ("bad_row", Error),
             Self::Missing(_) => ("missing_field", Error),
             Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::TooLarge(_) => ("bad_amount", Error),
+            Self::TooLong(_) => ("too_long", Error),
             Self::DamagedNumber(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),
             Self::UnknownContact(_) => ("unknown_contact", Error),

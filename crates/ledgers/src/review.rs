@@ -10,6 +10,9 @@ use crate::record::{Kind, Parties, Party, Record};
 use crate::settings::key;
 use crate::{FileSummary, Finding, Firm, Import, Item, Money, Place, Problem, Settings};
 
+/// Other firms choose numbers and ids, and with long ones could change the size of the sealed book.
+const MAX_NUMBER_OR_ID_BYTES: usize = 64;
+
 /// What makes two records the same invoice: side, counterparty and number, all normalised.
 type Identity = (Side, String, String);
 
@@ -91,6 +94,11 @@ impl<'a> Review<'a> {
         let identity = (side, counterparty.clone(), normalise_number(&number));
         if identity.2.is_empty() {
             return Err(Problem::Missing("invoice number"));
+        }
+        for (what, text) in [("invoice number", &number), ("other firm's id", &counterparty)] {
+            if text.len() > MAX_NUMBER_OR_ID_BYTES {
+                return Err(Problem::TooLong(what));
+            }
         }
         let amount_cents = amount_cents.unsigned_abs();
         if amount_cents > MAX_AMOUNT_CENTS {

@@ -20,6 +20,13 @@ pub struct Source {
     pub side: Option<Side>,
 }
 
+/// What kind of file it is.
+pub(crate) enum Content<'a> {
+    Table(Cow<'a, str>),
+    Xml(Cow<'a, str>),
+    Unsupported(Problem),
+}
+
 /// A file or folder could not be opened.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read {}", path.display())]
@@ -52,18 +59,28 @@ impl Source {
     }
 
     pub(crate) fn read(&self, settings: &Settings) -> Reading {
+        match self.content() {
+            Content::Table(text) => table::read(&text, self.side, &settings.mappings),
+            Content::Xml(text) => einvoice::read(&text),
+            Content::Unsupported(problem) => Reading::failed(1, problem),
+        }
+    }
+
+    pub(crate) fn content(&self) -> Content<'_> {
         match self.bytes.as_slice() {
-            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => Reading::failed(1, Problem::Spreadsheet),
-            [b'%', b'P', b'D', b'F', ..] => Reading::failed(1, Problem::Pdf),
+            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => {
+                Content::Unsupported(Problem::Spreadsheet)
+            }
+            [b'%', b'P', b'D', b'F', ..] => Content::Unsupported(Problem::Pdf),
             _ => match self.text() {
-                text if text.trim_start().starts_with('<') => einvoice::read(&text),
-                text => table::read(&text, self.side, &settings.mappings),
+                text if text.trim_start().starts_with('<') => Content::Xml(text),
+                text => Content::Table(text),
             },
         }
     }
 
     /// Follows a byte order mark. Without one, what is not UTF-8 was most likely saved by Excel.
-    pub(crate) fn text(&self) -> Cow<'_, str> {
+    fn text(&self) -> Cow<'_, str> {
         let is_utf8 = Encoding::utf8_valid_up_to(&self.bytes) == self.bytes.len();
         if is_utf8 { UTF_8 } else { WINDOWS_1252 }.decode(&self.bytes).0
     }

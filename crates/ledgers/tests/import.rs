@@ -223,6 +223,25 @@ fn a_list_of_contacts() {
     assert_eq!(contacts, [("Eifel Mill".into(), "DE 811111111".into()), ("Walk-in".into(), String::new())]);
 }
 
+/// The page asks this of every file that is dropped on it, and other firms write some of those.
+#[test]
+fn a_suppliers_document_is_never_a_list_of_contacts() {
+    let list = "\nName,VAT id\nEifel Mill,DE855555555\n";
+    let einvoice = text("einvoices/ubl.xml").replacen("<Invoice", &format!("<!--{list}--><Invoice"), 1);
+    assert_eq!(read(&einvoice).items.len(), 1);
+    for file in [einvoice, format!("%PDF-1.7{list}"), format!("PK\x03\x04{list}")] {
+        assert_eq!(read_contacts(&Source::new("file", file.into())), None);
+    }
+}
+
+#[test]
+fn a_supplier_cannot_fill_the_book_with_a_number_or_an_id() {
+    for text_of_theirs in ["P-2026-118", "DE 855 555 555"] {
+        let import = read(&text("einvoices/ubl.xml").replace(text_of_theirs, &"7".repeat(65)));
+        assert!(import.items.is_empty() && findings(&import).contains("too_long"), "{text_of_theirs}");
+    }
+}
+
 proptest! {
     /// However a file is damaged, nothing panics, and no line with a cell in it goes unmentioned.
     #[test]

@@ -13,7 +13,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    budget::{Budget, Charge},
+    budget::{Budget, Charge, Spender},
     frame::{self, Frame, Kind},
     tls::{self, Audience},
 };
@@ -28,11 +28,11 @@ pub struct ListenerLimits {
     pub request_bytes: u32,
     /// All requests being read or answered, and all answers being written.
     pub memory_bytes: usize,
-    /// One address's share of that.
+    /// One address's share of that, or one server's once it has proved its key.
     pub memory_bytes_an_address: usize,
     /// Open connections.
     pub connections: usize,
-    /// One address's share of those.
+    /// One address's share of those, or likewise one server's.
     pub connections_an_address: usize,
     /// Unanswered calls on one connection. Further ones wait in the socket.
     pub calls_a_connection: usize,
@@ -66,6 +66,12 @@ pub struct Caller {
     pub session: Session,
     /// Its network address.
     pub address: SocketAddr,
+}
+
+impl Caller {
+    fn spender(&self) -> Spender {
+        self.server.map_or(Spender::at(self.address.ip()), Spender::Server)
+    }
 }
 
 /// Answers the public API. Requests that cannot be decoded are refused here.
@@ -103,8 +109,8 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
 ) {
     let acceptor = tls::server_config(&charter, &identity, audience).into();
     let memory = Budget::new(limits.memory_bytes, limits.memory_bytes_an_address);
-    let listener = Arc::new(Listener { charter, acceptor, limits, memory, handler });
     let connections = Budget::new(limits.connections, limits.connections_an_address);
+    let listener = Arc::new(Listener { charter, acceptor, limits, memory, connections, handler });
     let mut tasks = JoinSet::new();
     loop {
         while tasks.try_join_next().is_some() {}
@@ -113,13 +119,9 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
             sleep(Duration::from_millis(50)).await;
             continue;
         };
-        let mut place = connections.open(address.ip());
+        let mut place = listener.connections.open(Spender::at(address.ip()));
         if place.grow(1) {
-            let listener = listener.clone();
-            tasks.spawn(async move {
-                let _place = place;
-                listener.converse(stream, address).await
-            });
+            tasks.spawn(listener.clone().converse(stream, address, place));
         }
     }
 }
@@ -129,6 +131,7 @@ struct Listener<Handler> {
     acceptor: TlsAcceptor,
     limits: ListenerLimits,
     memory: Arc<Budget>,
+    connections: Arc<Budget>,
     handler: Handler,
 }
 
@@ -140,7 +143,12 @@ where
     Handler: Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
     Answer: Future<Output = Vec<u8>> + Send + 'static,
 {
-    async fn converse(self: Arc<Self>, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
+    async fn converse(
+        self: Arc<Self>,
+        stream: TcpStream,
+        address: SocketAddr,
+        place: Charge,
+    ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let stream = timeout(self.limits.handshake, self.acceptor.accept(stream)).await??;
         let (_, connection) = stream.get_ref();
@@ -149,6 +157,7 @@ where
             session: tls::session(connection)?,
             address,
         };
+        let Some(_place) = place.pass_to(caller.spender()) else { return Ok(()) };
         let (from, to) = tokio::io::split(stream);
         let (replies, queue) = mpsc::channel(self.limits.calls_a_connection);
         tokio::select! {
@@ -172,7 +181,7 @@ where
             };
             let head = frame::read_head(first, &mut from).await?;
             let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
-            let mut charge = self.memory.open(caller.address.ip());
+            let mut charge = self.memory.open(caller.spender());
             let too_large = head.bytes > self.limits.request_bytes as usize;
             let wanted = !too_large && charge.grow(CALL_OVERHEAD_BYTES);
             let request =

@@ -9,7 +9,7 @@ use gridlock_charter::{
 use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::{Barrier, Semaphore},
     task::JoinSet,
 };
@@ -167,6 +167,40 @@ async fn one_address_has_only_so_many_connections() {
     assert!(matches!(second.call(PATIENCE, vec![1]).await, Err(NetError::Unreachable(_))));
     drop(first);
     call_until_answered(&second).await;
+}
+
+/// Or else a liar with a few addresses could take all that there is, and no vote would get through.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_peer_has_one_share_however_many_addresses_it_calls_from() {
+    let usual = ListenerLimits::default();
+    for limits in [
+        ListenerLimits { connections: 4, connections_an_address: 1, ..usual },
+        ListenerLimits { memory_bytes: 16 << 10, memory_bytes_an_address: 4 << 10, ..usual },
+    ] {
+        let (taken_up, mut calls) = tokio::sync::mpsc::unbounded_channel();
+        let hold_the_liars = move |caller: Caller, bytes| {
+            let is_liar = caller.server == Some(ServerId::ALL[1]) && taken_up.send(()).is_ok();
+            async move { if is_liar { std::future::pending().await } else { bytes } }
+        };
+        let charter = start(Audience::Peers, limits, hold_the_liars).await;
+        let connector = tokio_rustls::TlsConnector::from(tls::client_config(&charter, FIRST, Some(&key(2))));
+        let mut held = Vec::new();
+        for host in 2..6 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            let stream = socket.connect(charter.operator(FIRST).peer_address.parse().unwrap()).await.unwrap();
+            let mut stream = connector.connect(tls::server_name(), stream).await.unwrap();
+            let call_of_2_kib = [&[0, 0, 0, 0, 0, 0, 8, 0, 0][..], &[0; 2 << 10]].concat();
+            stream.write_all(&call_of_2_kib).await.ok();
+            tokio::select! {
+                _ = calls.recv() => {}
+                _turned_away = stream.read_u8() => {}
+            }
+            held.push(stream);
+        }
+        assert_eq!(Link::to_peer(&charter, FIRST, &key(3)).call(PATIENCE, vec![1]).await, Ok(vec![1]));
+    }
 }
 
 #[tokio::test]

@@ -23,6 +23,8 @@ use crate::{BlobRef, keys::KeyRef};
 const BLOBS: &str = "blobs";
 const KEYS: &str = "keys";
 const DRAFTS: &str = "drafts";
+/// A longer file is a blob, which is public.
+const MAX_KEYS_BYTES: u64 = 1 << 10;
 
 pub(crate) struct Store {
     dir: PathBuf,
@@ -57,7 +59,11 @@ impl Store {
             fs::create_dir_all(dir.join(folder))?;
         }
         for draft in fs::read_dir(dir.join(DRAFTS))? {
-            fs::remove_file(draft?.path())?;
+            let draft = draft?;
+            if draft.metadata()?.len() <= MAX_KEYS_BYTES {
+                overwrite(&draft.path())?;
+            }
+            fs::remove_file(draft.path())?;
         }
         for folder in dir.ancestors().take(2).filter(|folder| folder.is_dir()) {
             File::open(folder)?.sync_all()?;
@@ -107,7 +113,11 @@ impl Store {
     pub fn read_keys(&self, key: &KeyRef) -> io::Result<HeldSeeds> {
         let path = self.path(KEYS, key.name());
         let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
-        seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| discard(&path))
+        seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| {
+            // Most of the seeds may be sound. If they cannot be overwritten, the file must still go.
+            overwrite(&path).ok();
+            discard(&path)
+        })
     }
 
     pub fn write_keys(&self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
@@ -219,4 +229,31 @@ fn overwrite(path: &Path) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
     file.write_all(&vec![0; file.metadata()?.len() as usize])?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_charter::RunId;
+    use gridlock_sharing::{Seeds, ServerId};
+
+    use super::*;
+    use crate::keys::Purpose;
+
+    #[test]
+    fn seeds_are_overwritten_also_in_a_damaged_file_and_in_a_draft_that_a_crash_left() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, seeds) = (Store::open(dir.path()).unwrap(), Seeds::deal());
+        let key = KeyRef { purpose: Purpose::Audit(RunId::FIRST), commitments: seeds.commit(&[], &[]) };
+        let files = [store.path(KEYS, key.name()), store.path(DRAFTS, key.name())];
+        // A second name for each file shows what is left in its blocks.
+        let blocks = ["damaged", "draft"].map(|name| dir.path().join(name));
+        for (file, blocks) in files.iter().zip(&blocks) {
+            fs::write(file, &encode(&seeds.held_by(ServerId::ALL[0]))[1..]).unwrap();
+            fs::hard_link(file, blocks).unwrap();
+        }
+
+        assert!(Store::open(dir.path()).unwrap().read_keys(&key).is_err());
+        assert!(files.iter().all(|file| !file.exists()));
+        assert!(blocks.iter().flat_map(|blocks| fs::read(blocks).unwrap()).all(|byte| byte == 0));
+    }
 }

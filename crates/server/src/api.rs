@@ -118,7 +118,7 @@ impl Api {
             (account, firm.books.last().map(|book| book.summary.key()))
         };
         if let Some(key) = newest {
-            account.book = Some(self.node.books.get(key).ok_or(Refusal::NotYet)?.signed);
+            account.book = Some(self.node.books.get(key).ok_or(Refusal::NotYet)?.signed.header);
         }
         Ok(account)
     }

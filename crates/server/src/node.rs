@@ -153,7 +153,7 @@ impl Node {
     pub fn answer(&self, from: ServerId, query: &[u8]) -> Vec<u8> {
         match decode(query) {
             Ok(Query::Log(query)) => self.core.log.answer(from, query),
-            Ok(Query::Books { keys, contents }) => encode(&self.books.copies_for(from, &keys, contents)),
+            Ok(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
             Err(_) => Vec::new(),
         }
     }

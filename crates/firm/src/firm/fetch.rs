@@ -42,7 +42,7 @@ impl Firm {
         let account = self.account().await?;
         self.catch_up(&account).await?;
         if let Some(newest) = &account.book {
-            let rows = OpenBook::of(&self.directory.book(newest.header.id())?)?.rows;
+            let rows = OpenBook::of(&self.directory.book(newest.id())?)?.rows;
             self.directory.write_invoices(&rows.into_iter().map(|row| row.listed).collect::<Vec<_>>())?;
         }
         Ok(())
@@ -50,7 +50,7 @@ impl Firm {
 
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
-        let newest = account.book.as_ref().map(|newest| &newest.header);
+        let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.runs()?);
         for &run in account.statements.iter().filter(|run| !here.contains(run)) {

@@ -54,7 +54,7 @@ impl Firm {
             slot,
         };
         let rows: Vec<Row> = list.into_iter().zip(&entries).zip(slot_of).map(row).collect();
-        let annex = annex::pack(shape, &rows)?;
+        let annex = annex::pack(shape, rows)?;
 
         // Books whose fate is unknown count too, so that none of them can overtake this one.
         let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);

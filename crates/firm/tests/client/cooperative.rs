@@ -263,7 +263,7 @@ impl Cooperative {
                     generation: 0,
                     max_slots: u32::MAX,
                     sequence: newest.map_or(0, |book| book.header().sequence),
-                    book: newest.filter(is_kept).map(|book| book.deposit.signed.clone()),
+                    book: newest.filter(is_kept).map(|book| book.header().clone()),
                     open_run: RunId(model.closed + 1),
                     published: (published > 0).then_some(RunId(published)),
                     statements: (oldest_kept..=published)

@@ -1,8 +1,8 @@
 //! Night after night: no cent is set off twice, and a key is enough to get everything back.
 
 use gridlock_book::{Book, Side};
-use gridlock_charter::{Limits, Refusal, RunId, SecretKey};
-use gridlock_firm::{Basis, Draft, Error, Firm, Owner, SealedBook};
+use gridlock_charter::{Digest, Limits, Refusal, RunId, SecretKey};
+use gridlock_firm::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_annex_bytes};
 
 use crate::{cooperative::Cooperative, figures, invoice, mutual, send, two_firms};
 
@@ -189,7 +189,7 @@ async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([a, b], _) = two_firms(&cooperative).await;
     let sizes = async |firm: &Firm| {
-        let header = firm.account().await.unwrap().book.unwrap().header;
+        let header = firm.account().await.unwrap().book.unwrap();
         (header.shape, header.annex_bytes)
     };
     let before = sizes(&a).await;
@@ -199,6 +199,25 @@ async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
     renamed[0].name = "Gesellschaft für außergewöhnlich lange Firmennamen mbH & Co. KG".into();
     send(&a, renamed, Basis::AsIssued).await;
     assert_eq!(sizes(&a).await, before);
+}
+
+/// A supplier writes the name on its own e-invoice. If that could tip the annex over to another length, it
+/// could pad a guess at the rest of the book to the brink, and a server would see whether it compressed.
+#[tokio::test]
+async fn a_suppliers_name_does_not_change_the_length_of_the_annex() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let key = SecretKey::generate();
+    let firm = cooperative.enrol("A", &key);
+    let mut invoices = mutual(&firm, 100, 150);
+    invoices[0].name = (0..60).map(|i| Digest::of("noise", &i).to_string()).collect();
+    let book = send(&firm, invoices, Basis::AsIssued).await.admission.book;
+    let book = firm.client().book(&Owner { tag: firm.id().tag(), key: key.clone() }, book).await.unwrap();
+    assert_eq!(book.header().annex_bytes, usual_annex_bytes(book.header().shape) as u64);
+
+    let heir = cooperative.enrol("A", &key);
+    heir.recover().await.unwrap();
+    let names: Vec<_> = heir.invoices().unwrap().into_iter().map(|listed| listed.invoice.name).collect();
+    assert_eq!((names, open_amounts(&heir)), (vec![String::new(), "B Ltd".into()], vec![100, 150]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

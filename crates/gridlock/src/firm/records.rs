@@ -1,11 +1,13 @@
 //! What the firm holds: statements and receipts.
 
+use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use gridlock_book::Side;
+use gridlock_book::{Side, normalise_firm_id};
 use gridlock_charter::{RunId, Saved};
+use gridlock_firm::Listed;
 use gridlock_ledgers::{Heading, Money, Statement, Sums};
 use serde_json::{Value, json};
 
@@ -167,9 +169,9 @@ pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
     let (invoices, runs) = (desk.firm.invoices()?, desk.firm.runs()?);
     // The book knows the id that went with each name, so that need not be asked again.
     desk.change_settings(|settings| {
-        for listed in invoices.iter().filter(|listed| !listed.invoice.name.is_empty()) {
-            let id = Some(listed.invoice.counterparty.clone());
-            settings.contacts.entry(listed.invoice.name.clone()).or_insert(id);
+        let named = invoices.iter().map(|Listed { invoice, .. }| (&*invoice.name, &*invoice.counterparty));
+        for (name, id) in plain_contacts(desk.firm.id().as_str(), named.collect()) {
+            settings.contacts.entry(name.to_owned()).or_insert(Some(id.to_owned()));
         }
         Ok(())
     })?;
@@ -179,4 +181,28 @@ pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
         count(runs.len(), "statement")
     );
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
+}
+
+/// The names, each with its id, that can mean only one firm. A supplier writes its own name on an
+/// e-invoice, and may have taken another firm's name or id.
+fn plain_contacts<'a>(own_id: &'a str, mut named: Vec<(&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
+    let ids = named.iter().map(|&(_, id)| (id, id)).chain([(own_id, own_id)]);
+    let mut meanings = HashMap::<String, HashSet<String>>::new();
+    for (text, id) in named.iter().copied().chain(ids) {
+        meanings.entry(normalise_firm_id(text)).or_default().insert(normalise_firm_id(id));
+    }
+    named.retain(|(name, _)| !name.is_empty() && meanings[&normalise_firm_id(name)].len() == 1);
+    named
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_does_not_give_a_supplier_the_name_or_id_of_another() {
+        let honest = [("Eifel Mill", "DE1"), ("Hotel", "DE2"), ("", "DE3")];
+        let impostor = [("EIFEL MILL.", "DE6"), ("de 2", "DE6"), ("DE8", "DE6")];
+        assert_eq!(plain_contacts("DE8", [impostor, honest].concat()), [("Hotel", "DE2")]);
+    }
 }

@@ -4,6 +4,7 @@ use super::TOP_ROWS;
 use super::rows::{DELIMITERS, Row, rows};
 use crate::Source;
 use crate::settings::key;
+use crate::source::Content;
 
 /// Possible headers, best first.
 const NAMES: [&str; 6] = ["CONTACTNAME", "NAME", "VENDOR", "SUPPLIER", "CUSTOMER", "COMPANYNAME"];
@@ -16,7 +17,8 @@ const LEDGER_HEADERS: [&str; 8] =
 /// The names and tax ids in an accounting package's list of contacts, or `None` if it is not one.
 /// A contact without an id comes with an empty one.
 pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
-    let text = source.text();
+    // Other firms write e-invoices and PDFs, and could hide a list in one.
+    let Content::Table(text) = source.content() else { return None };
     DELIMITERS.into_iter().find_map(|delimiter| {
         let mut rows = rows(&text, delimiter);
         let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(|row| columns_of(&row))?;

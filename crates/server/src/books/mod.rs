@@ -17,7 +17,7 @@ use std::time::SystemTime;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Deposit, Receipt, Refusal, decode, encode};
+use gridlock_charter::{BookId, Deposit, Receipt, Refusal, SERVERS, decode, encode};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::oneshot;
@@ -42,6 +42,8 @@ pub struct Books {
     /// Whether every book admitted before this server started is on its disk.
     is_complete: AtomicBool,
     rations: Mutex<ration::Rations>,
+    /// Held while large books are read for a peer, since the largest takes a gigabyte until it is encoded.
+    copying_for: [Mutex<()>; SERVERS],
 }
 
 /// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
@@ -77,8 +79,8 @@ impl Books {
     /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let keys = store.keys(KEY_PREFIX)?;
-        let (shelf, unlogged, is_complete, rations) = Default::default();
-        let books = Self { core, store, shelf, unlogged, is_complete, rations };
+        let (shelf, unlogged, is_complete, rations, copying_for) = Default::default();
+        let books = Self { core, store, shelf, unlogged, is_complete, rations, copying_for };
         let check = |stored_under: &Vec<u8>| Ok(books.load(stored_under)?.map(|(key, _)| key));
         let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
         let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::{BookBody, Deposit, PublicKey, ServerId, SignedHeader};
+use gridlock_charter::{BookBody, Deposit, PublicKey, ServerId, SignedHeader, encode};
 use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ const BOOKS_A_BATCH: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
 /// An answer stops growing at this many bytes of slots and annexes.
 const ANSWER_BYTES: usize = 32 << 20;
+/// With the longest annex, that is 9 MB.
+const SLOTS_OF_A_SMALL_BOOK: usize = 1 << 14;
 /// A peer gets this long, and as long again for every [`BATCH_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -45,15 +47,12 @@ struct Pieces {
 }
 
 impl Books {
-    /// Answers [`Query::Books`], in the order asked. The answer may stop early.
-    pub fn copies_for(
-        &self,
-        asker: ServerId,
-        keys: &[BookKey],
-        with_contents: bool,
-    ) -> Vec<Option<BookCopy>> {
+    /// Answers [`Query::Books`], with an encoded list in the order asked. It may stop early.
+    pub fn copies_for(&self, asker: ServerId, keys: &[BookKey], with_contents: bool) -> Vec<u8> {
+        let keys = &keys[..keys.len().min(BOOKS_A_BATCH)];
+        let _one_at_a_time = self.may_be_large(keys).then(|| self.copying_for[asker.index()].lock());
         let (mut copies, mut bytes) = (Vec::new(), 0);
-        for &key in keys.iter().take(BOOKS_A_BATCH) {
+        for &key in keys {
             copies.push(self.get(key).map(|Deposit { signed, body, seeds }| {
                 bytes += body.blob.len() + body.annex.len();
                 let shared = seeds.iter().filter(|(pair, _)| !pair.contains(asker));
@@ -64,7 +63,14 @@ impl Books {
                 break;
             }
         }
-        copies
+        encode(&copies)
+    }
+
+    /// The ledger tells the size of admitted books only.
+    fn may_be_large(&self, keys: &[BookKey]) -> bool {
+        let ledger = self.core.replica.ledger.read();
+        let slots = |&(firm, id): &BookKey| Some(ledger.firm(firm).ok()?.book(id)?.summary.shape.slots());
+        keys.iter().any(|key| slots(key).is_none_or(|slots| slots > SLOTS_OF_A_SMALL_BOOK))
     }
 
     pub(super) async fn repair(self: Arc<Self>) {

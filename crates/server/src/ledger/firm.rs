@@ -201,8 +201,8 @@ impl Firm {
             last_run: RunId(open.0 + u64::from(expiry_runs) - 1),
         });
         self.sequence = summary.sequence;
-        self.pending.retain(|(pending, _)| pending.sequence > summary.sequence);
-        self.pending.shrink_to_fit();
+        // Even those with higher numbers, which the firm may have forgotten and liars could yet complete.
+        self.pending = Vec::new();
     }
 
     /// Takes a new key or quota. What the old key still had under way is void, and a thief who used up

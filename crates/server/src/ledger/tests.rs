@@ -123,6 +123,16 @@ fn a_restarted_servers_word_no_longer_counts() {
     assert_eq!(desk.store(&ALL[5..6], book), Ok(Some(1)));
 }
 
+/// The firm's sendings failed, and it then lost its computer or restored a backup, and so their numbers.
+#[test]
+fn liars_cannot_complete_an_old_book_to_displace_a_saved_one() {
+    let mut desk = Desk::new();
+    let forgotten = desk.book(0, 2, 0);
+    assert_eq!(desk.store(&ALL[..3], forgotten), Ok(None));
+    assert_eq!(desk.save(0, 1, 0), Ok(Some(1)));
+    assert_eq!(desk.store(&ALL[5..], forgotten), Ok(None));
+}
+
 #[test]
 fn books_that_never_reach_five_do_not_pile_up_or_displace_other_servers_word() {
     let mut desk = Desk::new();

@@ -5,13 +5,18 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use gridlock_charter::{
-    Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
+    Deposit, Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
+    decode, encode,
 };
 
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
 use super::{ROLLBACKS, clients, settle, simulate, storm, storms, until, within_limit};
+use crate::books::Books;
+use crate::store::{Batch, Store, StoreError};
 use crate::{fixtures, log};
 
 /// The seeds whose storms fail.
@@ -324,6 +329,83 @@ fn bad_requests_are_refused_and_change_nothing() {
             assert_eq!(refusal, expected);
         }
         assert!(before == (ledger(), world.disks(me)[1].lock().records.clone()));
+    });
+}
+
+/// Servers can hold different signatures on one book: a thief of the key can make many, and once the key is
+/// replaced a liar can slip any into a repair. The firm does nothing until five accounts are alike.
+#[test]
+fn accounts_are_alike_whatever_signature_a_server_holds() {
+    simulate(14, 0, async |world| {
+        let ([one, other, ..], owner) = (ServerId::ALL, fixtures::firm(1, 0).1);
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        world.dice.pause(2_000..2_100).await;
+        for stored in world.disks(other)[1].lock().records.values_mut() {
+            let mut deposit: Deposit = decode(stored).unwrap();
+            deposit.signed.signature.0[0] ^= 1;
+            *stored = encode(&deposit).into();
+        }
+        let account = async |server| {
+            let (charter, question) = (world.charter.id(), Question::Account(owner.tag));
+            let asked = SignedQuestion::new(charter, server, Session([0; 32]), question, &owner.key);
+            match world.call(server, Request::Ask(asked)).await {
+                Some(Response::Account(account)) => account.book.unwrap(),
+                answer => panic!("{answer:?}"),
+            }
+        };
+        assert_eq!(account(one).await, account(other).await);
+    });
+}
+
+/// A store that notes how many reads overlap.
+struct Crowded {
+    store: Arc<Mounted>,
+    readers: AtomicU64,
+    most_readers: AtomicU64,
+}
+
+impl Store for Crowded {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.most_readers.fetch_max(self.readers.fetch_add(1, Ordering::SeqCst) + 1, Ordering::SeqCst);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        self.readers.fetch_sub(1, Ordering::SeqCst);
+        self.store.get(key)
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        self.store.keys(prefix)
+    }
+
+    fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
+        self.store.write(batch)
+    }
+
+    fn failure(&self) -> BoxFuture<'static, StoreError> {
+        self.store.failure()
+    }
+}
+
+/// Reading and encoding the largest book takes a gigabyte, and a liar's friend can save one.
+#[test]
+fn a_peer_has_one_large_book_read_for_it_at_a_time() {
+    simulate(15, 0, async |world| {
+        let ([me, liar, ..], owner) = (ServerId::ALL, fixtures::firm(1, 0).1);
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        // Quotas are tiny here, but a book that is not admitted yet may be of any size.
+        let book = fixtures::book(&world.charter, &owner, 2, None, 4);
+        let key = (owner.tag, book.id());
+        world.call(me, Request::Save(book.deposit(me).into())).await;
+
+        let store = Mounted::new(&world.disks(me)[1], &world.dice.0);
+        let store = Arc::new(Crowded { store, readers: 0.into(), most_readers: 0.into() });
+        let books = Books::open(world.api(me).unwrap().node.core, store.clone()).unwrap();
+        store.most_readers.store(0, Ordering::SeqCst);
+        std::thread::scope(|scope| {
+            (0..12).for_each(|_| _ = scope.spawn(|| books.copies_for(liar, &[key], true)))
+        });
+        assert_eq!(store.most_readers.load(Ordering::SeqCst), 1);
     });
 }
 
