@@ -62,6 +62,17 @@ impl Rows {
         self.column
     }
 
+    /// A new table, with a row for each list of `N` words in this one. Words count from the table's start.
+    pub fn extract<const N: usize>(&self, rows: impl Iterator<Item = [usize; N]> + Clone + Sync) -> Self {
+        let words = N * rows.clone().count();
+        let mut column = Column::zeros(self.column.planes(), 64 * words);
+        column.words_mut().par_chunks_mut(words.max(1)).enumerate().for_each(|(plane, to)| {
+            let (from, (to, _)) = (self.column.plane(plane), to.as_chunks_mut());
+            rows.clone().enumerate().for_each(|(i, row)| to[i] = row.map(|word| from[word]));
+        });
+        Self { column, row_words: N }
+    }
+
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
         let piece =

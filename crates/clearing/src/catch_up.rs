@@ -6,57 +6,79 @@
 //! A batch's records are the new books of all its firms that missed a first run, then of all that
 //! missed a second, and so on, and then the old books in the same order.
 
+use gridlock_book::AMOUNT_BITS;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
-use crate::books::{Place, Reader, places};
+use crate::books::{NAME_BITS, Names, Place};
 use crate::layout::Layout;
 use crate::meeting::{Records, Twins};
 use crate::sizes::Sizes;
 use crate::{Job, Participant};
 
 /// One batch.
-pub struct CatchUp {
+pub struct CatchUp<'a> {
+    job: &'a Job,
     /// For each firm of the job, the runs that it catches up on in this batch.
     turns: Vec<usize>,
-    /// Each book of the records.
-    books: Vec<Place>,
+    /// The firm and the turn of each new book of the records, and so of each old one.
+    pairs: Vec<(usize, usize)>,
     layout: Layout,
 }
 
-impl CatchUp {
-    pub fn new(job: &Job, sizes: Sizes, batch: usize, lanes: usize) -> Self {
+impl<'a> CatchUp<'a> {
+    pub fn new(job: &'a Job, sizes: Sizes, batch: usize, lanes: usize) -> Self {
         let mut turns = vec![0; job.firms.len()];
         batches(job, sizes)[batch].iter().for_each(|&firm| turns[firm] = job.firms[firm].missed().len());
-        let behind: Vec<Vec<Place>> =
-            places(job).zip(&turns).filter(|(_, turns)| **turns > 0).map(|(places, _)| places).collect();
-        let mut books = Vec::new();
-        for is_old in [false, true] {
-            for turn in 1..=turns.iter().copied().max().unwrap_or(0) {
-                let firms = behind.iter().filter(|places| turn < places.len());
-                books.extend(firms.map(|places| places[if is_old { turn } else { 0 }]));
-            }
+        let mut pairs = Vec::new();
+        for turn in 0..turns.iter().copied().max().unwrap_or(0) {
+            pairs.extend((0..turns.len()).filter(|&firm| turn < turns[firm]).map(|firm| (firm, turn)));
         }
-        let layout = Layout::new(books.iter().map(|place| place.shape).collect(), lanes);
-        Self { turns, books, layout }
+        let new = pairs.iter().map(|&(firm, _)| job.firms[firm].shape);
+        let old = pairs.iter().map(|&(firm, turn)| job.firms[firm].missed()[turn]);
+        let layout = Layout::new(new.chain(old).collect(), lanes);
+        Self { job, turns, pairs, layout }
     }
 
     pub fn span(&self) -> &Span {
         self.layout.slots.inner()
     }
 
-    /// One side of a new book and the same side of an old one are a group.
-    pub fn records(&self, input: &Rows) -> Records {
-        let (reader, sides) = (Reader::new(input, &self.layout, self.books.clone()), &self.layout.slots);
-        let (names, groups) = (reader.names(), sides.outer().len() / 2);
+    /// Its old books, among the places of each firm's books.
+    pub fn old_books(&self, places: &[Vec<Place>]) -> Vec<Place> {
+        self.pairs.iter().map(|&(firm, turn)| places[firm][1 + turn]).collect()
+    }
+
+    /// One side of a new book and the same side of an old one are a group. `present` has the names in
+    /// every firm's present book, and `missed` the names and setoffs of this batch's old books.
+    pub fn records(&self, present: &Rows, missed: &Rows) -> Records {
+        let [new, old] =
+            [false, true].map(|is_old| self.layout.select(|book, _, _| (book >= self.pairs.len()) == is_old));
+        let rows = self.present_rows();
+        let present = present.pick(new.chosen(), NAME_BITS, |slot| rows[slot] as usize);
+        let missed = missed.pick(old.chosen(), NAME_BITS + AMOUNT_BITS, |slot| slot);
+        let both =
+            present.iter().zip(&missed).map(|(present, missed)| present.expand(&new) ^ missed.expand(&old));
+        let names = Names::new(&self.layout, both.collect());
+
+        let (sides, groups) = (&self.layout.slots, 2 * self.pairs.len());
         let group =
             sides.spread(&Int::public(sides.outer(), 0..=groups as i128 - 1, |side| (side % groups) as i64));
         Records {
             group: group.bits().to_vec(),
             key: [&names.reference[..], &names.counterparty, &names.spoiler, group.bits()].concat(),
-            party: Bits::marking(&self.layout.select(|book, _, _| book >= self.books.len() / 2)),
+            party: Bits::marking(&old),
             terms: Vec::new(),
-            payload: reader.setoff().bits().to_vec(),
+            payload: missed[NAME_BITS..].iter().map(|setoff| setoff.expand(&old)).collect(),
         }
+    }
+
+    /// For each slot of its new books, the place among the slots of all present books.
+    fn present_rows(&self) -> Vec<u32> {
+        let mut starts = vec![0];
+        for firm in &self.job.firms {
+            starts.push(starts[starts.len() - 1] + firm.shape.slots() as u32);
+        }
+        self.pairs.iter().flat_map(|&(firm, _)| starts[firm]..starts[firm + 1]).collect()
     }
 
     /// Takes the setoffs that were found from the open amounts. None goes below zero.

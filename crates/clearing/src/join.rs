@@ -3,14 +3,20 @@
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 
+use crate::Job;
 use crate::books::Names;
 use crate::layout::{Layout, Sides};
 use crate::meeting::Records;
 
 /// One record for each slot. A payable and a receivable are twins if they name the same debtor,
 /// creditor, reference and amount. The receivable tells the payable its `account`.
-pub fn records(layout: &Layout, names: Names, open: &Int, account: &Int) -> Records {
-    let Names { owner, is_receivable, counterparty, reference, spoiler, .. } = names;
+pub fn records(job: &Job, layout: &Layout, names: Names, open: &Int, account: &Int) -> Records {
+    let Names { counterparty, reference, spoiler, .. } = names;
+    // The owner and the side come from the servers, not the firm.
+    let tags =
+        Int::public(layout.slots.outer(), 0..=u64::MAX.into(), |side| job.firms[side / 2].tag.0 as i64);
+    let owner = layout.slots.spread(&tags).bits().to_vec();
+    let is_receivable = Bits::marking(&layout.on_side[Receivable]);
     let firm = |if_receivable: &[Bits], if_payable: &[Bits]| -> Vec<Bits> {
         if_receivable.iter().zip(if_payable).map(|(yes, no)| is_receivable.choose(yes, no)).collect()
     };

@@ -94,21 +94,21 @@ impl Meeting {
         (f64::from(self.sort.level) / f64::from(self.records.ilog2() + 8)).min(1.0)
     }
 
-    /// One level of the sort. After the last, it returns the twins in the records' own order.
-    pub fn advance(
-        &mut self,
-        machine: &mut Machine,
-        vault: &mut Vault,
-        sizes: Sizes,
-        span: &Span,
-    ) -> Result<Option<Twins>, Abort> {
+    pub fn is_sorted(&self) -> bool {
+        self.sort.sorted().is_some()
+    }
+
+    /// One level of the sort.
+    pub fn advance(&mut self, machine: &mut Machine, vault: &Vault, sizes: Sizes) -> Result<(), Abort> {
+        self.sort.advance(machine, sizes, &vault.rows(TABLE), self.group_bits..self.group_bits + SORT_BITS)
+    }
+
+    /// The twins in the records' own order, once the table [is sorted](Self::is_sorted).
+    pub fn conclude(self, machine: &mut Machine, vault: &mut Vault, span: &Span) -> Result<Twins, Abort> {
         // A row is its group, party, key, check, payload and position.
         let party = self.group_bits;
         let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
-        let Some(order) = self.sort.sorted() else {
-            self.sort.advance(machine, sizes, &vault.rows(TABLE), party..party + SORT_BITS)?;
-            return Ok(None);
-        };
+        let order = self.sort.sorted().expect("the sort has ended");
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
         let [this, next] = neighbours(machine.lanes(), &vault.rows(TABLE), width, order);
         vault.remove(TABLE);
@@ -122,7 +122,7 @@ impl Meeting {
         answer.push(first_twin ^ second_twin);
 
         let mut payload = machine.scatter(&answer, &position, span)?;
-        Ok(Some(Twins { found: payload.remove(self.payload_bits), payload }))
+        Ok(Twins { found: payload.remove(self.payload_bits), payload })
     }
 }
 

@@ -97,6 +97,13 @@ impl Vault {
         rows.clone()
     }
 
+    /// [`Vault::rows`] for the last time.
+    pub fn take_rows(&mut self, name: &str) -> Rc<Rows> {
+        let rows = self.rows(name);
+        self.remove(name);
+        rows
+    }
+
     pub fn remove(&mut self, name: &str) {
         self.parts.remove(name);
     }

@@ -127,3 +127,18 @@ fn nor_when_the_settlement_has_much_to_do() {
         schedule.tides = vec![Tide { weight: 8, first_labels: 4, rounds: 8 }; 4];
     });
 }
+
+/// Sealing a part takes three times its size, and the input of such a night is larger than all else.
+#[test]
+fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
+    let (job, input) = night();
+    let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
+    run.step(&mut clear).unwrap();
+    let bytes: Vec<usize> = run.parts().iter().map(|id| run.part(id).len() / 8).collect();
+    assert!(bytes.iter().all(|&part| part <= input.len() / 3), "{bytes:?} of {}", input.len());
+    while !matches!(run.stage, Some(Stage::Join(_))) {
+        run.step(&mut clear).unwrap();
+    }
+    let names: Vec<String> = run.parts().into_iter().map(|id| id.name).collect();
+    assert_eq!(names, ["ends of accounts", "open amounts", "shuffled records"]);
+}

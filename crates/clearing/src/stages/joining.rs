@@ -5,13 +5,14 @@ use gridlock_circuit::{Abort, Bits, Int};
 
 use super::{INPUT, Stage, Step};
 use crate::accounts::{self, Grouping};
-use crate::books::Reader;
+use crate::books::{self, NAME_BITS, Names};
 use crate::catch_up::{self, CatchUp};
 use crate::graph::Graph;
 use crate::join;
 use crate::layout::Sides;
 use crate::meeting::Meeting;
 
+const NAMES: &str = "names";
 const OPEN: &str = "open amounts";
 const ENDS_ACCOUNT: &str = "ends of accounts";
 const CONFIRMED: &str = "confirmed";
@@ -23,56 +24,74 @@ const LINKS: &str = "links";
 pub const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
 pub const MATES: &str = "mates";
 
-impl Step<'_, '_> {
+/// The names and setoffs of one batch's old books.
+fn missed(batch: usize) -> String {
+    format!("missed runs of batch {batch}")
+}
+
+impl<'a> Step<'a, '_> {
+    /// Cuts the input into parts that each go as soon as they are used. No checkpoint has to seal it whole.
     pub(super) fn read(&mut self) -> Result<Stage, Abort> {
-        let open = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).open();
-        self.vault.put(self.machine, &[(OPEN, &open)])?;
+        let (input, places) = (self.vault.take_rows(INPUT), books::places(self.job).collect::<Vec<_>>());
+        let present: Vec<_> = places.iter().map(|places| places[0]).collect();
+        self.vault.put(self.machine, &[(OPEN, &books::open(&input, self.layout, &present))])?;
+        self.vault.put_rows(NAMES, books::names(&input, &present));
+        for batch in 0..self.batches() {
+            let old_books = self.batch(batch).old_books(&places);
+            self.vault.put_rows(&missed(batch), books::names_and_setoffs(&input, &old_books));
+        }
         Ok(self.after_batches(0))
     }
 
     pub(super) fn catch_up(&mut self, batch: usize, meeting: Option<Meeting>) -> Result<Stage, Abort> {
-        let catch_up = CatchUp::new(self.job, self.schedule.sizes, batch, self.machine.lanes());
         let Some(mut meeting) = meeting else {
-            let records = catch_up.records(&self.vault.rows(INPUT));
+            let records =
+                self.batch(batch).records(&self.vault.rows(NAMES), &self.vault.take_rows(&missed(batch)));
             return Ok(Stage::CatchUp {
                 batch,
                 meeting: Some(Meeting::convene(self.machine, self.vault, records)?),
             });
         };
-        let Some(twins) = meeting.advance(self.machine, self.vault, self.schedule.sizes, catch_up.span())?
-        else {
+        if !meeting.is_sorted() {
+            meeting.advance(self.machine, self.vault, self.schedule.sizes)?;
             return Ok(Stage::CatchUp { batch, meeting: Some(meeting) });
-        };
+        }
+        let catch_up = self.batch(batch);
+        let twins = meeting.conclude(self.machine, self.vault, catch_up.span())?;
         let open = self.open();
         let open = catch_up.subtract(self.machine, self.layout, &twins, open)?;
         self.vault.put(self.machine, &[(OPEN, &open)])?;
         Ok(self.after_batches(batch + 1))
     }
 
+    fn batches(&self) -> usize {
+        catch_up::batches(self.job, self.schedule.sizes).len()
+    }
+
+    fn batch(&self, batch: usize) -> CatchUp<'a> {
+        CatchUp::new(self.job, self.schedule.sizes, batch, self.machine.lanes())
+    }
+
     fn after_batches(&self, done: usize) -> Stage {
-        if done < catch_up::batches(self.job, self.schedule.sizes).len() {
-            Stage::CatchUp { batch: done, meeting: None }
-        } else {
-            Stage::Convene
-        }
+        if done < self.batches() { Stage::CatchUp { batch: done, meeting: None } } else { Stage::Convene }
     }
 
     pub(super) fn convene(&mut self) -> Result<Stage, Abort> {
-        let names = Reader::current(&self.vault.rows(INPUT), self.layout, self.job).names();
-        self.vault.remove(INPUT);
+        let table = self.vault.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
+        let names = Names::new(self.layout, table);
         let account = accounts::numbers(self.layout, &names.ends_account);
         self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
         self.vault.put(self.machine, &[(ENDS_ACCOUNT, &Int::from(&names.ends_account))])?;
-        let records = join::records(self.layout, names, &self.open(), &account);
+        let records = join::records(self.job, self.layout, names, &self.open(), &account);
         Ok(Stage::Join(Meeting::convene(self.machine, self.vault, records)?))
     }
 
     pub(super) fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        let Some(twins) =
-            meeting.advance(self.machine, self.vault, self.schedule.sizes, self.layout.slots.inner())?
-        else {
+        if !meeting.is_sorted() {
+            meeting.advance(self.machine, self.vault, self.schedule.sizes)?;
             return Ok(Stage::Join(meeting));
-        };
+        }
+        let twins = meeting.conclude(self.machine, self.vault, self.layout.slots.inner())?;
         let account = Int::unsigned(&twins.payload).compress(&self.layout.on_side[Payable]);
         self.vault.put(self.machine, &[(CONFIRMED, &Int::from(&twins.found)), (TWINS_ACCOUNT, &account)])?;
         Ok(Stage::Merge)
