@@ -50,9 +50,14 @@ impl ReferenceTag {
         Self(number << 39 | tag("gridlock v1 reference tag", reference) >> 25)
     }
 
-    /// A tag that sorts after every real one, and that no honest book has on its other side.
-    fn unmatchable(side: Side, serial: usize) -> Self {
+    /// A tag that sorts after every real one, and that no honest book has on its other side. A hostile
+    /// book may, so the slot's amount must be zero.
+    fn padding(side: Side, serial: usize) -> Self {
         Self(1 << 63 | (side as u64) << 62 | serial as u64)
+    }
+
+    fn is_real(self) -> bool {
+        self.0 >> 63 == 0
     }
 }
 
@@ -157,8 +162,8 @@ pub struct Book {
 }
 
 impl Book {
-    /// Sorts and pads the entries. Where several have one side, counterparty and reference, none of
-    /// them can be matched.
+    /// Sorts and pads the entries. Where several have one side, counterparty and reference, each
+    /// becomes a slot of padding, so that nothing is set off against it.
     pub fn lay_out(entries: &[Entry], padding: Padding) -> Result<Self, BookError> {
         if let Some(entry) = entries.iter().position(|entry| entry.amount_cents > MAX_AMOUNT_CENTS) {
             return Err(BookError::AmountTooLarge { entry });
@@ -178,12 +183,12 @@ impl Book {
 
             for &(counterparty, reference, entry) in &sorted {
                 book.slot_of[entry] = (book.bytes.len() / (8 * BOOK_SLOT_WORDS)) as u32;
-                book.push(counterparty, reference, entries[entry].amount_cents);
+                let amount_cents = if reference.is_real() { entries[entry].amount_cents } else { 0 };
+                book.push(counterparty, reference, amount_cents);
             }
             // Padding joins the last account, so that it needs none of its own.
             let last = sorted.last().map_or(FirmTag(0), |last| last.0);
-            (sorted.len()..slots)
-                .for_each(|serial| book.push(last, ReferenceTag::unmatchable(side, serial), 0));
+            (sorted.len()..slots).for_each(|serial| book.push(last, ReferenceTag::padding(side, serial), 0));
         }
         Ok(book)
     }
@@ -201,10 +206,7 @@ fn sorted_side(entries: &[Entry], side: Side) -> Vec<(FirmTag, ReferenceTag, usi
         on_side.map(|(i, entry)| (entry.counterparty, real(entry.reference), i)).collect();
     sorted.sort_unstable();
     let repeats = sorted.chunk_by_mut(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|same| same.len() > 1);
-    repeats
-        .flatten()
-        .enumerate()
-        .for_each(|(serial, repeat)| repeat.1 = ReferenceTag::unmatchable(side, serial));
+    repeats.flatten().enumerate().for_each(|(serial, repeat)| repeat.1 = ReferenceTag::padding(side, serial));
     sorted.sort_unstable();
     sorted
 }

@@ -116,6 +116,22 @@ fn a_book_with_more_partners_than_it_declares_is_ignored_on_that_side() {
     assert_eq!(clear_books(&books, Mode::Fixed), (56, 56));
 }
 
+/// The tags that repeats are given are no secret, and a hostile firm writes its book's bytes itself.
+#[test]
+fn a_counterparty_cannot_confirm_an_invoice_that_is_listed_twice() {
+    let mut entries = agreed(2, &[(1, 0, 500)]);
+    entries[0].extend([entry(Side::Payable, 1, 7, 100); 2]);
+    let mut books = lay_out(&entries);
+    let [payables, receivables] =
+        [(0, Side::Payable), (1, Side::Receivable)].map(|(firm, side)| 24 * books[firm].shape.slots_on(side));
+    let mirrored = books[0].bytes[..payables].to_vec();
+    let start = books[1].bytes.len() - receivables;
+    for (slot, theirs) in books[1].bytes[start..].chunks_mut(24).zip(mirrored.chunks(24)) {
+        slot[8..].copy_from_slice(&theirs[8..]);
+    }
+    assert_eq!(clear_books(&books, Mode::Fixed), (0, 0));
+}
+
 #[test]
 fn an_accounts_setoff_goes_to_its_lowest_references() {
     let books = lay_out(&agreed(2, &[(0, 1, 30), (0, 1, 30), (0, 1, 30), (1, 0, 50)]));

@@ -120,3 +120,22 @@ impl SealedPart {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use gridlock_sharing::{Seeds, ServerId};
+
+    use super::*;
+
+    /// A repeated mask unseals as well as any other, so no run would show it.
+    #[test]
+    fn no_mask_repeats_between_pieces_parts_or_checkpoints() {
+        let (seeds, mut seen) = (Seeds::deal().held_by(ServerId::ALL[0]), HashSet::new());
+        for (name, step, sealing) in [("a", 1, 1), ("b", 1, 1), ("a", 2, 1), ("a", 1, 2)] {
+            let mask = mask(&seeds, &PartId { name: name.into(), step }, sealing, 8 * 2 * PIECE_BYTES);
+            assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
+        }
+    }
+}

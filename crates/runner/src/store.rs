@@ -23,8 +23,9 @@ use crate::{BlobRef, keys::KeyRef};
 const BLOBS: &str = "blobs";
 const KEYS: &str = "keys";
 const DRAFTS: &str = "drafts";
-/// A longer file is a blob, which is public.
-const MAX_KEYS_BYTES: u64 = 1 << 10;
+
+/// A longer file holds no seeds, and is not worth overwriting.
+const MOST_KEY_BYTES: u64 = 4096;
 
 pub(crate) struct Store {
     dir: PathBuf,
@@ -59,11 +60,7 @@ impl Store {
             fs::create_dir_all(dir.join(folder))?;
         }
         for draft in fs::read_dir(dir.join(DRAFTS))? {
-            let draft = draft?;
-            if draft.metadata()?.len() <= MAX_KEYS_BYTES {
-                overwrite(&draft.path())?;
-            }
-            fs::remove_file(draft.path())?;
+            erase(&draft?.path())?;
         }
         for folder in dir.ancestors().take(2).filter(|folder| folder.is_dir()) {
             File::open(folder)?.sync_all()?;
@@ -96,7 +93,7 @@ impl Store {
 
     /// Removes a blob that turned out to be damaged, and returns the error to pass on.
     pub fn discard_blob(&self, blob: BlobRef) -> io::Error {
-        discard(&self.path(BLOBS, blob.digest))
+        discard(&self.path(BLOBS, blob.digest), |path| fs::remove_file(path))
     }
 
     pub fn draft(&self) -> io::Result<Draft> {
@@ -113,11 +110,7 @@ impl Store {
     pub fn read_keys(&self, key: &KeyRef) -> io::Result<HeldSeeds> {
         let path = self.path(KEYS, key.name());
         let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
-        seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| {
-            // Most of the seeds may be sound. If they cannot be overwritten, the file must still go.
-            overwrite(&path).ok();
-            discard(&path)
-        })
+        seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| discard(&path, erase))
     }
 
     pub fn write_keys(&self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
@@ -150,10 +143,7 @@ impl Store {
                 let path = file?.path();
                 let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
                 if name.is_some_and(|name| !needed.contains(&name) && !pinned.contains_key(&name)) {
-                    if folder == KEYS {
-                        overwrite(&path)?;
-                    }
-                    fs::remove_file(path)?;
+                    if folder == KEYS { erase(&path) } else { fs::remove_file(path) }?;
                 }
             }
         }
@@ -214,20 +204,30 @@ impl Write for Draft {
 impl Drop for Draft {
     fn drop(&mut self) {
         // After a rename there is nothing here; after any other failure the next start cleans up.
-        fs::remove_file(&self.path).ok();
+        erase(&self.path).ok();
     }
 }
 
-fn discard(path: &Path) -> io::Error {
+fn discard(path: &Path, remove: fn(&Path) -> io::Result<()>) -> io::Error {
     tracing::warn!(path = %path.display(), "a file of a run is damaged, and will be fetched again");
     let damaged = || io::Error::new(ErrorKind::InvalidData, format!("{} was damaged", path.display()));
-    fs::remove_file(path).err().unwrap_or_else(damaged)
+    remove(path).err().unwrap_or_else(damaged)
+}
+
+/// Removes a file that may hold seeds, even if it cannot be overwritten.
+fn erase(path: &Path) -> io::Result<()> {
+    let overwritten = overwrite(path);
+    fs::remove_file(path).and(overwritten)
 }
 
 /// The best that a program can do. A file system that writes elsewhere keeps the old blocks for a while.
 fn overwrite(path: &Path) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
-    file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+    let bytes = file.metadata()?.len();
+    if bytes > MOST_KEY_BYTES {
+        return Ok(());
+    }
+    file.write_all(&vec![0; bytes as usize])?;
     file.sync_data()
 }
 
@@ -239,21 +239,42 @@ mod tests {
     use super::*;
     use crate::keys::Purpose;
 
-    #[test]
-    fn seeds_are_overwritten_also_in_a_damaged_file_and_in_a_draft_that_a_crash_left() {
-        let dir = tempfile::tempdir().unwrap();
-        let (store, seeds) = (Store::open(dir.path()).unwrap(), Seeds::deal());
-        let key = KeyRef { purpose: Purpose::Audit(RunId::FIRST), commitments: seeds.commit(&[], &[]) };
-        let files = [store.path(KEYS, key.name()), store.path(DRAFTS, key.name())];
-        // A second name for each file shows what is left in its blocks.
-        let blocks = ["damaged", "draft"].map(|name| dir.path().join(name));
-        for (file, blocks) in files.iter().zip(&blocks) {
-            fs::write(file, &encode(&seeds.held_by(ServerId::ALL[0]))[1..]).unwrap();
-            fs::hard_link(file, blocks).unwrap();
-        }
+    /// A second name for a file shows what its blocks hold once the store has let go of it.
+    fn is_erased_by(file: &Path, removal: impl FnOnce()) -> bool {
+        let witness = file.parent().unwrap().with_file_name("witness");
+        fs::hard_link(file, &witness).unwrap();
+        removal();
+        let left = fs::read(&witness).unwrap();
+        fs::remove_file(witness).unwrap();
+        !file.exists() && !left.is_empty() && left.iter().all(|&byte| byte == 0)
+    }
 
-        assert!(Store::open(dir.path()).unwrap().read_keys(&key).is_err());
-        assert!(files.iter().all(|file| !file.exists()));
-        assert!(blocks.iter().flat_map(|blocks| fs::read(blocks).unwrap()).all(|byte| byte == 0));
+    #[test]
+    fn seeds_are_overwritten_however_their_file_ends() {
+        let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let key = KeyRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (Store::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let file = store.path(KEYS, key.name());
+
+        store.write_keys(&key, &held).unwrap();
+        store.allow_sweeps();
+        assert!(is_erased_by(&file, || store.sweep(|| Some(BTreeSet::new())).unwrap()), "swept");
+
+        // One wrong bit leaves 14 seeds as good as ever.
+        let mut damaged = encode(&held);
+        damaged[100] ^= 1;
+        fs::write(&file, damaged).unwrap();
+        assert!(is_erased_by(&file, || assert!(store.read_keys(&key).is_err())), "damaged");
+
+        let draft = || {
+            let mut draft = store.draft().unwrap();
+            draft.write_all(&encode(&held)).unwrap();
+            (draft.path.clone(), draft)
+        };
+        let (file, given_up) = draft();
+        assert!(is_erased_by(&file, || drop(given_up)), "given up");
+        let (file, _cut_short) = draft();
+        assert!(is_erased_by(&file, || drop(Store::open(dir.path()).unwrap())), "left by a crash");
     }
 }

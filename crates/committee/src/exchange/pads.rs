@@ -63,3 +63,34 @@ fn next_seed(prg: &mut Prg) -> Seed {
     prg.fill_bytes(&mut bytes);
     Seed::from_bytes(bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::exchange::hops::Hops;
+    use crate::exchange::path::{Direction, HOPS};
+    use crate::keys::Keys;
+
+    /// No message would show these repeating, since a permutation lies between any two uses.
+    #[test]
+    fn hops_directions_and_routes_have_keystreams_of_their_own() {
+        let ([me, peer, ..], mut seen) = (Seat::ALL, HashSet::new());
+        let mut is_new = |mut prg: Prg| seen.insert(prg.words(2));
+
+        let pads = Pads { pairs: Seat::ALL.map(|_| Some(Seed::random())), trios: Vec::new() };
+        assert!((0..HOPS).all(|hop| is_new(pads.pair(peer, hop, 0))));
+
+        let keys = Keys::from_fn(me, |_, _| Seed::random());
+        for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, 1)) {
+            for hop in (0..HOPS).filter(|&hop| hops.path.trio(hop).contains(me)) {
+                assert!(
+                    [Direction::Forward, Direction::Backward]
+                        .iter()
+                        .all(|&way| is_new(hops.offsets(hop, way, 0)))
+                );
+            }
+        }
+    }
+}

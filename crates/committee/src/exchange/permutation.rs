@@ -320,6 +320,10 @@ mod tests {
         assert!(counts.as_flattened().iter().all(|count| (880..1170).contains(count)), "{counts:?}");
         let rises = destinations.windows(2).filter(|pair| pair[0] < pair[1]).count();
         assert!(rises.abs_diff(2 * BLOCK_ROWS) < 750, "{rises}");
+        // Blocks that drew the same buckets would keep their rows together.
+        let a_block_apart = destinations.iter().zip(&destinations[BLOCK_ROWS..]);
+        let together = a_block_apart.filter(|&(one, other)| one >> 16 == other >> 16).count();
+        assert!(together.abs_diff(3 * BLOCK_ROWS / 4) < 1000, "{together}");
     }
 
     #[test]
