@@ -275,3 +275,45 @@ All on paper, against the code.
 |---|---|
 | `drippers` accepts relief as well as the throughput floor | Weaker alone, but as strict with `drippers_who_never_vouch`, which demands the floor. Load, patience and the limit on strikes are the same. |
 | The quick privacy test goes on to the descent's first window, and resumes at the distribution | Stricter: more steps run on shares. |
+
+# The fourth review
+
+A fourth reader, who wrote none of it, read the computation on shares whole at `c4b40b9`, and then the changes to it up to `cd9077d`: `sharing`, `committee`, `circuit`,
+`clearing`, `book`, `kernels` and the runner. Left unread were their test harnesses, examples and counters of cost, and most of their tests.
+The solver was read for what it opens and for its bounds, and not for how well it clears. Nobody measured timing.
+
+It found no way for two servers to a secret or to a wrong run. It found two faults at the edges, each first shown by a failing test, and a gap in the tests.
+
+**A hostile firm could confirm an invoice that the other side had listed twice.** `Book::lay_out` gave repeats a tag that "no honest book has", and kept their amounts.
+But the tags are predictable, and a hostile firm writes its own bytes. So a debt of 100, listed twice, could be set off for 200. Our client refuses a repeat before it gets there,
+so only other users of the library were exposed. A repeat now has amount zero, like padding. Refusing such tags in the circuit would do as well, but would change the circuit to mend a book.
+
+**Seeds could be left on disk.** Only the keeper's sweep overwrote a file of seeds. A damaged file, in which 14 seeds may be sound, and an unfinished one were merely unlinked.
+
+**The tests could not see a mask that repeats in a long table.** Every test of an exchange's privacy or soundness had a table of one block, 65,536 rows at most, and a pad that repeats
+still gives the right result. The code was right, but we broke it on purpose to see who would notice:
+
+| Planted mistake | What it would do | The older tests that we ran | Now caught by |
+|---|---|---|---|
+| All blocks of rows use one keystream | A member reads the XOR of any two blocks, and errors in them cancel | All passed: the unit tests, `exchange`, `lying_about_exchanges`, `side_by_side`, `verdicts` | All three of `long_tables.rs` |
+| ρ and σ are the same vector | The argument for the tags no longer holds | Passed: the unit tests, `lying_about_exchanges` | A unit test of `pads.rs` |
+| All blocks draw the same buckets | Rows that are a block apart stay together | The same | `buckets_leave_no_trace` |
+
+There are now also tests of the masks of long checkpoints, of the statements' labels, and (ignored) of a lie beyond 2²³ rows, where the tags go in halves as they do in a full-size join.
+
+Two statements were corrected. Copies of seeds in network buffers are not zeroed. And no segment ends while the log is stalled, so the gates' bound is then 2⁻⁵¹.
+
+## Attacks that failed
+
+All on paper, against the code.
+
+| Attack | Why it fails |
+|---|---|
+| Send a public column, such as the positions, through a first hop that is the honest one | Its XOR shares are known, but each that leaves has a pad of two honest members. |
+| A king and one holder of the last hop, who know the pad | The third's part carries the honest trio's summand of the output's mask. |
+| Copy an honest dealer's commitment, to cancel the seed that two liars lack | Every seed has an honest holder in the committee, who works out the commitment from the seed and its pair. |
+| Ask a peer for the release seeds of a result that is not fixed | It gives each caller only those that the caller should hold, so the pair's own seed stays out of reach. |
+| Have a server erase good seeds, by asking for them under another purpose | A file's name hashes purpose and commitments together. |
+| Give a server another server's 15 seeds, which match the commitments | A deposit is checked against the number of the server that takes it. |
+| Garbage past the last row of a reshare, an opening or a pass | A gate's and an opening's spare bits are checked with the rest. A pass clears them. |
+| Fill one connection of a channel while another is awaited | Unread bytes are capped for each peer, and the watchdog ends the wait. |

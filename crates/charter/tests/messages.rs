@@ -270,3 +270,17 @@ proptest! {
         }
     }
 }
+
+/// A standing book's seeds mask a new statement every night, and two under one mask would show their difference.
+#[test]
+fn a_books_seeds_and_the_release_seeds_never_serve_twice_under_one_label() {
+    let (first, second) = ([1; 32], [2; 32]);
+    let labels = [
+        BookHeader::blob_label(),
+        Publication::statement_label(&first),
+        Publication::statement_label(&second),
+        Publication::release_label(&first, FIRM),
+        Publication::release_label(&first, FirmTag(8)),
+    ];
+    assert!((0..labels.len()).all(|i| !labels[..i].contains(&labels[i])));
+}
