@@ -164,6 +164,28 @@ fn outsiders_run_three_layers_ahead_and_no_further() {
     assert_eq!(harness.committee.members().map(sent), [4, 0, 2, 0, 4]);
 }
 
+/// In each lane three trays fill a batch, and the fourth must wait for its check, which never ends.
+#[test]
+fn no_lane_waits_for_the_check_of_another() {
+    let checkers = Arc::new(Mutex::new(HashSet::new()));
+    let sink = checkers.clone();
+    let mut harness = Harness::new(2).tap(move |message| {
+        let is_check = message.tag.step == Step::BatchTranscript;
+        sink.lock().unwrap().extend(is_check.then_some(message.channel));
+        if is_check { Fate::Withhold } else { Fate::Deliver }
+    });
+    harness.tuning.batch_words = 6 * 512;
+    let zero = Column::zeros(PLANES, 1);
+    let pairs = [(&zero, &zero); 4];
+    let _ = harness.run(|_, member| {
+        for lane in member.lanes() {
+            lane.multiply(&[&pairs[..1], &pairs[..2], &pairs[..3], &pairs])?;
+        }
+        member.open(&zero)
+    });
+    assert_eq!(checkers.lock().unwrap().len(), 2);
+}
+
 #[test]
 fn the_committee_can_change_at_every_checkpoint() {
     for len in [77, 5003] {

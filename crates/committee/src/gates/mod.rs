@@ -140,14 +140,14 @@ impl Lane {
         Ok(())
     }
 
-    /// Hands in every gate that is not yet with the checker.
-    fn flush(&mut self) -> Result<(), Fault> {
+    /// Logs the gates that do not fill a tile.
+    fn empty_trays(&mut self) -> Result<(), Fault> {
         self.rota.wait_for_trio(&mut self.party.wire)?;
         for mut tray in std::mem::take(&mut self.trays).into_values() {
             tray.empty_into(&mut self.batch);
             self.hand_over_if_full()?;
         }
-        if self.batch.is_empty() { Ok(()) } else { self.hand_over() }
+        Ok(())
     }
 
     fn hand_over_if_full(&mut self) -> Result<(), Fault> {
@@ -195,8 +195,13 @@ pub(crate) struct Proved(());
 
 /// Brings the check of every lane to the point where only the opening remains.
 pub(crate) fn settle(lanes: &mut [Lane]) -> Result<Unproved, Fault> {
+    // If its trays fill a batch, a lane must wait for that one's check before it hands in the last.
+    // With two loops all lanes wait at once.
+    lanes.iter_mut().try_for_each(Lane::empty_trays)?;
     for lane in lanes.iter_mut() {
-        lane.flush()?;
+        if !lane.batch.is_empty() {
+            lane.hand_over()?;
+        }
         lane.checker.ask_for_claim();
     }
     let claims = lanes.iter_mut().filter_map(|lane| lane.checker.claim().transpose());
