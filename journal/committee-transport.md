@@ -1,6 +1,6 @@
 # The committee's transport
 
-**The problem.** Up to 20 lanes, their checkers and the exchange's workers each talk to four peers: hundreds of MB/s in
+**The problem.** Up to 20 lanes, their checkers and the exchange's couriers each talk to four peers: hundreds of MB/s in
 all, and tens of thousands of layers that each wait for the one before. All five send before any receives, a peer may
 pause for seconds or flood us, and a failed attempt must stop at once.
 

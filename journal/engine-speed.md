@@ -78,7 +78,7 @@ and passed on its parent. No honest member was given a wrong value, but one piec
 wrong piece hung up on the others before they had judged theirs, and a repeated AND message was noticed only after an opening.
 
 The tests were left alone. Since `df91830` pieces are announced on channels of their own, all are compared, and only then does one coin check the
-whole column. Borrowing the exchange workers' channels also passed, but those may hold unread reports of progress, so it was dropped.
+whole column. Borrowing the exchange couriers' channels also passed, but those may hold unread reports of progress, so it was dropped.
 
 ## Wrong guesses
 

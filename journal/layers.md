@@ -117,7 +117,7 @@ and fewer barriers. None stood out.
 | The checker's round trips stall the lanes | Once outsiders are paced, a lane waits for it about 1% of the time. Four batches for two, or batches of twice the size, changed nothing |
 | A lower priority for the checkers | Nearby 5.9, 5.6, 5.4 s against 5.4, 5.2 |
 | Chunks of half or twice the size | Nothing |
-| TCP's windows: losses leave them at 7 to 22 packets. Use BBR, or four connections for a worker | 9.4 and 9.7 s with BBR for workers, 9.9 and 10.3 with BBR for all, and about 10 with four connections, against 9.1 to 9.5 |
+| TCP's windows: losses leave them at 7 to 22 packets. Use BBR, or four connections for a courier | 9.4 and 9.7 s with BBR for couriers, 9.9 and 10.3 with BBR for all, and about 10 with four connections, against 9.1 to 9.5 |
 | Shorten the 30 trips of a verification | Not tried. One takes 0.3 to 0.6 s far apart, which is 2% of a segment |
 
 ## A fault test that failed

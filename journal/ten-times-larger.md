@@ -12,7 +12,7 @@ figures are those of [docs/performance.md](../docs/performance.md) times ten.
 | Layers | the same but for a few levels of the sort and of the sums | |
 
 **Buy the link first.** Our servers use three of their eight cores, and wait for the network. One machine
-with 64 cores, 256 GB and 10 Gbit/s would keep today's time on paper, and needs only more lanes and workers than
+with 64 cores, 256 GB and 10 Gbit/s would keep today's time on paper, and needs only more lanes and couriers than
 `lanes_for` and `Tuning` give today. An operator should do that before anything below. Rows are numbered in 32
 bits, which is enough for 260 million slots sixteen times over.
 

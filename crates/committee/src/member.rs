@@ -58,10 +58,10 @@ impl Member {
         let lanes = (0..tuning.lanes)
             .map(|lane| Lane::new(lane, party(1 + 2 * lane), party(2 + 2 * lane), tuning))
             .collect();
-        let mut workers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
-        let heralds = workers.split_off(tuning.workers);
+        let mut couriers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let heralds = couriers.split_off(tuning.couriers);
         let party = Party::new(0, own_wire, &keys, tuning);
-        Ok(Self { party, heralds, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
+        Ok(Self { party, heralds, lanes, exchanges: Exchanges::new(keys, couriers), tuning, alarm })
     }
 
     /// Verifies everything computed so far, and only then makes `secret ⊕ mask` public, as

@@ -1,6 +1,6 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
-/// The most connections that a worker has to one peer.
+/// The most connections that a courier has to one peer.
 const STRIPES: usize = 2;
 
 /// How a committee divides its work. All five members must use the same, or set-up fails.
@@ -9,7 +9,7 @@ pub struct Tuning {
     /// The number of lanes. Each also has a thread that checks its gates in the background.
     pub lanes: usize,
     /// The number of threads that carry exchanges.
-    pub workers: usize,
+    pub couriers: usize,
     /// A lane's gates are checked in batches of this many words. A lane holds 192 bytes for each.
     /// It also bounds what an outsider can send ahead: two batches and a window of a layer.
     pub batch_words: usize,
@@ -29,7 +29,7 @@ impl Tuning {
     pub fn for_lanes(lanes: usize) -> Self {
         Self {
             lanes,
-            workers: 4,
+            couriers: 4,
             batch_words: 1 << 18,
             one_trip_words: 4096,
             direct_words: 2048,
@@ -44,9 +44,9 @@ impl Tuning {
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
-    /// each lane's and its checker's, then each worker's, then each herald's.
+    /// each lane's and its checker's, then each courier's, then each herald's.
     pub fn channels(&self) -> usize {
-        1 + 2 * self.lanes + self.workers + self.heralds()
+        1 + 2 * self.lanes + self.couriers + self.heralds()
     }
 
     /// The number of threads that announce the pieces of a long opening.
@@ -54,17 +54,17 @@ impl Tuning {
         self.lanes.min(8)
     }
 
-    /// For each channel, how many connections should share its messages. A worker sends megabytes
+    /// For each channel, how many connections should share its messages. A courier sends megabytes
     /// to one peer at a time, and one TCP stream seldom fills a link.
     pub fn connections(&self) -> Vec<usize> {
-        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.workers], vec![1; self.heralds()]]
+        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.couriers], vec![1; self.heralds()]]
             .concat()
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {
-        let Self { lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
+        let Self { lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
             self;
-        [lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
+        [lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
             .map(|size| (size as u64).to_le_bytes())
             .concat()
     }

@@ -40,10 +40,10 @@ fn any_size_will_do() {
 }
 
 #[test]
-fn any_number_of_workers_will_do() {
-    for workers in [1, 2, 7] {
+fn any_number_of_couriers_will_do() {
+    for couriers in [1, 2, 7] {
         let mut harness = Harness::new(1);
-        harness.tuning.workers = workers;
+        harness.tuning.couriers = couriers;
         exchange_matches_the_plain_permutation(&harness, 100, &[64, 1, 30]);
     }
 }

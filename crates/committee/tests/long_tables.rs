@@ -20,7 +20,7 @@ fn shuffle_zeros(
         tap(message);
         Fate::Deliver
     });
-    harness.tuning.workers = 1;
+    harness.tuning.couriers = 1;
     let outcomes = harness.run(|_, member| {
         member.shuffle(vec![Column::zeros(PLANES, rows); width])?;
         member.open(&Column::zeros(PLANES, 1))

@@ -89,7 +89,7 @@ fn run(
         log.push(original);
         fate
     });
-    harness.tuning.workers = 1;
+    harness.tuning.couriers = 1;
 
     let (index, table) = (Table::index(&secrets.destinations), Table::new(3, &secrets.values));
     let is_right = |mut values: Vec<u64>| {

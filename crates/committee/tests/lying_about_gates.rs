@@ -61,7 +61,7 @@ fn run(
         fate
     });
     harness.tuning = Tuning {
-        workers: 1,
+        couriers: 1,
         batch_words: 512,
         one_trip_words: 16,
         direct_words: 16,

@@ -5,7 +5,8 @@ use rayon::prelude::*;
 
 use super::pads::keystream;
 use super::path::{Direction, HOPS, Path};
-use super::permutation::{Plan, draw};
+use super::permutation::draw;
+use super::plan::Plan;
 use crate::keys::Keys;
 
 /// Ten permutations, of which I know the six whose trios I am in. Hops are numbered in the order

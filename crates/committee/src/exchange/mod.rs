@@ -6,7 +6,7 @@
 //! - [`path`] says who holds the data when, and [`hops`] what each trio does to it.
 //! - [`pass`] takes up to eight columns along, with [`pads`] and a [`courier`].
 //! - [`pipeline`] runs many passes at once, and [`check`] holds them to account.
-//! - [`sheet`] and [`permutation`] are the local work.
+//! - [`permutation`] draws an order, and a [`plan`] applies it to a [`sheet`].
 
 mod check;
 mod courier;
@@ -16,6 +16,7 @@ mod pass;
 mod path;
 mod permutation;
 mod pipeline;
+mod plan;
 mod sheet;
 
 use std::collections::BTreeMap;
@@ -60,8 +61,8 @@ pub(crate) struct HalfRoute {
 }
 
 impl Exchanges {
-    pub fn new(keys: Arc<Keys>, workers: Vec<Party>) -> Self {
-        let couriers = workers.into_iter().map(Courier::new).collect();
+    pub fn new(keys: Arc<Keys>, parties: Vec<Party>) -> Self {
+        let couriers = parties.into_iter().map(Courier::new).collect();
         Self { keys, couriers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
     }
 

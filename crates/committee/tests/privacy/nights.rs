@@ -62,7 +62,7 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
     let ((job, input), mut world) = (economy(is_busy), World::new(keyring));
     let [first, mut second, third] = committees.map(|committee| {
         let mut harness = Harness::new(1);
-        (harness.committee, harness.tuning.workers) = (committee, 1);
+        (harness.committee, harness.tuning.couriers) = (committee, 1);
         harness
     });
     // So that wide layers and openings, which go through kings, are seen as well.
@@ -107,7 +107,7 @@ fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
 /// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.
 pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
     let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
-    (harness.committee, harness.tuning.workers, harness.tuning.batch_words) = (committee, 1, 512);
+    (harness.committee, harness.tuning.couriers, harness.tuning.batch_words) = (committee, 1, 512);
     harness.tuning.term_layers = 1;
     let input = world.deposit("input", &(0..1024).map(|_| ones).collect());
     world.attempt(&harness, |seat| {
