@@ -30,6 +30,7 @@ pub struct Records {
     pub group: Vec<Bits>,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
+    /// Clear for the first party, set for the second. Twins are of different parties.
     pub party: Bits,
     /// At most [`CHECK_BITS`] columns.
     pub terms: Vec<Bits>,

@@ -30,9 +30,9 @@ const FELL_BACK: &str = "fell back";
 /// The next thing to do. All of it is public.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
-    /// Takes from each standing book what its last run set off.
+    /// Cuts up the input, and takes from each standing book what its last run set off.
     Read,
-    /// The same for one batch of the books that missed runs. It takes a step for each level of a sort.
+    /// Brings one batch of the books that missed runs up to date, in a step for each level of a sort.
     CatchUp {
         batch: usize,
         meeting: Option<Meeting>,
