@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use gridlock_book::normalise_firm_id;
 use gridlock_charter::{
-    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, ScheduleMode, SecretKey,
-    VERSION,
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, PublicKey, QUORUM, ScheduleMode,
+    SecretKey, VERSION,
 };
 use gridlock_firm::Client;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,12 @@ pub struct Sign {
     /// if it is complete.
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
+    /// To sign for a new key or quota: the firm that you mean.
+    #[arg(long, requires = "firm_key")]
+    id: Option<String>,
+    /// And the key that this firm has told you is its own.
+    #[arg(long, value_name = "KEY", requires = "id")]
+    firm_key: Option<PublicKey>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +83,9 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
         Ok(proposal)
     };
     let proposal = read().with_context(|| args.file.display().to_string())?;
+    if !args.keys.is_empty() {
+        proposal.check_replacements(args.id.as_deref().map(normalise_firm_id).zip(args.firm_key))?;
+    }
     let out = (!args.keys.is_empty()).then_some(args.file.as_path());
     proposal.advance(&args.charter.load()?, &args.keys, out).await
 }
@@ -110,6 +120,22 @@ impl Proposal {
         };
         let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out });
         Ok(Report { text: format!("{}\n{outcome}", self.describe()), json })
+    }
+
+    /// With two liars' signatures on it, one honest one hands over a firm's books at once. So the signer
+    /// has to say which firm and key it means, and cannot be slipped another.
+    fn check_replacements(&self, meant: Option<(String, PublicKey)>) -> anyhow::Result<()> {
+        let Self::Enrol(batches) = self else { return Ok(()) };
+        let members = batches.iter().flat_map(|batch| &batch.message.members);
+        for Member { id, key, .. } in members.filter(|member| member.generation > 0) {
+            ensure!(
+                meant == Some((id.to_string(), *key)),
+                "nothing was signed: this REPLACES the key of {}. If that firm has asked for it, give --id, and \
+                 --firm-key with the key that you have from the firm itself",
+                id.as_str().escape_debug()
+            );
+        }
+        Ok(())
     }
 
     fn endorse(&mut self, charter: &Charter, key: &SecretKey) -> Result<(), Invalid> {

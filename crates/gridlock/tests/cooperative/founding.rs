@@ -27,11 +27,13 @@ fn complaint(dir: &Path, words: &str) -> String {
 
 /// Operator 1 proposes, and the others sign in turn. Only the last signature may submit it.
 fn pass_round(dir: &Path, proposal: &str, signers: u8) {
+    let meant = proposal.strip_prefix("replace-key").unwrap_or_default();
     let mut outcome =
         answer(dir, &format!("charter {proposal} {CHARTER} --key server-1/identity.key --out p.json"));
     for signer in 2..=signers {
         assert_eq!(outcome["signatures_missing"], signers + 1 - signer);
-        outcome = answer(dir, &format!("charter sign p.json {CHARTER} --key server-{signer}/identity.key"));
+        outcome =
+            answer(dir, &format!("charter sign p.json {CHARTER} --key server-{signer}/identity.key{meant}"));
     }
     assert_eq!(outcome["submitted"], true);
 }
@@ -112,6 +114,13 @@ async fn seven_operators_found_a_cooperative_enrol_firms_and_replace_a_key() {
         complaint(dir, &format!("charter enrol {CHARTER} --id SI1 --firm-key {key} {three}"))
             .contains("replace-key")
     );
+    // Nor can two slip a new key past a third, who takes the file for something else.
+    let two = "--key server-6/identity.key --key server-7/identity.key";
+    gridlock(dir, &format!("charter replace-key {CHARTER} --id DE2 --firm-key {key} {two} --out p.json"));
+    for meant in [String::new(), format!(" --id SI1 --firm-key {key}")] {
+        let sign = format!("charter sign p.json {CHARTER} --key server-2/identity.key{meant}");
+        assert!(complaint(dir, &sign).contains("REPLACES the key of DE2"));
+    }
     pass_round(dir, &format!("replace-key --id SI1 --firm-key {key}"), 3);
     assert!(complaint(dir, "firm send --dir a").contains("not signed by the enrolled key"));
     gridlock(dir, "firm recover --dir heir");

@@ -109,6 +109,13 @@ impl Witness {
             self.processes.push(run.spawn().unwrap());
         }
         self.cooperative.until_all_seven_serve().await;
+        #[cfg(target_os = "linux")]
+        for process in &self.processes {
+            // One that was killed has no limits left to read.
+            let limits = fs::read_to_string(format!("/proc/{}/limits", process.id())).unwrap_or_default();
+            let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size"));
+            assert!(core.is_none_or(|core| core.split_whitespace().eq(["0", "0", "bytes"])), "{core:?}");
+        }
     }
 
     async fn send_book(&mut self, firm: usize) -> Owner {

@@ -44,6 +44,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
     }
     let _claim = dir.claim()?;
     allow_many_connections();
+    forbid_core_dumps();
     tracing::info!(server = me.get(), cooperative = charter.terms().name, "starting");
 
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
@@ -189,5 +190,12 @@ pub fn allow_many_connections() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// One would hold seeds and shares, and outlive their erasure.
+fn forbid_core_dumps() {
+    if let Err(error) = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }) {
+        tracing::warn!(%error, "cannot switch core dumps off");
     }
 }
