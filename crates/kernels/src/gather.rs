@@ -13,7 +13,7 @@ pub fn bits(window: &[u64; WINDOW_WORDS], indices: &[u16], gathered: &mut [u64])
     if Level::current() == Level::Avx512 {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::bits_avx512(window, indices, gathered) };
-    } else if Level::current() == Level::Avx2 {
+    } else if Level::current() >= Level::Avx2 {
         // SAFETY: the processor has the instructions.
         return unsafe { x86::bits_avx2(window, indices, gathered) };
     }

@@ -19,17 +19,20 @@ pub enum Level {
     Neon,
     /// AVX2 and PCLMULQDQ.
     Avx2,
+    /// AVX2 and VPCLMULQDQ, as in AMD's Zen 3 and Intel's newer desktop processors.
+    Avx2Wide,
     /// AVX-512 and VPCLMULQDQ.
     Avx512,
 }
 
 impl Level {
-    /// The best that this processor has, unless `GRIDLOCK_SIMD` says `avx2` or `portable`.
+    /// The best that this processor has, unless `GRIDLOCK_SIMD` says `avx2-wide`, `avx2` or `portable`.
     pub fn current() -> Self {
         static CURRENT: LazyLock<Level> = LazyLock::new(|| {
             let cap = match std::env::var("GRIDLOCK_SIMD").as_deref() {
                 Ok("portable") => Level::Portable,
                 Ok("avx2") => Level::Avx2,
+                Ok("avx2-wide") => Level::Avx2Wide,
                 _ => Level::Avx512,
             };
             Level::detect().min(cap)
@@ -40,8 +43,11 @@ impl Level {
     fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("pclmulqdq") {
-            let wide = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("vpclmulqdq");
-            return if wide { Self::Avx512 } else { Self::Avx2 };
+            return match (is_x86_feature_detected!("vpclmulqdq"), is_x86_feature_detected!("avx512f")) {
+                (true, true) => Self::Avx512,
+                (true, false) => Self::Avx2Wide,
+                (false, _) => Self::Avx2,
+            };
         }
         #[cfg(target_arch = "aarch64")]
         if std::arch::is_aarch64_feature_detected!("aes") {
@@ -53,7 +59,7 @@ impl Level {
     /// Every level that this processor has.
     #[cfg(test)]
     pub(crate) fn available() -> impl Iterator<Item = Self> {
-        [Self::Portable, Self::Neon, Self::Avx2, Self::Avx512]
+        [Self::Portable, Self::Neon, Self::Avx2, Self::Avx2Wide, Self::Avx512]
             .into_iter()
             .filter(|&level| level <= Self::detect())
     }
@@ -66,6 +72,9 @@ impl Level {
             // SAFETY: both sources of levels ask the processor first.
             #[cfg(target_arch = "x86_64")]
             Self::Avx512 => unsafe { x86::run_avx512(kernel) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2Wide => unsafe { x86::run_avx2_wide(kernel) },
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Self::Avx2 => unsafe { x86::run_avx2(kernel) },

@@ -14,9 +14,14 @@ pub(super) fn run_avx512<K: Kernel>(kernel: K) -> K::Output {
     kernel.run::<Avx512>()
 }
 
+#[target_feature(enable = "avx2,vpclmulqdq")]
+pub(super) fn run_avx2_wide<K: Kernel>(kernel: K) -> K::Output {
+    kernel.run::<Avx2<true>>()
+}
+
 #[target_feature(enable = "avx2,pclmulqdq")]
 pub(super) fn run_avx2<K: Kernel>(kernel: K) -> K::Output {
-    kernel.run::<Avx2>()
+    kernel.run::<Avx2<false>>()
 }
 
 #[derive(Clone, Copy)]
@@ -97,12 +102,47 @@ impl Vector for Avx512 {
     }
 }
 
+/// If `WIDE`, one instruction makes two carry-less products, and otherwise one.
 #[derive(Clone, Copy)]
-struct Avx2(__m256i, __m256i);
+struct Avx2<const WIDE: bool>(__m256i, __m256i);
+
+impl<const WIDE: bool> Avx2<WIDE> {
+    /// The 128-bit products of the even lanes, and of the odd ones.
+    #[inline(always)]
+    fn products(a: __m256i, b: __m256i) -> (__m256i, __m256i) {
+        unsafe {
+            if WIDE {
+                return (_mm256_clmulepi64_epi128(a, b, 0), _mm256_clmulepi64_epi128(a, b, 0x11));
+            }
+            let (even, odd) = narrow_products(a, b);
+            (_mm256_set_m128i(even[1], even[0]), _mm256_set_m128i(odd[1], odd[0]))
+        }
+    }
+
+    #[inline(always)]
+    fn low_and_high_words(a: __m256i, b: __m256i) -> (__m256i, __m256i) {
+        let (even, odd) = Self::products(a, b);
+        unsafe { (_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd)) }
+    }
+
+    /// Two halves whose XOR is that of the four products.
+    #[inline(always)]
+    fn sum_of_products(a: __m256i, b: __m256i) -> __m256i {
+        unsafe {
+            if WIDE {
+                let (even, odd) = Self::products(a, b);
+                return _mm256_xor_si256(even, odd);
+            }
+            let (even, odd) = narrow_products(a, b);
+            let sum = _mm_xor_si128(_mm_xor_si128(even[0], even[1]), _mm_xor_si128(odd[0], odd[1]));
+            _mm256_zextsi128_si256(sum)
+        }
+    }
+}
 
 /// The 128-bit products of the even lanes, and of the odd ones, each as its low and high half.
 #[inline(always)]
-fn products(a: __m256i, b: __m256i) -> ([__m128i; 2], [__m128i; 2]) {
+fn narrow_products(a: __m256i, b: __m256i) -> ([__m128i; 2], [__m128i; 2]) {
     unsafe {
         let (a_low, a_high) = (_mm256_castsi256_si128(a), _mm256_extracti128_si256(a, 1));
         let (b_low, b_high) = (_mm256_castsi256_si128(b), _mm256_extracti128_si256(b, 1));
@@ -113,23 +153,8 @@ fn products(a: __m256i, b: __m256i) -> ([__m128i; 2], [__m128i; 2]) {
     }
 }
 
-#[inline(always)]
-fn low_and_high_words(a: __m256i, b: __m256i) -> (__m256i, __m256i) {
-    let (even, odd) = products(a, b);
-    unsafe {
-        let (even, odd) = (_mm256_set_m128i(even[1], even[0]), _mm256_set_m128i(odd[1], odd[0]));
-        (_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd))
-    }
-}
-
-#[inline(always)]
-fn sum_of_products(a: __m256i, b: __m256i) -> __m128i {
-    let (even, odd) = products(a, b);
-    unsafe { _mm_xor_si128(_mm_xor_si128(even[0], even[1]), _mm_xor_si128(odd[0], odd[1])) }
-}
-
-impl Vector for Avx2 {
-    type Sum = __m128i;
+impl<const WIDE: bool> Vector for Avx2<WIDE> {
+    type Sum = __m256i;
 
     #[inline(always)]
     fn load(block: &Block) -> Self {
@@ -176,23 +201,25 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn clmul(self, other: Self) -> (Self, Self) {
-        let (first, second) = (low_and_high_words(self.0, other.0), low_and_high_words(self.1, other.1));
+        let (first, second) =
+            (Self::low_and_high_words(self.0, other.0), Self::low_and_high_words(self.1, other.1));
         (Self(first.0, second.0), Self(first.1, second.1))
     }
 
     #[inline(always)]
-    fn empty_sum() -> __m128i {
-        unsafe { _mm_setzero_si128() }
+    fn empty_sum() -> __m256i {
+        unsafe { _mm256_setzero_si256() }
     }
 
     #[inline(always)]
-    fn clmul_add(self, other: Self, sum: __m128i) -> __m128i {
-        let (first, second) = (sum_of_products(self.0, other.0), sum_of_products(self.1, other.1));
-        unsafe { _mm_xor_si128(sum, _mm_xor_si128(first, second)) }
+    fn clmul_add(self, other: Self, sum: __m256i) -> __m256i {
+        let (first, second) =
+            (Self::sum_of_products(self.0, other.0), Self::sum_of_products(self.1, other.1));
+        unsafe { _mm256_xor_si256(sum, _mm256_xor_si256(first, second)) }
     }
 
     #[inline(always)]
-    fn total(sum: __m128i) -> u128 {
-        unsafe { transmute(sum) }
+    fn total(sum: __m256i) -> u128 {
+        unsafe { transmute(_mm_xor_si128(_mm256_castsi256_si128(sum), _mm256_extracti128_si256(sum, 1))) }
     }
 }
