@@ -317,3 +317,37 @@ All on paper, against the code.
 | Give a server another server's 15 seeds, which match the commitments | A deposit is checked against the number of the server that takes it. |
 | Garbage past the last row of a reshare, an opening or a pass | A gate's and an opening's spare bits are checked with the rest. A pass clears them. |
 | Fill one connection of a channel while another is awaited | Unread bytes are capped for each peer, and the watchdog ends the wait. |
+
+## Around the computation
+
+Somebody else, who also wrote none of it, read `net`, `charter`, `server`, `runner`, `firm` and `ledgers` whole at `c4b40b9`, with the firm's page and the commands
+of firms and signers, and then the changes to them up to `0f3e558`. Left unread were the simulator's checker, the lying server, most tests, `demo`, `simulate`, `local`,
+the assembling of a charter, and all libraries: consensus, TLS, the store, CSV and XML. Nothing was fuzzed.
+
+It found no way to a second result, a cent set off twice, or a seed that somebody must lack. The best attacks came from a side that no earlier review had
+taken: **a supplier writes part of its customer's input**, by sending an e-invoice. Each fix has a test, and all but that of `recover` were seen to fail without it.
+
+| Finding | Fix |
+|---|---|
+| **A supplier and a server could test guesses at a book.** The annex was compressed, and doubled if it did not fit. A long name on one e-invoice takes it to the brink, and a guess in that name, such as another supplier's id, compresses if it is right. We showed the doubling, and did not build the oracle. | Names that do not fit are left out, the longest first. A number or id over 64 bytes is not imported. Not compressing would cost every server a quarter more. |
+| **An e-invoice could rewrite the address book.** The page tried each dropped file as a list of contacts first, and found one in an XML comment or a PDF. Debts to the mill then went into the book under the supplier's id. | Only a table can be such a list. |
+| `recover` learnt contacts from the names in the book, so a supplier could take another's name, or redirect its id. | Only names that mean one firm are learnt. |
+| **Two liars could slip a new key past one honest operator**, and read that firm's books. `charter sign` signed and submitted a proposal before it said what was in it. | The signer must name the firm and the key. |
+| **A firm could be locked out, with a thief's book in force.** Five accounts must be alike, and each held the book's signature. A thief can give each server another valid one, and after a change of key a liar can slip any into a repair. | An account holds the header alone. |
+| **Liars could displace a saved book with an older one.** Let two sendings reach only three honest servers, and the firm then lose its computer and save a book under a lower number. The liars add their words later. | Admitting a book voids all that its firm has pending. |
+| **One liar with a few addresses could stop the log**, by holding all the memory or connections of the peer port. Shares were by address. | A peer that has proved its key has one share. |
+| Two liars could have 24 of their friend's books read at once. By calculation the largest takes a gigabyte. | Each peer has one large book read at a time. |
+| Core dumps were off only under our systemd unit. | The server switches them off. |
+
+**Left open.** Each of a server's threads for firms, eight at most, can still be reading such a book. A supplier who sends a large part of a firm's invoices, all with long random
+numbers, can still double its annex. A plain text file among dropped e-invoices can still pass for a list of contacts, though the page says so. And `recover`
+believes a supplier's false name if the true bearer is not in the book.
+
+| Attack that failed, on paper | Why |
+|---|---|
+| Get a receipt from a server that has erased the book | A book is pinned until the log has its word, and kept while that word counts. |
+| Replay a readmission, to halt a server as its own twin | No life signs a number before it has seen the one below it committed. |
+| Bring a cutoff forward, or skip the next | Three honest clocks must have passed it, and the next follows from the median. |
+| Make an abandoned or waiting run miss a book's earlier setoffs | The roster works them out when the run begins, and those runs are kept until then. |
+| Reach the firm's page from a web site, or by rebinding a name | It takes the token, our `Host`, and our `Origin` for any change. Text reaches the page only as text. |
+| Fill the run port with calls that have ended | They hold no socket, and are the first to be displaced. |
