@@ -100,7 +100,7 @@ Samples twice a second showed 10 GiB in the join, and the peak in the run's last
 state, which nothing needed any more. `6332687` frees those first, and peaks at 10.2 GiB.
 
 **A second night costs more than a first.** When every firm sends a new book that is a run behind, the servers hold two books and a statement for each. That took 20 GiB,
-and its first checkpoint 43 s. Firms that fetch before they send avoid it, but those who send during a run cannot. Reading the old books a batch at a time should mend it, and is not built.
+and its first checkpoint 43 s. Firms that fetch before they send avoid it, but those who send during a run cannot. [Cutting the input up](a-second-night.md) has since mended the memory.
 
 **What is left now.**
 
