@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p gridlock-committee --example gates -- LANES WORDS LAYERS [RTT_MS]`
 //! runs `LAYERS` dependent layers of `WORDS` words on each lane, then opens one bit. `BATCH_WORDS`,
-//! `DIRECT_WORDS` and `CHUNK_WORDS` in the environment override the tuning.
+//! `ONE_TRIP_WORDS` and `CHUNK_WORDS` in the environment override the tuning.
 
 mod cpu;
 
@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let tuning = &mut harness.tuning;
     for (name, size) in [
         ("BATCH_WORDS", &mut tuning.batch_words),
-        ("DIRECT_WORDS", &mut tuning.direct_words),
+        ("ONE_TRIP_WORDS", &mut tuning.one_trip_words),
         ("CHUNK_WORDS", &mut tuning.chunk_words),
     ] {
         if let Ok(value) = env::var(name) {

@@ -56,7 +56,7 @@ impl Member {
 
         let party = |index| Party::new(index, wire(index), &keys, tuning);
         let lanes = (0..tuning.lanes)
-            .map(|lane| Lane::new(party(1 + 2 * lane), party(2 + 2 * lane), tuning))
+            .map(|lane| Lane::new(lane, party(1 + 2 * lane), party(2 + 2 * lane), tuning))
             .collect();
         let mut couriers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
         let heralds = couriers.split_off(tuning.couriers);

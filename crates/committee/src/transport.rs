@@ -66,6 +66,8 @@ pub enum Step {
     KeyConfirmation,
     /// A layer of AND gates.
     And,
+    /// The number of the layer that a trio has begun, for an outsider.
+    AndProgress,
     /// AND check: hashes of what the trios of a batch were told.
     BatchTranscript,
     /// AND check: the coin that weighs the words of a batch.

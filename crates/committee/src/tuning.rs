@@ -11,10 +11,15 @@ pub struct Tuning {
     /// The number of threads that carry exchanges.
     pub couriers: usize,
     /// A lane's gates are checked in batches of this many words. A lane holds 192 bytes for each.
+    /// It also bounds what an outsider can send ahead: two batches and a window of a layer.
     pub batch_words: usize,
-    /// A layer of up to this many words skips the king: half a round trip, for twice the traffic.
+    /// A layer of up to this many words skips the king: half a round trip, for a third more traffic.
+    pub one_trip_words: usize,
+    /// The same for what all five are told, at two and a half times the traffic.
     pub direct_words: usize,
-    /// A wider layer is dealt to the kings in chunks of up to this many words.
+    /// A lane keeps its trio for this many layers.
+    pub term_layers: usize,
+    /// Anything wider is dealt to the kings in chunks of up to this many words.
     pub chunk_words: usize,
 }
 
@@ -22,7 +27,20 @@ impl Tuning {
     /// The usual sizes, for this many lanes. `journal/the-and-check.md` and `journal/layers.md` have
     /// the measurements.
     pub fn for_lanes(lanes: usize) -> Self {
-        Self { lanes, couriers: 4, batch_words: 1 << 18, direct_words: 2048, chunk_words: 8192 }
+        Self {
+            lanes,
+            couriers: 4,
+            batch_words: 1 << 18,
+            one_trip_words: 4096,
+            direct_words: 2048,
+            term_layers: 64,
+            chunk_words: 8192,
+        }
+    }
+
+    /// The same for members who are some 20 ms apart, where a trip is worth more traffic.
+    pub fn far_apart(self) -> Self {
+        Self { one_trip_words: 20_480, ..self }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
@@ -44,8 +62,9 @@ impl Tuning {
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {
-        let Self { lanes, couriers, batch_words, direct_words, chunk_words } = self;
-        [lanes, couriers, batch_words, direct_words, chunk_words]
+        let Self { lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
+            self;
+        [lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
             .map(|size| (size as u64).to_le_bytes())
             .concat()
     }

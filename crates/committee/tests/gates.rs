@@ -12,7 +12,14 @@ use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 /// Small enough that short tests go through kings, chunks and many batches.
 fn small(lanes: usize) -> Harness {
     let mut harness = Harness::new(lanes);
-    harness.tuning = Tuning { batch_words: 1024, direct_words: 16, chunk_words: 100, ..harness.tuning };
+    harness.tuning = Tuning {
+        batch_words: 1024,
+        one_trip_words: 16,
+        direct_words: 16,
+        term_layers: 3,
+        chunk_words: 100,
+        ..harness.tuning
+    };
     harness
 }
 
@@ -142,6 +149,21 @@ fn a_very_wide_layer_stays_within_what_a_transport_must_buffer() {
     assert!(all_zero && opened == and(&bits(1, len), &bits(2, len)));
 }
 
+/// The trio is stuck in its first layer, for it hears nobody.
+#[test]
+fn outsiders_run_three_layers_ahead_and_no_further() {
+    let senders = Arc::new(Mutex::new(Vec::new()));
+    let sink = senders.clone();
+    let harness = Harness::new(1).tap(move |message| {
+        sink.lock().unwrap().extend((message.tag.step == Step::And).then_some(message.from));
+        if message.tag.step == Step::And { Fate::Withhold } else { Fate::Deliver }
+    });
+    let _ = harness
+        .run(|_, member| scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 1)), 9));
+    let sent = |server| senders.lock().unwrap().iter().filter(|&&sender| sender == server).count();
+    assert_eq!(harness.committee.members().map(sent), [4, 0, 2, 0, 4]);
+}
+
 /// In each lane three trays fill a batch, and the fourth must wait for its check, which never ends.
 #[test]
 fn no_lane_waits_for_the_check_of_another() {
@@ -267,7 +289,8 @@ fn steps_and_lengths_do_not_depend_on_the_secrets() {
 
 #[test]
 fn a_verified_gate_costs_each_server_under_one_and_a_quarter_bits() {
-    let ((harness, log), words, layers) = (recorded(Harness::new(20)), 1 << 15, 40);
+    let ((mut harness, log), words, layers) = (recorded(Harness::new(20)), 1 << 15, 40);
+    harness.tuning.term_layers = layers / Committee::SIZE;
     harness.run_honestly(|_, member| {
         scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 64 * words)), layers)?;
         member.open(&Column::zeros(PLANES, 1))

@@ -60,8 +60,14 @@ fn run(
         log.push(original);
         fate
     });
-    harness.tuning =
-        Tuning { couriers: 1, batch_words: 512, direct_words: 16, chunk_words: 120, ..harness.tuning };
+    harness.tuning = Tuning {
+        couriers: 1,
+        batch_words: 512,
+        one_trip_words: 16,
+        direct_words: 16,
+        chunk_words: 120,
+        ..harness.tuning
+    };
 
     let [narrow, wide] = [NARROW, WIDE].map(|len| Secret::new(len, &[word; WIDE / 64]));
     let (seeds, label) = (Seeds::deal(), Label::new("checkpoint", &[]));
@@ -215,7 +221,7 @@ fn errors_in_sums_of_products_do_not_cancel() {
             }
             Fate::Deliver
         });
-        (harness.tuning.direct_words, harness.tuning.chunk_words) = (3 * WORDS, 3 * WORDS);
+        (harness.tuning.one_trip_words, harness.tuning.chunk_words) = (3 * WORDS, 3 * WORDS);
         let outcomes = harness.run(|me, member| {
             let ones = ones.share(me);
             let pairs = [(&ones, &ones); 3];
@@ -294,13 +300,17 @@ fn a_two_faced_king_is_caught_before_any_verdict() {
     }
 }
 
-/// Without a king, each of the trio adds up what the other four tell it, and any of them can be two-faced.
+/// Without a king, each of the trio adds up what the other two tell it, and any of them can be two-faced.
 #[test]
-fn a_two_faced_sender_of_a_narrow_layer_is_caught_before_any_verdict() {
+fn a_two_faced_member_of_a_trio_is_caught_before_any_verdict() {
     let messages = honest_messages();
-    let parts = Vec::from_iter(kinds(&messages)[&(Step::And.into(), false)].iter().map(|part| address(part)));
-    assert_eq!(parts.len(), 6 * 12, "six narrow layers of twelve messages");
-    in_parallel(&parts, |&target| {
+    let parts = &kinds(&messages)[&(Step::And.into(), false)];
+    let is_answered = |part: &&&Message| {
+        parts.iter().any(|other| (other.channel, other.from, other.to) == (part.channel, part.to, part.from))
+    };
+    let within_trios: Vec<_> = parts.iter().filter(is_answered).map(|part| address(part)).collect();
+    assert_eq!(within_trios.len(), 6 * 6, "six narrow layers of six such messages");
+    in_parallel(&within_trios, |&target| {
         let outcome = run(1, &[target.1], move |message, _| {
             message.payload[7] ^= u8::from(address(message) == target);
             Fate::Deliver
@@ -310,14 +320,14 @@ fn a_two_faced_sender_of_a_narrow_layer_is_caught_before_any_verdict() {
     });
 }
 
-/// The two outside the trio reach the end of a batch first. They must not let a coin go while a liar
-/// has yet to choose any of its parts.
+/// Outsiders are ahead, and reach the end of a batch first. They must not let a coin go while a
+/// liar has yet to choose any of its parts, also if it is an outsider or an outsider's proxy.
 #[test]
 fn no_coin_is_tossed_while_a_part_of_a_narrow_layer_is_kept_back() {
     let messages = honest_messages();
     let parts = kinds(&messages).remove(&(Step::And.into(), false)).unwrap();
     let only_layer: Vec<_> = parts.into_iter().map(address).filter(|part| part.0 == LANE + 2).collect();
-    assert_eq!(only_layer.len(), 12);
+    assert_eq!(only_layer.len(), 8);
     for target in only_layer {
         let outcome = run(1, &[target.1], move |message, _| Lie::Silence.tell_in(&[target], message, &[]));
         assert!(outcome.honest.iter().all(Option::is_some), "{target:?}");
@@ -329,7 +339,7 @@ fn no_coin_is_tossed_while_a_part_of_a_narrow_layer_is_kept_back() {
 /// two honest members who were told different things find out from each other.
 #[test]
 fn honest_members_catch_a_two_faced_king_by_themselves() {
-    let [king, first, second, ..] = members();
+    let [_, king, first, second, _] = members();
     let outcome = run(1, &[king], move |message, _| {
         message.payload[0] ^=
             u8::from(message.tag == Tag { step: Step::And, from_king: true } && message.to == second);
@@ -350,7 +360,7 @@ fn honest_members_catch_a_two_faced_king_by_themselves() {
 fn no_coin_is_tossed_while_a_king_keeps_its_answer_back() {
     let answers = honest_messages().into_iter().filter(|m| m.tag == Tag { step: Step::And, from_king: true });
     let kings: BTreeSet<ServerId> = answers.map(|answer| answer.from).collect();
-    assert_eq!(kings.len(), Committee::SIZE, "each member is king of a chunk of the wide layer");
+    assert_eq!(kings.len(), 3, "each member of the wide layer's trio is a king");
     for king in kings {
         let outcome = run(1, &[king], |message, _| {
             if message.tag == (Tag { step: Step::And, from_king: true }) {

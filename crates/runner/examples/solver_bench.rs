@@ -32,6 +32,9 @@ struct Args {
     /// Lanes in each member. By default as many as a run would have.
     #[arg(long)]
     lanes: Option<usize>,
+    /// Use the sizes of a committee whose members are far apart.
+    #[arg(long)]
+    far_apart: bool,
     /// A folder for the states to start from, which otherwise are worked out each time.
     #[arg(long)]
     keep: Option<PathBuf>,
@@ -53,7 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job)));
-    args.seat.sit(me, tuning, |member, bytes_sent| {
+    args.seat.sit(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
         for (part, steps, start) in trials {
             let report = measure(resume(&job, start)?, steps, Stopwatch::new(member, bytes_sent))?;
             println!("{part:?}, server {me}: {report}");

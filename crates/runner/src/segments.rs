@@ -24,6 +24,9 @@ use crate::{
     worker::Start,
 };
 
+/// From this round trip on, a committee sends more to wait less.
+const FAR_APART: Duration = Duration::from_millis(8);
+
 pub(crate) fn tuning(job: &Job) -> Tuning {
     Tuning::for_lanes(lanes_for(job))
 }
@@ -50,10 +53,12 @@ pub(crate) fn compute(
     let Office { cx, active, attempt, books, .. } = office;
     let job = &books.roster.job;
     let keys = keys::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
+    let seems_far = *cx.round_trip.lock() >= FAR_APART;
+    let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
     let transport = Arc::new(lanes);
     #[cfg(feature = "testing")]
     let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
-    let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning(job), transport)
+    let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut computer = Computer { office, control, member, sealed, sealings: 0 };
     let mut run = match start {

@@ -22,7 +22,7 @@ use self::batch::Batch;
 use self::checker::Checker;
 use self::claim::BlindClaim;
 use self::tray::{Gates, Tray};
-use crate::party::{Audience, Party};
+use crate::party::{Audience, Party, Rota};
 use crate::seating::planes;
 use crate::{Fault, PLANES, Step, Tuning};
 
@@ -32,6 +32,7 @@ const WINDOW_WORDS: usize = 1 << 19;
 /// One stream of gates, with its own channel and its own checker.
 pub(crate) struct Lane {
     party: Party,
+    rota: Rota,
     checker: Checker,
     batch: Batch,
     /// What does not yet fill a tile of the batch, by the number of products in a gate.
@@ -71,6 +72,7 @@ impl gridlock_circuit::Lane for Lane {
         let is_even =
             |gate: &&[Product]| gate.iter().all(|(x, y)| [x.len(), y.len()] == [gate[0].0.len(); 2]);
         assert!(gates.iter().all(is_even), "the columns of a gate differ in length");
+        self.rota.begin_layer(&mut self.party.wire)?;
         let mut sums = vec![Vec::new(); gates.len()];
         for window in windows(gates) {
             self.evaluate(gates, &window, &mut sums)?;
@@ -81,13 +83,14 @@ impl gridlock_circuit::Lane for Lane {
 }
 
 impl Lane {
-    pub fn new(party: Party, checking: Party, tuning: Tuning) -> Self {
+    pub fn new(number: usize, party: Party, checking: Party, tuning: Tuning) -> Self {
         let batch = || Batch::new(tuning.batch_words, party.seating().product_form());
         Self {
             checker: Checker::spawn(checking, batch()),
             batch: batch(),
             trays: BTreeMap::new(),
             party,
+            rota: Rota::new(number, tuning.term_layers),
             scratch: Default::default(),
         }
     }
@@ -114,7 +117,7 @@ impl Lane {
         }
         self.party.reshare_into(
             Step::And,
-            Audience::Trio,
+            Audience::Trio(self.rota.circle()),
             xor_share,
             shares.each_mut().map(|plane| &mut **plane),
         )?;
@@ -139,6 +142,7 @@ impl Lane {
 
     /// Logs the gates that do not fill a tile.
     fn empty_trays(&mut self) -> Result<(), Fault> {
+        self.rota.wait_for_trio(&mut self.party.wire)?;
         for mut tray in std::mem::take(&mut self.trays).into_values() {
             tray.empty_into(&mut self.batch);
             self.hand_over_if_full()?;

@@ -4,12 +4,14 @@
 //! with the same lengths. It has a channel, keystreams and a transcript of its own, so parties
 //! never wait for each other and never use the same mask.
 
+mod rota;
 mod sum;
 mod wire;
 
 use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Label, Prg};
 
+pub(crate) use self::rota::Rota;
 pub(crate) use self::sum::Audience;
 pub(crate) use self::wire::Wire;
 use crate::keys::Keys;
@@ -30,7 +32,7 @@ pub(crate) struct Party {
     trio_transcripts: Vec<blake3::Hasher>,
     /// Whether all five were told anything since the last comparison.
     owes_comparison: bool,
-    next_king: Seat,
+    next_king: usize,
     inbox: Vec<u64>,
 }
 
@@ -48,7 +50,7 @@ impl Party {
             transcript: blake3::Hasher::new(),
             trio_transcripts: vec![blake3::Hasher::new(); Trio::COUNT],
             owes_comparison: false,
-            next_king: Seat::ALL[index % Committee::SIZE],
+            next_king: index,
             inbox: Vec::new(),
         }
     }
@@ -104,17 +106,19 @@ impl Party {
             self.fill_random(shares.each_mut().map(|plane| &mut plane[range.clone()]));
             seating.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
         }
-        for chunk in self.sum(step, audience, xor_share)? {
-            let weight = if audience == Audience::Trio { seating.weight(chunk.trio()) } else { Gf8::ONE };
-            add_weighted(&mut shares, chunk.words.start, weight, &xor_share[chunk.words]);
-        }
+        self.sum(step, audience, xor_share)?;
+        let weight = match audience {
+            Audience::Trio(circle) => seating.weight(circle.trio()),
+            Audience::Everyone => Gf8::ONE,
+        };
+        add_weighted(&mut shares, 0, weight, xor_share);
         Ok(())
     }
 
     /// Replaces an XOR share with the sum of all five. The last to speak can make that sum
     /// whatever it likes, so it proves nothing until it has been checked.
     pub fn announce(&mut self, step: Step, xor_share: &mut [u64]) -> Result<(), Fault> {
-        self.sum(step, Audience::Everyone, xor_share).map(drop)
+        self.sum(step, Audience::Everyone, xor_share)
     }
 
     /// Opens a short sharing. Three honest shares fix the polynomial, so the result is right or

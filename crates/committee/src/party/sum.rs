@@ -4,132 +4,132 @@ use std::ops::Range;
 
 use gridlock_kernels::planes::xor;
 
+use super::rota::Circle;
 use super::{Party, STRIDE_WORDS};
-use crate::seating::{Seat, Trio};
+use crate::seating::Seat;
 use crate::{Fault, MAX_UNREAD_BYTES, Step, Tag};
 
 /// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
-/// next window may follow before it has read them.
+/// next window may follow before it has read them. A lane's windows are smaller still.
 const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
 
 /// Who is told the sum of an XOR sharing.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Audience {
-    /// The king and the next two members. That is enough to correct a sharing, but the other two
-    /// cannot tell when it has happened, so transcripts must be compared before any coin tests it.
-    Trio,
+    /// Three members. That is enough to correct a sharing, but the other two cannot tell when it
+    /// has happened, so transcripts must be compared before any coin tests it.
+    Trio(Circle),
     /// All five.
     Everyone,
 }
 
-/// Part of a sum, and the member whose turn it is to add it up.
-pub(super) struct Chunk {
-    pub words: Range<usize>,
+impl Audience {
+    fn seats(&self) -> &[Seat] {
+        match self {
+            Self::Trio(circle) => circle.insiders(),
+            Self::Everyone => &Seat::ALL,
+        }
+    }
+}
+
+/// Part of a sum, and the member who adds it up.
+struct Chunk {
+    words: Range<usize>,
     king: Seat,
 }
 
-impl Chunk {
-    pub fn trio(&self) -> Trio {
-        Trio::new([self.king, self.king.after(1), self.king.after(2)])
-    }
-
-    fn reaches(&self, audience: Audience, seat: Seat) -> bool {
-        audience == Audience::Everyone || self.trio().contains(seat)
-    }
-}
-
 impl Party {
-    /// Adds up an XOR sharing. Returns the chunks of `words` that now hold the sum.
-    pub(super) fn sum(
-        &mut self,
-        step: Step,
-        audience: Audience,
-        words: &mut [u64],
-    ) -> Result<Vec<Chunk>, Fault> {
+    /// Adds up an XOR sharing. If I am in the audience, `words` then holds the sum.
+    pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         self.owes_comparison |= audience == Audience::Everyone;
-        let mut chunks = Vec::new();
-        if words.len() <= self.tuning.direct_words {
-            chunks = self.deal(0..words.len(), words.len().max(1));
-            chunks.iter().try_for_each(|chunk| self.sum_directly(step, audience, chunk, words))?;
-        } else {
-            for start in (0..words.len()).step_by(WINDOW_WORDS) {
-                let window = self.deal(start..words.len().min(start + WINDOW_WORDS), self.tuning.chunk_words);
-                self.sum_through_kings(step, audience, &window, words)?;
-                chunks.extend(window);
+        match audience {
+            Audience::Trio(circle) if words.len() <= self.tuning.one_trip_words => {
+                self.sum_within_trio(step, circle, words)?;
             }
-        }
-        chunks.retain(|chunk| chunk.reaches(audience, self.me()));
-        for chunk in &chunks {
-            let sum = &words[chunk.words.clone()];
-            match audience {
-                Audience::Trio => self.record(chunk.trio(), sum),
-                Audience::Everyone => drop(self.transcript.update(bytemuck::cast_slice(sum))),
+            Audience::Everyone if words.len() <= self.tuning.direct_words => {
+                self.add_zero(words);
+                self.swap_parts(step, audience, words)?;
             }
+            _ => words
+                .chunks_mut(WINDOW_WORDS)
+                .try_for_each(|window| self.sum_through_kings(step, audience, window))?,
         }
-        Ok(chunks)
-    }
-
-    /// Cuts a range into equal chunks, and gives each to the next king.
-    fn deal(&mut self, words: Range<usize>, at_most: usize) -> Vec<Chunk> {
-        let (count, first) = (words.len().div_ceil(at_most), self.next_king);
-        let cut = |chunk: usize| words.start + words.len() * chunk / count;
-        self.next_king = first.after(count);
-        (0..count)
-            .map(|chunk| Chunk { words: cut(chunk)..cut(chunk + 1), king: first.after(chunk) })
-            .collect()
-    }
-
-    /// Everyone sends its part to the whole audience: half a round trip.
-    fn sum_directly(
-        &mut self,
-        step: Step,
-        audience: Audience,
-        chunk: &Chunk,
-        words: &mut [u64],
-    ) -> Result<(), Fault> {
-        self.add_zero(words);
-        for peer in self.me().others().filter(|&peer| chunk.reaches(audience, peer)) {
-            self.wire.send(peer, step, words)?;
-        }
-        if chunk.reaches(audience, self.me()) {
-            self.collect(step, words)?;
+        match audience {
+            Audience::Trio(circle) if circle.trio().contains(self.me()) => self.record(circle.trio(), words),
+            Audience::Trio(_) => {}
+            Audience::Everyone => drop(self.transcript.update(bytemuck::cast_slice(words))),
         }
         Ok(())
     }
 
-    /// Everyone sends its part to the king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
-    fn sum_through_kings(
-        &mut self,
-        step: Step,
-        audience: Audience,
-        chunks: &[Chunk],
-        words: &mut [u64],
-    ) -> Result<(), Fault> {
+    /// Each outsider leaves its part with a proxy, and the three swap theirs. That is one trip if
+    /// the outsiders are ahead.
+    fn sum_within_trio(&mut self, step: Step, circle: Circle, words: &mut [u64]) -> Result<(), Fault> {
+        self.add_zero(words);
+        if let Some(proxy) = circle.proxy_of(self.me()) {
+            return self.wire.send(proxy, step, words);
+        }
+        self.collect(step, circle.spoken_for_by(self.me()), words)?;
+        self.swap_parts(step, Audience::Trio(circle), words)
+    }
+
+    /// Everyone in the audience sends its part to all the rest of it.
+    fn swap_parts(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+        let me = self.me();
+        let peers = || me.others().filter(|peer| audience.seats().contains(peer));
+        peers().try_for_each(|peer| self.wire.send(peer, step, words))?;
+        self.collect(step, peers(), words)
+    }
+
+    /// Everyone sends its part to a king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
+    fn sum_through_kings(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         let (me, answer) = (self.me(), Tag { step, from_king: true });
-        for chunk in chunks {
+        let chunks = self.deal(words.len(), audience.seats());
+        for chunk in &chunks {
             let part = &mut words[chunk.words.clone()];
             self.add_zero(part);
             if chunk.king != me {
                 self.wire.send(chunk.king, step, part)?;
             }
         }
+        if !audience.seats().contains(&me) {
+            return Ok(());
+        }
         for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
             let part = &mut words[chunk.words.clone()];
-            self.collect(step, part)?;
-            for peer in me.others().filter(|&peer| chunk.reaches(audience, peer)) {
+            self.collect(step, me.others(), part)?;
+            for peer in me.others().filter(|peer| audience.seats().contains(peer)) {
                 self.wire.send(peer, answer, part)?;
             }
         }
-        for chunk in chunks.iter().filter(|chunk| chunk.king != me && chunk.reaches(audience, me)) {
+        for chunk in chunks.iter().filter(|chunk| chunk.king != me) {
             self.wire.recv(chunk.king, answer, &mut words[chunk.words.clone()])?;
         }
         Ok(())
     }
 
-    /// Adds the other four parts to mine.
-    fn collect(&mut self, step: Step, part: &mut [u64]) -> Result<(), Fault> {
+    /// Cuts `words` words into equal chunks, and gives each to the next of the kings.
+    fn deal(&mut self, words: usize, kings: &[Seat]) -> Vec<Chunk> {
+        let (count, first) = (words.div_ceil(self.tuning.chunk_words), self.next_king);
+        let cut = |chunk: usize| words * chunk / count;
+        self.next_king += count;
+        (0..count)
+            .map(|chunk| Chunk {
+                words: cut(chunk)..cut(chunk + 1),
+                king: kings[(first + chunk) % kings.len()],
+            })
+            .collect()
+    }
+
+    /// Adds the parts of `peers` to mine.
+    fn collect(
+        &mut self,
+        step: Step,
+        peers: impl IntoIterator<Item = Seat>,
+        part: &mut [u64],
+    ) -> Result<(), Fault> {
         self.inbox.resize(part.len(), 0);
-        for peer in self.me().others() {
+        for peer in peers {
             self.wire.recv(peer, step, &mut self.inbox)?;
             xor(part, &self.inbox);
         }

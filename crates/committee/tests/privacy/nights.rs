@@ -66,7 +66,7 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
         harness
     });
     // So that wide layers and openings, which go through kings, are seen as well.
-    second.tuning.direct_words = 128;
+    (second.tuning.one_trip_words, second.tuning.direct_words) = (128, 128);
 
     let books = world.deposit("books", &Column::from_bytes(&input));
     let shuffled = world.attempt(&first, |seat| {
@@ -108,6 +108,7 @@ fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
 pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
     let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
     (harness.committee, harness.tuning.couriers, harness.tuning.batch_words) = (committee, 1, 512);
+    harness.tuning.term_layers = 1;
     let input = world.deposit("input", &(0..1024).map(|_| ones).collect());
     world.attempt(&harness, |seat| {
         let input = seat.unseal(&input);

@@ -44,7 +44,7 @@ const REDIAL: Duration = Duration::from_millis(50);
 pub(crate) enum Talk {
     Deal,
     CompareDealings,
-    /// A vote: that the segment end.
+    /// A vote: that the segment end, or at first that the committee count as far apart.
     Wish,
     /// Whether it was carried.
     Conclusion,
