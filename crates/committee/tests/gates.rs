@@ -1,8 +1,9 @@
 //! Honest committees: gates, openings, coins and seals give what they would in the clear.
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
 use gridlock_committee::testing::{And, Fate, Harness, Message, Secret};
@@ -164,26 +165,34 @@ fn outsiders_run_three_layers_ahead_and_no_further() {
     assert_eq!(harness.committee.members().map(sent), [4, 0, 2, 0, 4]);
 }
 
-/// In each lane three trays fill a batch, and the fourth must wait for its check, which never ends.
+/// In each lane three trays fill a batch, and the fourth must wait for its check. Each member's first
+/// checker is held up until its second has begun.
 #[test]
 fn no_lane_waits_for_the_check_of_another() {
-    let checkers = Arc::new(Mutex::new(HashSet::new()));
-    let sink = checkers.clone();
+    let (begun, changed) = (Mutex::new(HashSet::new()), Condvar::new());
     let mut harness = Harness::new(2).tap(move |message| {
-        let is_check = message.tag.step == Step::BatchTranscript;
-        sink.lock().unwrap().extend(is_check.then_some(message.channel));
-        if is_check { Fate::Withhold } else { Fate::Deliver }
+        if message.tag.step == Step::BatchTranscript {
+            let mut begun = begun.lock().unwrap();
+            begun.insert((message.from, message.channel));
+            changed.notify_all();
+            let second_checker = (message.from, 4);
+            let wait = changed
+                .wait_timeout_while(begun, Duration::from_secs(60), |begun| !begun.contains(&second_checker));
+            if wait.unwrap().1.timed_out() {
+                return Fate::Withhold;
+            }
+        }
+        Fate::Deliver
     });
     harness.tuning.batch_words = 6 * 512;
     let zero = Column::zeros(PLANES, 1);
     let pairs = [(&zero, &zero); 4];
-    let _ = harness.run(|_, member| {
+    harness.run_honestly(|_, member| {
         for lane in member.lanes() {
             lane.multiply(&[&pairs[..1], &pairs[..2], &pairs[..3], &pairs])?;
         }
         member.open(&zero)
     });
-    assert_eq!(checkers.lock().unwrap().len(), 2);
 }
 
 #[test]
