@@ -92,7 +92,7 @@ We took that list in order. The figures of whole runs are in [docs/performance.m
 |---|---|
 | [Sums of products](sums-of-products.md), and a [descent](cheaper-descent.md) and [settlement](a-cheaper-settlement.md) written for them | 91,177 gates an invoice became 60,467, and 185 GB became 129. This is most of the gain. |
 | [Exchanges beside the gates](overlap.md) | A tenth to a sixth of a solver step |
-| [Layers of one trip](layers.md) | A seventh on the old descent far apart, and **nothing that we can measure** on the new one |
+| [Layers of one trip](layers.md) | A seventh on the old descent far apart, and **about 3%** on the new one |
 | [Committees chosen by evidence](committees-and-strikes.md), and steps of about 10 s | A crash and a liar took 18 minutes, not 44 |
 
 **Memory peaked where we had never looked.** We knew that the join was the peak, and made it smaller. Then a whole run reached 12.5 GiB, past our limit of 12.

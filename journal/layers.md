@@ -3,7 +3,7 @@
 **Problem.** At 20 ms and 1 Gbit/s, the gates of a pass of the descent took 3.7 s, where their bytes need 1.9 s.
 
 **Outcome.** What follows made the descent's pass of that time about 14% faster far apart. The pass was redesigned in the same hour, and
-**on the new one we measured no gain** ([below](#the-result)).
+**on the new one it gains about 3% far apart, and nothing nearby** ([below](#settled)). Our first two measurements of it found no gain at all.
 
 **How we looked.** `solver_bench` runs real steps of the solver at 400,000 firms on five machines. It starts from a mock-up of the
 state after the join, so a trial takes a minute and not an hour. A scratch build logged each layer of each lane, sampled the link
@@ -74,7 +74,7 @@ The near threshold was not measured on separate near machines.
 
 We did not find out why the gain went. The new pass has a quarter fewer layers, and gates now run beside exchanges and are moved into narrow layers.
 So less time may be left to hide, while skipping the king costs 17% more bytes. The thresholds were tuned on the old pass, and [tuning them again](#tuned-again) found no gain.
-So the vote and the pacing could go. `b8d2d82` and `a7457fe` revert cleanly after the vote's commit.
+So we thought that the vote and the pacing could go, until we [had enough trials](#settled).
 
 ## Tuned again
 
@@ -90,7 +90,7 @@ and replayed the same steps with other settings. These are seconds, one trial ea
 | As it is | 11.1 | 5.3 | 6.4 | 1,534 |
 | Eight couriers, not four | 10.5 | 5.0 | 6.0 | 1,533 |
 
-**The one-trip path gains nothing that we can measure.** The sums for all thresholds lie between 22.3 and 23.1 s. Where bytes are paid for,
+**These single trials showed no gain from the one-trip path.** The sums for all thresholds lie between 22.3 and 23.1 s. Where bytes are paid for,
 6,000 words would save a tenth of them.
 
 One guess came from the sockets' statistics. We ask for CUBIC once a connection stands, and as far as we know Linux goes on pacing one that began under BBR.
@@ -103,11 +103,74 @@ One guess came from the sockets' statistics. We ask for CUBIC once a connection 
 | Eight couriers | 7.7, 7.4 | 5.4, 5.1 | 6.4, 6.3 |
 
 Both look like 4 to 8%, but the machines were speeding up, which favours the later rows. CUBIC won only two of the three sums. Eight couriers
-lost twice, by 1 and 3%, while one machine was slow, and we measured neither their memory nor near links. They are the first thing to try again.
+lost twice, by 1 and 3%, while one machine was slow, and we measured neither their memory nor near links. [More trials](#settled) found nothing in either.
 
 **A slow machine outweighs every setting.** For seven minutes a flood took 6.5 to 7.2 s and not 5, whatever we set. When we looked, one machine's host
 was taking 17% of its CPU time. That spoiled our trials of 10 and 30 lanes, a longer lead and term, narrower parcels, longer journeys, fuller layers
 and fewer barriers. None stood out.
+
+## Settled
+
+Three questions were still open: whether to keep the trios, eight couriers, and CUBIC from the start. **We changed none of them.**
+
+A scratch build of `c4b40b9` ran on five machines with 8 cores, at 400,000 firms. It kept its routes, held one set of connections of each kind,
+and had the gates from before `b8d2d82` beside the present ones. A trial is two passes from the middle of the descent, a flood of 12 labels, two rounds and a
+verification. Each column is one process, in which the settings took turns. We left out the warming up, and one start on a machine whose host took a quarter of its time.
+
+| Seconds, far apart | First | Second | Third | Fourth | MB |
+|---|---|---|---|---|---|
+| **As it is: one trip up to 20,480 words** | 16.5, 17.0, 17.2, 17.4 | 17.1, 15.3 | 15.3, 16.1, 15.8, 15.2 | 15.3, 15.3, 15.3, 16.3 | 979 |
+| 10,240 words | | 16.5 | | | 907 |
+| 4,096 words, as without the vote | 17.5, 18.4, 18.5, 17.4 | | | | 843 |
+| Never one trip | 19.8, 18.8, 19.0, 19.5, 19.5 | | | | 830 |
+| As it is, with layers filled to 10 million gates and not 7 | | 15.7 | 16.8, 15.0, 15.5, 15.9 | | 980 |
+| No fixed trios, pacing or vote (`c19f628`) | 17.1, 17.8, 17.3, 17.1 | 15.7, 16.4, 16.2 | 16.2, 15.5, 15.8, 15.5 | 16.3, 16.9, 16.7, 17.4 | 853 |
+| The same, with layers of 14 million | | 15.3 | 15.2, 15.6, 14.9, 14.9 | 16.7, 16.3, 15.9, 16.2 | 855 |
+| That, with eight couriers | | | 15.5, 15.7, 15.4, 15.0 | | 855 |
+| That, with CUBIC from the start instead | | | 15.7, 15.1, 15.6, 16.2 | | 855 |
+
+| Seconds, nearby | First | Second | MB |
+|---|---|---|---|
+| **As it is: 4,096 words** | 5.7, 5.9, 5.7, 6.6 | 6.1, 6.1, 5.8, 6.7, 7.5, 6.8, 6.9, 6.5, 6.2 | 843 |
+| No fixed trios | 5.9, 6.2, 5.8, 6.8 | 6.2, 7.0, 5.6, 5.9, 5.7, 6.4, 6.6, 6.2, 6.5 | 853 |
+| The same, with layers of 14 million | 6.2, 7.0, 6.0, 6.1 | 6.0, 6.9, 5.9, 6.3, 7.1, 6.8, 6.4, 8.0, 6.3 | 854 |
+| That, with eight couriers | 6.1, 7.2, 6.5, 6.6 | | 855 |
+| That, with CUBIC from the start instead | 6.5, 6.0, 6.6, 6.3 | | 855 |
+
+**The trios stay, narrowly.** Far apart they won 10 of 14 pairs and lost 3, and took 3% less time in all. The gain is in the settlement's rounds.
+It was 8% in the fourth column, where two hosts took up to 15% of their machines' time. Perhaps outsiders who are ahead can afford to stall.
+Nearby there is nothing to choose. The simpler protocol sends 13% fewer bytes and has less to audit, so we built it and it passed the committee's, the runner's and the liar's tests.
+But 3% is one of the three minutes that we have to spare, and `e4cb501` takes it back. Fuller layers win that back far apart, and lose 5% nearby.
+With the trios the vote pays too: the near threshold takes 5% longer far apart, and having no one-trip path takes 13% longer.
+
+**Neither couriers nor CUBIC matter.** The first column far apart crossed both with the four kinds of gate, in 16 trials. Four couriers averaged 17.9 s, and so did eight.
+CUBIC after connecting averaged 17.9 s, and so did CUBIC before. Eight couriers do speed up a lone shuffle of 64 columns of all slots: nearby 10.3 and 10.2 s against 12.2 and 11.7, and far apart 23.8 and 23.1 against
+25.1 and 24.1. But only the join is made of such shuffles. It also sets the peak of memory, and they cost half a GiB more.
+
+One trial each without the trios, in the second column, showed nothing either:
+
+| Setting | Seconds |
+|---|---|
+| No change | 15.7, 16.4, 16.2 |
+| One trip up to 4,096 words, not 2,048 | 16.0 |
+| Chunks of half the size | 16.3 |
+| Longer journeys, and shorter ones | 16.9 and 16.3 |
+| Layers of 24 million gates | 16.0 |
+| 36 exchanges between barriers, not 12 | 15.7 |
+| No baton between passes | 16.2 |
+
+Sealing a checkpoint's parts as one column would save up to 0.2 s of the 0.5 to 1.5 that they take far apart. We did not build that.
+
+### Lanes waited for each other's checkers
+
+The trials' verification took 2.1 s, where others take 0.5. When a verification begins, each lane pads its trays to whole tiles. If that fills its batch, it must wait for that
+batch's check before it hands in the last. One thread did this for lane after lane, and lanes fill alike, so 20 waits of some 90 ms were added up.
+Since `548645a` it empties all lanes' trays first. That part fell from 1.78 s to 0.13, and no channel's messages changed. The first column far apart is from before this.
+
+It happens only when a batch is nearly full. Three other verifications that we timed had no such wait, and **we have not measured what a whole night gains**.
+
+Our first test of it failed once, on a busy machine. It withheld the first checker's message and expected the second's. But the test network turns
+a withheld message into an abort at once, which could stop the second checker before it spoke. Now the test holds the first checker back until the second has spoken, in every member.
 
 ## What did not help
 
