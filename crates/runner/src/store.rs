@@ -143,7 +143,10 @@ impl Store {
                 let path = file?.path();
                 let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
                 if name.is_some_and(|name| !needed.contains(&name) && !pinned.contains_key(&name)) {
-                    if folder == KEYS { erase(&path) } else { fs::remove_file(path) }?;
+                    match folder {
+                        KEYS => erase(&path)?,
+                        _ => fs::remove_file(path)?,
+                    }
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! The connections among a committee: mutual TLS, one connection for each member and thread.
+//! The connections among a committee: mutual TLS, one or two connections for each member and thread.
 //!
 //! With 20 lanes that is some 250 connections a server. In return no lock, queue or thread is shared
 //! between lanes, encryption spreads over the cores by itself, and so does the kernel's work.
@@ -83,6 +83,7 @@ pub(crate) struct Plan<'a> {
 impl Links {
     /// Of two members, the one with the lower number dials.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
+        // A bundle is the connections of one user: the pulse, the control channel, and then the circuit's.
         let widths = [&[1, 1], &plan.channels[..]].concat();
         let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
         let (count, deadline) = (bundle_of.len(), Instant::now() + plan.patience);
@@ -120,6 +121,7 @@ impl Links {
     }
 }
 
+/// Makes connection `index` to `peer`, unless the time runs out or the attempt ends.
 fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
     loop {
         let due = deadline.min(Instant::now() + ONE_CALL);
@@ -137,6 +139,7 @@ fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: In
     }
 }
 
+/// The same for the member that is dialled.
 fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
     loop {
         let wire = port.claim(peer, plan.attempt, index);

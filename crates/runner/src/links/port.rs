@@ -170,6 +170,7 @@ impl Port {
         }
     }
 
+    /// Makes room for a caller, by hanging up on an older one if need be. False if it is turned away.
     fn admit(&self, newcomer: Stranger) -> bool {
         let mut strangers = self.strangers.lock();
         let is_neighbour = |stranger: &Stranger| stranger.address == newcomer.address;

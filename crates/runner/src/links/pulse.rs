@@ -9,6 +9,7 @@ use super::wire::Wire;
 use crate::{Complaint, Fault};
 
 pub(crate) struct Pulse {
+    /// Each with how long it has been silent.
     wires: Vec<(ServerId, Wire, Duration)>,
 }
 
