@@ -115,7 +115,7 @@ Three questions were still open: whether to keep the trios, eight couriers, and 
 
 A scratch build of `c4b40b9` ran on five machines with 8 cores, at 400,000 firms. It kept its routes, held one set of connections of each kind,
 and had the gates from before `b8d2d82` beside the present ones. A trial is two passes from the middle of the descent, a flood of 12 labels, two rounds and a
-verification. Each column is one process, in which the settings took turns. We left out the warming up, and one start on a machine whose host took a quarter of its time.
+verification. Each column is one process, in which the settings took turns. We left out the warming up, and one start on a machine whose host took up to a quarter of its time.
 
 | Seconds, far apart | First | Second | Third | Fourth | MB |
 |---|---|---|---|---|---|
@@ -139,7 +139,7 @@ verification. Each column is one process, in which the settings took turns. We l
 
 **The trios stay, narrowly.** Far apart they won 10 of 14 pairs and lost 3, and took 3% less time in all. The gain is in the settlement's rounds.
 It was 8% in the fourth column, where two hosts took up to 15% of their machines' time. Perhaps outsiders who are ahead can afford to stall.
-Nearby there is nothing to choose. The simpler protocol sends 13% fewer bytes and has less to audit, so we built it and it passed the committee's, the runner's and the liar's tests.
+Nearby there is nothing to choose. The simpler protocol sends 13% fewer bytes and has less to audit, so we built it and it passed the committee's, the runner's and the liar's tests, but for the faulty one below.
 But 3% is one of the three minutes that we have to spare, and `e4cb501` takes it back. Fuller layers win that back far apart, and lose 5% nearby.
 With the trios the vote pays too: the near threshold takes 5% longer far apart, and having no one-trip path takes 13% longer.
 
