@@ -321,15 +321,15 @@ All on paper, against the code.
 ## Around the computation
 
 Somebody else, who also wrote none of it, read `net`, `charter`, `server`, `runner`, `firm` and `ledgers` whole at `c4b40b9`, with the firm's page and the commands
-of firms and signers, and then the changes to them up to `0f3e558`. Left unread were the simulator's checker, the lying server, most tests, `demo`, `simulate`, `local`,
+of firms and signers, and then the changes to them up to `817b96f`. Left unread were the simulator's checker, the lying server, most tests, `demo`, `simulate`, `local`,
 the assembling of a charter, and all libraries: consensus, TLS, the store, CSV and XML. Nothing was fuzzed.
 
 It found no way to a second result, a cent set off twice, or a seed that somebody must lack. The best attacks came from a side that no earlier review had
-taken: **a supplier writes part of its customer's input**, by sending an e-invoice. Each fix has a test, and all but that of `recover` were seen to fail without it.
+taken: **a supplier writes part of its customer's input**, by sending an e-invoice. Each fix has a test that we saw fail without it.
 
 | Finding | Fix |
 |---|---|
-| **A supplier and a server could test guesses at a book.** The annex was compressed, and doubled if it did not fit. A long name on one e-invoice takes it to the brink, and a guess in that name, such as another supplier's id, compresses if it is right. We showed the doubling, and did not build the oracle. | Names that do not fit are left out, the longest first. A number or id over 64 bytes is not imported. Not compressing would cost every server a quarter more. |
+| **A supplier and a server could test guesses at a book.** The annex was compressed, and doubled if it did not fit. A long name on one e-invoice takes it to the brink, and a guess in that name, such as another supplier's id, compresses if it is right. We showed the doubling, and did not build the oracle. | Names that do not fit are left out, the longest first. A number or id over 64 bytes is not imported. Not compressing would take 80 bytes a slot, not 64. |
 | **An e-invoice could rewrite the address book.** The page tried each dropped file as a list of contacts first, and found one in an XML comment or a PDF. Debts to the mill then went into the book under the supplier's id. | Only a table can be such a list. |
 | `recover` learnt contacts from the names in the book, so a supplier could take another's name, or redirect its id. | Only names that mean one firm are learnt. |
 | **Two liars could slip a new key past one honest operator**, and read that firm's books. `charter sign` signed and submitted a proposal before it said what was in it. | The signer must name the firm and the key. |
