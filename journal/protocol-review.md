@@ -278,7 +278,7 @@ All on paper, against the code.
 
 # The fourth review
 
-A fourth reader, who wrote none of it, read the computation on shares whole at `c4b40b9`, and then the changes to it up to `cd9077d`: `sharing`, `committee`, `circuit`,
+A fourth reader, who wrote none of it, read the computation on shares whole at `c4b40b9`, and then the changes to it up to `64ebb77`, but for most renames and moves: `sharing`, `committee`, `circuit`,
 `clearing`, `book`, `kernels` and the runner. Left unread were their test harnesses, examples and counters of cost, and most of their tests.
 The solver was read for what it opens and for its bounds, and not for how well it clears. Nobody measured timing.
 
@@ -290,7 +290,7 @@ so only other users of the library were exposed. A repeat now has amount zero, l
 
 **Seeds could be left on disk.** Only the keeper's sweep overwrote a file of seeds. A damaged file, in which 14 seeds may be sound, and an unfinished one were merely unlinked.
 
-**The tests could not see a mask that repeats in a long table.** Every test of an exchange's privacy or soundness had a table of one block, 65,536 rows at most, and a pad that repeats
+**The tests could not see a mask that repeats in a long table.** The tests of an exchange's privacy and soundness had tables of one block, 65,536 rows at most, and a pad that repeats
 still gives the right result. The code was right, but we broke it on purpose to see who would notice:
 
 | Planted mistake | What it would do | The older tests that we ran | Now caught by |
@@ -317,6 +317,14 @@ All on paper, against the code.
 | Give a server another server's 15 seeds, which match the commitments | A deposit is checked against the number of the server that takes it. |
 | Garbage past the last row of a reshare, an opening or a pass | A gate's and an opening's spare bits are checked with the rest. A pass clears them. |
 | Fill one connection of a channel while another is awaited | Unread bytes are capped for each peer, and the watchdog ends the wait. |
+
+## Late changes, checked
+
+| Change | Verdict |
+|---|---|
+| The input is cut into parts in the first step | Local copies at public indices. Nothing new is opened. |
+| All lanes empty their trays before any hands in its last batch | Every gate and transcript still reaches a checker before the verdict, and each channel's messages are the same. |
+| `no_lane_waits_for_the_check_of_another` holds a checker up, where it used to cause an abort and race with it | Stricter: the same lanes and gates, but every member must overlap its checks, and the run must succeed. With the old single loop put back, it fails. |
 
 ## Around the computation
 
