@@ -90,6 +90,12 @@ demo's own check. We had expected 11 to 13 minutes for all that, from 748.9 s fo
 Each try wrote its economy and kept 25 cores busy on average, so none sat idle for long. But `tools/bench` prints its figures only at the end and we kept no logs,
 so we cannot say how far they came, nor whether the machine or the code was slower than we thought. Next time: no limit, and keep the servers' logs.
 
+### Why they did not finish
+
+With no limit, `c4b40b9` ran the same economy on a 32-core Xeon with AVX-512 in **482.9 s**, where 92117cf had needed 748.9 for another seed. So the code had not become slower.
+The machines of this page have only AVX2. On one of them `c4b40b9` took 338.7, 285.7 and 296.3 s for a quarter of the size (`tools/bench 100000 market 201`), and
+over 7,000 s of CPU. That points to some 18 minutes at full size. We had compared two processors, and blamed the code. [A kernel for them](engine-speed.md#processors-without-avx-512) followed.
+
 ## What these figures do not show
 
 - **Which change gained what.** Each table spans many commits, and the tables differ in size or seed, so they do not compare with each other.

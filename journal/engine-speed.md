@@ -56,6 +56,22 @@ The last two rows span several runs, and the worst was the last. With `MIMALLOC_
 gave 75 to 85 ns (97 to 106 with AVX2) and a later one 112 to 130. We did not find out whether the machine or later commits made that
 difference. The exchange has never been measured on a quiet machine.
 
+## Processors without AVX-512
+
+Three full-size runs on one machine had [not finished in 15 minutes](baseline.md#why-they-did-not-finish), and we feared that the code had become slower. It was the processor: an AMD EPYC
+with AVX2 but no AVX-512. A profile there showed one AVX2 kernel with 16% of all samples, a fifth of the busy ones, against 7% for the largest on the Xeon. The profile names no kernel, and we took it for the Gram matrix. It
+made one carry-less product an instruction, because we had assumed that VPCLMULQDQ only comes with AVX-512. That processor has it at 256 bits.
+
+`0f3e558` adds that level. Its parent and it took turns on such a machine, whose host was busy: the same kind had run 2.5 times as many invoices in 286 to 339 s.
+
+| | `e50549f` | `0f3e558` |
+|---|---|---|
+| `tools/bench 40000 market 202`, seconds | 238.1, 227.7, 233.0 | 215.8, 223.7, 214.8 |
+| CPU seconds, with the line below | 5,128, 4,901, 5,004 | 4,691, 4,725, 4,623 |
+| `gates 2 16384 1500`, ns of CPU for a verified AND | 3.37, 3.53, 3.43 | 2.91, 2.83, 2.81 |
+
+So a gate is 18% cheaper and a run 7% shorter, and both cleared the same to the cent. Machines with AVX-512 gain nothing.
+
 ## What failed, or was counted and not built
 
 | Idea | Finding |
