@@ -161,3 +161,20 @@ A fourth checker, who wrote none of them, compared every test and harness with 2
 | `send_large_sheets`, `oblivious.rs`, the firms' model of a cooperative, the moved helpers | New interfaces, with the same sizes and assertions |
 | 45902bf: a liar that gave a false receipt now retries storing the book | The trial waits for a book that needs both liars' word, which no promise says that they give. The attack now always takes effect, and no limit or assertion changed. As strict |
 | The test of the descent's steps became `no_secret_depends_on_where_the_steps_end`; the committee's private nights cover the distribution too | Stricter |
+
+## The tests that changed since c4b40b9
+
+A fifth checker, who wrote none of them, compared every test and harness of 42cb030 with c4b40b9. None was removed or became weaker, and none that ran by default is now ignored.
+No limit, timing, load or seed changed in the fault schedules, the simulator or the liars' trials.
+
+| Change | Verdict |
+|---|---|
+| fee8a93: `no_lane_waits_for_the_check_of_another`, new in 548645a, failed once and was replaced | The test was wrong: it withheld the checkers' messages, and the abort that followed raced with the second checker. The old one passed if *any* member began each of the two checks. The new one holds up *each* member's first checker until its second has begun, and the opening must then succeed. Its 60 s only end a failure. The load is the same. Stricter |
+| aaf636f: `any_part_can_be_handled_alone` no longer unseals a part, as that function is gone | It interpolates every bit of the part from three servers' shares at that offset, which is what servers do, and unseals the whole. The cases and sizes are the same. As strict |
+| `founding.rs`: whoever signs for a new key names the firm and the key; one row lacks its last comma | Every old assertion stays, and two refusals are added. A row with an empty quota is still there. Stricter |
+| e50549f: `secrets.rs` reads each server's limit on core dumps | An addition. It passes in silence if the limits cannot be read, so we also read them by hand on separate machines |
+| 23f8e83: an account holds a book's header without its signature, in the firms' model too; the budget is by spender | New interfaces, with the same assertions. Its other changes to tests are additions, two of them in the simulator |
+| cd9077d, 37ac8ab, 0f84cd4: labels, masks beyond one block, overwritten seeds, repeated invoices, the parts of the input | Additions. `the_same_error_in_both_halves_of_the_probe_is_caught` needs 8 GB, and is ignored by default |
+| `crates/promises`; the simulator's world and model; the liar | Two items became private, and three were renamed. Nothing else |
+| `oblivious.rs` carries a parcel through the post; `a_plan_moves_rows_there_and_back` moved; three tests and some fields were renamed | The same notes, sizes, seeds and bounds. As strict |
+| `tools/optimum.py` pairs an invoice's two sides when they stand in two rows | It now follows [the file's rules](../docs/economies.md#the-file). Where each invoice has one row, it counts what it did |
