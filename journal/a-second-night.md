@@ -34,6 +34,8 @@ The economy has 4 million invoices among 400 firms, which gives many slots and a
 About 2 GiB of a member's memory does not grow with the run. A line through our two sizes gives 19.5 GiB for the old code at full size, where we had measured 20.3.
 For the new code it gives under 9 in the carry forward and under 11 in the join.
 
+**At full size** (`42cb030`, seven servers on one machine, restarted between the nights) the first night peaked at 11.1 GiB and the second at **10.6**. It set off nothing, which is right for the same books.
+
 ## What we left
 
 | Idea | Why not |
