@@ -4,6 +4,7 @@ use std::fmt;
 
 use gridlock_book::FirmTag;
 use gridlock_sharing::{Commitments, HeldSeeds, Label, Pair, Seeds};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
 use crate::{BookId, Charter, Digest, Endorsed, Invalid, MerklePath, QUORUM, RunId, Signable};
@@ -13,6 +14,9 @@ use crate::{BookId, Charter, Digest, Endorsed, Invalid, MerklePath, QUORUM, RunI
 pub struct Publication {
     /// The run.
     pub run: RunId,
+    /// The charter's cutoff for the run. If the operators closed it before that, the median of five servers'
+    /// clocks at the close.
+    pub cutoff: Timestamp,
     /// The attempt that sealed the result. It salts every mask, so that none is used twice.
     pub attempt: [u8; 32],
     /// The root of the tree of [`Slice::leaf`]s.
@@ -34,6 +38,11 @@ impl Signable for Publication {
 }
 
 impl Publication {
+    /// The date of every setoff of the run: that of its cutoff, in the charter's time zone.
+    pub fn date(&self, charter: &Charter) -> Date {
+        self.cutoff.to_zoned(charter.terms().schedule.zone().unwrap_or(TimeZone::UTC)).date()
+    }
+
     /// The owner and object to which a release seed is committed: see [`Seeds::commit`].
     pub fn release_context(run: RunId) -> (&'static [u8], [u8; 8]) {
         (b"release", run.0.to_le_bytes())

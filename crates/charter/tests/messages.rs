@@ -86,6 +86,7 @@ fn result() -> (StatementBundle, SealedAudit) {
     let tree = MerkleTree::new(vec![Digest([0; 32]), Slice::leaf(FIRM, book, &sealed)]);
     let publication = Publication {
         run,
+        cutoff: Default::default(),
         attempt,
         root: tree.root(),
         firms: 2,

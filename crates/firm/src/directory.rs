@@ -16,7 +16,6 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     str::FromStr,
-    time::SystemTime,
 };
 
 use gridlock_book::Padding;
@@ -170,12 +169,6 @@ impl Directory {
         let bundle: StatementBundle = self.read(&name)?;
         let checked = if bundle.run() == run { bundle.verify(charter) } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| bundle).map_err(damaged))
-    }
-
-    /// When the statement was written here.
-    pub fn statement_time(&self, run: RunId) -> Result<SystemTime, Error> {
-        let path = self.0.join(statement_file(run));
-        at(&path, fs::metadata(&path).and_then(|file| file.modified()))
     }
 
     pub fn write_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {

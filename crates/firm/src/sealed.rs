@@ -179,6 +179,7 @@ mod tests {
             release.seal(&Publication::release_label(&attempt, firm), &mut sealed);
             let certificate = Endorsed::new(Publication {
                 run: RunId::FIRST,
+                cutoff: Default::default(),
                 attempt,
                 root: tree.root(),
                 firms: 1,

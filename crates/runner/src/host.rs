@@ -35,6 +35,8 @@ pub struct Roster {
     pub job: Job,
     /// One for each of the job's firms, in the same order.
     pub sources: Vec<Sources>,
+    /// For [`Publication::cutoff`](gridlock_charter::Publication::cutoff).
+    pub cutoff: jiff::Timestamp,
 }
 
 /// Where one firm's input comes from.

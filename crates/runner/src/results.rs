@@ -118,6 +118,7 @@ impl Sealed {
         };
         let publication = Publication {
             run,
+            cutoff: roster.cutoff,
             attempt: attempt.0,
             root,
             firms: index.len() as u32,

@@ -71,6 +71,7 @@ pub fn outcome(run: RunId, input: Digest) -> Box<Outcome> {
     let release = release_seeds().commit(owner, &object);
     let publication = Publication {
         run,
+        cutoff: Default::default(),
         attempt: [0; 32],
         root: input,
         firms: 0,

@@ -1,7 +1,6 @@
 //! One server, apart from its sockets, its files and its part in a run's computation.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_all;
@@ -15,8 +14,6 @@ use crate::peers::{Peers, Query, Transport};
 use crate::platform::{Platform, Runtime};
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
-
-const CLOCK_POLL: Duration = Duration::from_millis(100);
 
 /// What a [`Node`] is made of.
 pub struct Parts {
@@ -58,11 +55,12 @@ impl Core {
         self.log.submit(encode(motion).into())
     }
 
-    /// Tells the log when the cutoff has passed by this machine's clock.
+    /// Tells the log when the cutoff has passed by this machine's clock, and takes that back if the clock does.
+    /// The clock is read only as a block is applied, so no reading waits out a stall of the log.
     async fn keep_time(self: Arc<Self>) {
         let schedule = &self.charter.terms().schedule;
         loop {
-            self.platform.sleep(CLOCK_POLL).await;
+            self.log.next_block().await;
             let now_ms = self.platform.unix_ms();
             let is_wanted = self.replica.ledger.read().calendar().wants(schedule, self.me, now_ms);
             if is_wanted && let Some(ticket) = self.submit(&Motion::Clock(now_ms)) {

@@ -6,12 +6,12 @@ mod send;
 use std::{
     collections::{HashMap, HashSet},
     path::Path,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use gridlock_book::{Invoice, Line, Padding};
 use gridlock_charter::{
-    Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, RunId, Saved, SecretKey,
+    Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey,
 };
 use serde::Serialize;
 
@@ -168,9 +168,9 @@ impl Firm {
         Ok(Statement { run, book: book.id(), certified: bundle.certificate.message.certified, lines })
     }
 
-    /// When a statement arrived here, by this machine's clock. The servers certify no time.
-    pub fn received_at(&self, run: RunId) -> Result<SystemTime, Error> {
-        self.directory.statement_time(run)
+    /// What five servers signed of a run whose statement is here, such as its [date](Publication::date).
+    pub fn publication(&self, run: RunId) -> Result<Publication, Error> {
+        Ok(self.directory.statement(self.charter(), run)?.certificate.message)
     }
 
     /// Verifies every receipt and statement here against the charter. It needs no network.

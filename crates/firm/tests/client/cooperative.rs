@@ -177,6 +177,7 @@ impl Cooperative {
         let (owner, object) = Publication::release_context(run);
         let mut certificate = Endorsed::new(Publication {
             run,
+            cutoff: Default::default(),
             attempt,
             root: tree.root(),
             firms: slices.len() as u32,

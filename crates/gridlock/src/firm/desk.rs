@@ -9,7 +9,7 @@ use gridlock_book::{Entry, Invoice};
 use gridlock_charter::RunId;
 use gridlock_firm::{Basis, Firm};
 use gridlock_ledgers::{Heading, Import, Item, Money, Settings, Source, Statement};
-use jiff::{Timestamp, tz::TimeZone};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 const SETTINGS: &str = "import.json";
@@ -164,13 +164,12 @@ impl Desk {
     /// A statement that is in the directory, verified against the charter.
     pub fn statement(&self, run: RunId) -> Result<Statement> {
         ensure!(self.firm.runs()?.contains(&run), "there is no statement for run {run}");
-        let received = Timestamp::try_from(self.firm.received_at(run)?)?;
         let heading = Heading {
             cooperative: self.firm.charter().terms().name.clone(),
             firm: self.firm.id().to_string(),
             currency: self.currency().to_owned(),
             run: run.0,
-            date: received.to_zoned(self.time_zone()).date().to_string(),
+            date: self.firm.publication(run)?.date(self.firm.charter()).to_string(),
         };
         Ok(Statement::new(heading, self.firm.statement(run)?.lines)?)
     }

@@ -17,7 +17,7 @@ pub struct Heading {
     pub currency: String,
     /// The run's number.
     pub run: u64,
-    /// The day on which the firm received it, as `YYYY-MM-DD`.
+    /// The day of the run's cutoff, which the servers have signed, as `YYYY-MM-DD`.
     pub date: String,
 }
 

@@ -36,7 +36,7 @@ impl Statement {
 <div><dt>Firm</dt><dd>{firm}</dd></div>
 <div><dt>Cooperative</dt><dd>{cooperative}</dd></div>
 <div><dt>Run</dt><dd>{run}</dd></div>
-<div><dt>Received</dt><dd>{date}</dd></div>
+<div><dt>Date</dt><dd>{date}</dd></div>
 </dl>
 </header>
 <p class="result"><strong>{currency} {setoff}</strong> of what you owe was set off against the same amount

@@ -92,6 +92,7 @@ impl Log {
         let (owner, object) = Publication::release_context(RUN);
         let publication = Publication {
             run: RUN,
+            cutoff: Default::default(),
             attempt: [1; 32],
             root: Digest([2; 32]),
             firms: 0,

@@ -78,7 +78,11 @@ impl Night {
         mode: Mode,
         firms: impl Iterator<Item = (Shelved, History, Vec<RunId>, Vec<u8>)>,
     ) -> Self {
-        let mut roster = Roster { job: Job { firms: Vec::new(), mode, audited: true }, sources: Vec::new() };
+        let mut roster = Roster {
+            job: Job { firms: Vec::new(), mode, audited: true },
+            sources: Vec::new(),
+            cutoff: Default::default(),
+        };
         let (mut books, mut input) = (Vec::new(), Vec::new());
         for (book, history, earlier, past) in firms {
             roster.job.firms.push(Participant { tag: book.tag, shape: book.shape, history });

@@ -12,8 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, RunId, ScheduleMode,
-    ServerId,
+    Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, RunId, ServerId,
 };
 use gridlock_runner::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
@@ -61,7 +60,7 @@ pub struct Ledger {
     /// How many slots they bring.
     slots_in_open: u64,
     /// The runs that are closed, and waiting, in progress or still kept.
-    closed: BTreeMap<RunId, ScheduleMode>,
+    closed: BTreeMap<RunId, Cutoff>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
     abandoned: BTreeSet<RunId>,
     runs: RunState,
@@ -96,13 +95,13 @@ impl Ledger {
             }
             Motion::Close(request) => {
                 if request.message.run == self.open && request.verify(charter, QUORUM).is_ok() {
-                    self.close(request.message.mode);
+                    self.calendar.request_close(request.message.mode);
                 }
                 Changed::Runs
             }
             Motion::Clock(now_ms) => {
-                if let Some(mode) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
-                    self.close(mode);
+                if let Some(cutoff) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
+                    self.close(cutoff);
                 }
                 Changed::Runs
             }
@@ -128,7 +127,9 @@ impl Ledger {
     }
 
     /// A server that has restarted may have lost its disk, so its word on pending books no longer counts.
+    /// Nor does its word on the time.
     pub fn readmit(&mut self, server: ServerId) {
+        self.calendar.withdraw(server);
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
     }
 
@@ -192,8 +193,8 @@ impl Ledger {
     }
 
     /// From here on, admitted books are for the next run. That alone fixes this run's input.
-    fn close(&mut self, mode: ScheduleMode) {
-        self.closed.insert(self.open, mode);
+    fn close(&mut self, cutoff: Cutoff) {
+        self.closed.insert(self.open, cutoff);
         self.open = self.open.next();
         self.count_open_run();
         self.begin_next_run();

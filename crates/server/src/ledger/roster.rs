@@ -11,7 +11,8 @@ impl Ledger {
     /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {
         self.runs.active().filter(|active| active.run == run)?;
-        let mode = match self.closed.get(&run)? {
+        let cutoff = self.closed.get(&run)?;
+        let mode = match cutoff.mode {
             ScheduleMode::Fixed => Mode::Fixed,
             ScheduleMode::UntilOptimal => Mode::UNTIL_OPTIMAL,
         };
@@ -31,6 +32,10 @@ impl Ledger {
             ))
         });
         let (firms, sources) = entrants.unzip();
-        Some(Roster { job: Job { firms, mode, audited: charter.terms().auditor.is_some() }, sources })
+        Some(Roster {
+            job: Job { firms, mode, audited: charter.terms().auditor.is_some() },
+            sources,
+            cutoff: cutoff.at,
+        })
     }
 }

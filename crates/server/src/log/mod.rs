@@ -233,6 +233,12 @@ impl Log {
         self.position.read().height
     }
 
+    /// Waits until a further block has been applied.
+    pub async fn next_block(&self) {
+        let height = self.height();
+        self.position.when(|position| position.height > height).await;
+    }
+
     /// For how long no block has been applied. Even an idle log adds two a second.
     pub fn stalled_for(&self) -> Duration {
         self.platform.since(*self.moved_at.lock())
