@@ -42,8 +42,7 @@ replace a key can read a book, and the threshold follows.
 
 Operators sign batches of 4,096 firms: 400,000 firms are 98 log entries and 294 signatures, against 1.2 million if each
 were signed alone. One `gridlock charter enrol` of that many took 7.9 s against seven local servers (one run, test
-profile, loaded machine). Each record has a generation, so an old batch cannot bring back a stolen key. Operators cannot look up
-a firm's generation, so the command line uses the time in seconds.
+profile, loaded machine). Each record [names the one that it replaces](replacing-a-record.md), so an old batch cannot bring back a stolen key.
 
 `FirmId` takes text exactly as it is. Forgiving spelling is a separate step at the edges (importers, and
 `gridlock charter enrol`), because economies may hold `a-1` and `a1` as two firms.

@@ -6,8 +6,9 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, PublicKey,
-    Receipt, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
+    AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, Member,
+    PublicKey, Receipt, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status,
+    VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -25,6 +26,8 @@ pub enum Request {
     Close(Endorsed<EarlyClose>),
     /// Five operators give up the run in progress. Answered by [`Response::Abandoned`] once the log has it.
     Abandon(Endorsed<Abandonment>),
+    /// Anyone asks for a firm's record in force. Answered by [`Response::Member`].
+    Member(FirmTag),
 }
 
 impl Request {
@@ -71,6 +74,8 @@ pub enum Response {
     Audit(Box<AuditShare>),
     /// See [`Request::Abandon`].
     Abandoned,
+    /// See [`Request::Member`].
+    Member(Box<Member>),
 }
 
 impl Response {
@@ -181,7 +186,7 @@ impl SignedQuestion {
 /// Where a firm stands, by one server's word.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
-    /// The generation of its enrolment.
+    /// How often its key or quota has been replaced.
     pub generation: u32,
     /// Its quota.
     pub max_slots: u32,

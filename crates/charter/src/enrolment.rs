@@ -3,7 +3,7 @@
 use gridlock_book::FirmTag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Endorsed, Invalid, PublicKey, Signable};
+use crate::{Charter, Digest, Endorsed, Invalid, PublicKey, Signable};
 
 /// The id that others write on a firm's invoices, exactly as it is enrolled. Any normalising is done
 /// before: here, texts that differ are different firms.
@@ -54,22 +54,32 @@ pub struct Member {
     pub id: FirmId,
     /// The key that signs its books and questions.
     pub key: PublicKey,
-    /// 0 at first, and higher with each new key or quota, so that no old batch can bring back a
-    /// stolen key.
-    pub generation: u32,
+    /// The [digest](Self::digest) of the record that this one replaces, or `None` for a firm's first. A firm's
+    /// records so form a hash chain: none can take effect twice, and each can be replaced.
+    pub replaces: Option<Digest>,
     /// The most slots in its book: all that it can add to a run.
     pub max_slots: u32,
 }
 
 impl Member {
-    /// Whether this record takes the place of the one that has the same tag.
-    pub fn supersedes(&self, current: &Self) -> bool {
-        self.id == current.id && self.generation > current.generation
+    /// What the firm's next record must name.
+    pub fn digest(&self) -> Digest {
+        Digest::of("gridlock v1 member", self)
+    }
+
+    /// The record that replaces this one with another key or quota.
+    pub fn successor(&self, key: PublicKey, max_slots: u32) -> Self {
+        Self { id: self.id.clone(), key, replaces: Some(self.digest()), max_slots }
+    }
+
+    /// Whether this record takes effect, where `in_force` is the one that has its tag.
+    pub fn follows(&self, in_force: Option<&Self>) -> bool {
+        in_force.is_none_or(|record| record.id == self.id) && self.replaces == in_force.map(Self::digest)
     }
 }
 
-/// New firms, and new keys or quotas for old ones. Each record takes effect on its own: if its tag is
-/// free, or if it [supersedes](Member::supersedes) the record that has the tag.
+/// New firms, and new keys or quotas for old ones. Each record takes effect on its own, if it
+/// [follows](Member::follows) the one in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     /// The records.

@@ -66,6 +66,9 @@ impl Api {
             Request::Enrol(batch) => self.enrol(batch).await,
             Request::Close(request) => self.close(request).await,
             Request::Abandon(request) => self.abandon(request).await,
+            Request::Member(firm) => Ok(Response::Member(Box::new(
+                self.node.core.replica.ledger.read().firm(*firm)?.member.clone(),
+            ))),
         }
     }
 
@@ -106,7 +109,7 @@ impl Api {
             let firm = ledger.firm(tag)?;
             let kept = ledger.runs().published().keys().copied();
             let account = Account {
-                generation: firm.member.generation,
+                generation: firm.generation,
                 max_slots: firm.quota(core.charter.limits()),
                 sequence: firm.sequence,
                 book: None,

@@ -47,7 +47,8 @@ pub fn firm(firm: u8, generation: u8) -> (Member, Owner) {
     let id = FirmId::new(format!("F{firm}")).unwrap();
     let key = SecretKey::from_bytes(&Digest::of("firm key", &(firm, generation)).0);
     let (tag, public) = (id.tag(), key.public());
-    (Member { id, key: public, generation: generation.into(), max_slots: 64 }, Owner { tag, key })
+    let replaces = generation.checked_sub(1).map(|before| self::firm(firm, before).0.digest());
+    (Member { id, key: public, replaces, max_slots: 64 }, Owner { tag, key })
 }
 
 pub fn book(

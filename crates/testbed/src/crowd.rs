@@ -107,7 +107,7 @@ impl<'a> Crowd<'a> {
         let max_slots = charter.limits().max_book_slots;
         let member = |&firm: &usize| {
             let id = FirmId::new(&self.books.member_ids()[firm])?;
-            Ok(Member { id, key: self.owner(firm).key.public(), generation: 0, max_slots })
+            Ok(Member { id, key: self.owner(firm).key.public(), replaces: None, max_slots })
         };
         self.firms.par_iter().map(member).collect()
     }

@@ -1,10 +1,12 @@
 //! What operators, the auditor and onlookers ask.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, QUORUM, Question, Request, Response,
-    RunId, SecretKey, ServerId, Status,
+    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Question, Request,
+    Response, RunId, SecretKey, ServerId, Status,
 };
 use tokio::task::JoinSet;
 
@@ -15,8 +17,8 @@ use super::{
 use crate::{Error, Trouble};
 
 impl Client {
-    /// Submits an enrolment, and returns the places of the records that are not in force: their tag is
-    /// another firm's, or their generation is too low. Five servers know the rest on return.
+    /// Submits an enrolment, and returns the places of the records that are not in force: they do not
+    /// name the record that is. Five servers know the rest on return.
     pub async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Vec<u32>, Error> {
         batch.check(self.charter())?;
         let batch = batch.clone();
@@ -29,6 +31,25 @@ impl Client {
                     if heard.iter().filter(|&other| *other == rejected).count() == QUORUM {
                         return Ok(rejected);
                     }
+                }
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+    }
+
+    /// The record in force under `firm`, as five servers state it.
+    pub async fn member(&self, firm: FirmTag) -> Result<Member, Error> {
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Member(firm));
+        let mut heard = BTreeMap::new();
+        loop {
+            match poll.next().await? {
+                (server, Response::Member(member)) => {
+                    heard.insert(server, member.clone());
+                    if heard.values().filter(|&other| *other == member).count() >= QUORUM {
+                        return Ok(*member);
+                    }
+                    // It may have been behind, so it is asked again until five agree.
+                    poll.reject(server, Invalid::Mismatch.into());
                 }
                 (server, _) => poll.reject(server, Invalid::Mismatch.into()),
             }

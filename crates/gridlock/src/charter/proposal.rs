@@ -5,20 +5,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridlock_book::normalise_firm_id;
 use gridlock_charter::{
-    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, PublicKey, QUORUM, ScheduleMode,
-    SecretKey, VERSION,
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, ScheduleMode, SecretKey,
+    VERSION,
 };
 use gridlock_firm::Client;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::roll::{self, OwnList};
 use super::{CharterFile, Report, load_key};
 
 const BATCHES_IN_FLIGHT: usize = 8;
-/// How many firms are named on the screen. The file has them all.
-const FIRMS_SHOWN: usize = 20;
 
 /// Who signs a new proposal, and where it goes if that is not enough.
 #[derive(clap::Args)]
@@ -44,12 +42,8 @@ pub struct Sign {
     /// if it is complete.
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
-    /// To sign for a new key or quota: the firm that you mean.
-    #[arg(long, requires = "firm_key")]
-    id: Option<String>,
-    /// And the key that this firm has told you is its own.
-    #[arg(long, value_name = "KEY", requires = "id")]
-    firm_key: Option<PublicKey>,
+    #[command(flatten)]
+    list: OwnList,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,11 +77,24 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
         Ok(proposal)
     };
     let proposal = read().with_context(|| args.file.display().to_string())?;
-    if !args.keys.is_empty() {
-        proposal.check_replacements(args.id.as_deref().map(normalise_firm_id).zip(args.firm_key))?;
+    let charter = args.charter.load()?;
+    let (client, records) = (Client::new(charter.clone()), proposal.records());
+    ensure!(
+        !records.is_empty() || !args.list.is_given(),
+        "nothing was signed: you named firms, and this proposal has none. {}",
+        proposal.describe()
+    );
+    if !args.keys.is_empty() || args.list.is_given() {
+        args.list.check(&client, &records).await.context("nothing was signed")?;
+    }
+    let mut replaced = String::new();
+    for record in records.iter().filter(|record| record.replaces.is_some()) {
+        replaced += &roll::describe_in_force(&roll::in_force(&client, &record.id).await?);
     }
     let out = (!args.keys.is_empty()).then_some(args.file.as_path());
-    proposal.advance(&args.charter.load()?, &args.keys, out).await
+    let mut report = proposal.advance(&charter, &args.keys, out).await?;
+    report.text.insert_str(0, &replaced);
+    Ok(report)
 }
 
 impl Proposal {
@@ -118,24 +125,14 @@ impl Proposal {
                 "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE`."
             )
         };
-        let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out });
+        let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "firms": self.records() });
         Ok(Report { text: format!("{}\n{outcome}", self.describe()), json })
     }
 
-    /// With two liars' signatures on it, one honest one hands over a firm's books at once. So the signer
-    /// has to say which firm and key it means, and cannot be slipped another.
-    fn check_replacements(&self, meant: Option<(String, PublicKey)>) -> anyhow::Result<()> {
-        let Self::Enrol(batches) = self else { return Ok(()) };
-        let members = batches.iter().flat_map(|batch| &batch.message.members);
-        for Member { id, key, .. } in members.filter(|member| member.generation > 0) {
-            ensure!(
-                meant == Some((id.to_string(), *key)),
-                "nothing was signed: this REPLACES the key of {}. If that firm has asked for it, give --id, and \
-                 --firm-key with the key that you have from the firm itself",
-                id.as_str().escape_debug()
-            );
-        }
-        Ok(())
+    /// The firms' records in it, if any.
+    fn records(&self) -> Vec<&Member> {
+        let Self::Enrol(batches) = self else { return Vec::new() };
+        batches.iter().flat_map(|batch| &batch.message.members).collect()
     }
 
     fn endorse(&mut self, charter: &Charter, key: &SecretKey) -> Result<(), Invalid> {
@@ -169,14 +166,14 @@ impl Proposal {
         let enrol = async |batch: &Endorsed<Enrolment>| {
             let places = client.enrol(batch).await?;
             let rejected = places.iter().filter_map(|&place| batch.message.members.get(place as usize));
-            anyhow::Ok(rejected.map(|member| member.id.to_string()).collect::<Vec<_>>())
+            anyhow::Ok(rejected.map(roll::name).collect::<Vec<_>>())
         };
         let rejected: Vec<String> =
             stream::iter(batches).map(enrol).buffered(BATCHES_IN_FLIGHT).try_concat().await?;
         ensure!(
             rejected.is_empty(),
-            "these firms are enrolled already with another key or quota, so use `gridlock charter replace-key` \
-             (any others in the proposal are now enrolled): {}",
+            "these firms' records did not take effect, since others are in force. To change a key or a quota, \
+             propose `gridlock charter replace-key` anew (the rest of the proposal is in force): {}",
             rejected.join(", ")
         );
         Ok(())
@@ -193,20 +190,17 @@ impl Proposal {
             Self::Abandon(wish) => {
                 format!("ABANDON run {} for good. It sets nothing off, and its books stay.", wish.message.run)
             }
-            Self::Enrol(batches) => {
-                let members = batches.iter().flat_map(|batch| &batch.message.members);
+            Self::Enrol(_) => {
+                let mut records = self.records();
                 // A new key opens a firm's books, so none may hide in a long list of newcomers.
-                let (replaced, new): (Vec<_>, Vec<_>) = members.partition(|member| member.generation > 0);
-                let line = |verb: &str, Member { id, key, max_slots, .. }: &Member| {
-                    format!("{verb} {}: key {key}, at most {max_slots} slots.", id.as_str().escape_debug())
+                records.sort_by_key(|record| record.replaces.is_some());
+                let line = |record: &Member| {
+                    roll::describe(
+                        if record.replaces.is_some() { "REPLACE the key of" } else { "Enrol" },
+                        record,
+                    )
                 };
-                let mut lines: Vec<_> =
-                    new.iter().take(FIRMS_SHOWN).map(|member| line("Enrol", member)).collect();
-                lines.extend(
-                    (new.len() > FIRMS_SHOWN).then(|| format!("Enrol {} more.", new.len() - FIRMS_SHOWN)),
-                );
-                lines.extend(replaced.iter().map(|member| line("REPLACE the key of", member)));
-                lines.join("\n")
+                records.into_iter().map(line).collect::<Vec<_>>().join("\n")
             }
         }
     }

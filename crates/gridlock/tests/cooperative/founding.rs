@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::Path;
 
-use gridlock_charter::{RunId, ServerId};
+use gridlock_charter::{Charter, Endorsed, Enrolment, RunId, SecretKey, ServerId};
 use gridlock_firm::Client;
 use gridlock_testbed::Watch;
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime, read_operators};
@@ -27,7 +27,7 @@ fn complaint(dir: &Path, words: &str) -> String {
 
 /// Operator 1 proposes, and the others sign in turn. Only the last signature may submit it.
 fn pass_round(dir: &Path, proposal: &str, signers: u8) {
-    let meant = proposal.strip_prefix("replace-key").unwrap_or_default();
+    let meant = proposal.strip_prefix("replace-key").or(proposal.strip_prefix("enrol")).unwrap_or_default();
     let mut outcome =
         answer(dir, &format!("charter {proposal} {CHARTER} --key server-1/identity.key --out p.json"));
     for signer in 2..=signers {
@@ -127,4 +127,71 @@ async fn seven_operators_found_a_cooperative_enrol_firms_and_replace_a_key() {
     assert_eq!(answer(dir, "firm statement --dir heir --offline")["invoices"], statement["invoices"]);
     gridlock(dir, "firm send --dir heir");
     gridlock(dir, "firm verify --dir heir");
+
+    a_proposal_that_was_kept_back_cannot_restore_a_stolen_key(dir, &init("next", "SI1"), &key);
+    gridlock(dir, "firm status --dir heir");
+    assert!(complaint(dir, "firm status --dir next").contains("not signed by the enrolled key"));
+    let mistyped = format!("charter replace-key {CHARTER} --id SI11 --firm-key {key} {three}");
+    assert!(complaint(dir, &mistyped).contains("no firm is enrolled as SI11"));
+}
+
+/// Operators 6 and 7 lie.
+fn a_proposal_that_was_kept_back_cannot_restore_a_stolen_key(dir: &Path, stolen: &str, safe: &str) {
+    let command = |words: &str, key: &str, signers: &[u8]| {
+        let keys = signers.iter().map(|signer| format!(" --key server-{signer}/identity.key"));
+        format!("charter {words} {CHARTER} --id SI1 --firm-key {key}{}", keys.collect::<String>())
+    };
+    gridlock(dir, &command("replace-key --max-slots 9 --out quota.json", stolen, &[6, 7]));
+    assert!(complaint(dir, &command("sign quota.json", stolen, &[2])).contains("quota of SI1 to 9 slots"));
+
+    gridlock(dir, &command("replace-key --generation 4294967295 --out kept.json", stolen, &[7]));
+    let shown = gridlock(dir, &command("sign kept.json", stolen, &[2]));
+    assert!(shown.contains(&format!("so far as SI1: key {safe}")) && shown.contains(stolen), "{shown}");
+    // The liars say that the file was lost, so it is done again. Later that key is stolen, and replaced.
+    gridlock(dir, &command("replace-key", stolen, &[2, 3, 4]));
+    gridlock(dir, &command("replace-key", safe, &[2, 3, 4]));
+    assert!(complaint(dir, &command("sign kept.json", stolen, &[3])).contains("stale or forged"));
+
+    // A liar has no need of our checks.
+    let charter = Charter::load(&dir.join("charter.toml")).unwrap();
+    let mut file = crate::json(&fs::read_to_string(dir.join("kept.json")).unwrap());
+    let mut batch: Endorsed<Enrolment> = serde_json::from_value(file["proposal"]["enrol"][0].take()).unwrap();
+    batch.endorse(&charter, &SecretKey::load(&dir.join("server-6/identity.key")).unwrap()).unwrap();
+    file["proposal"]["enrol"][0] = json!(batch);
+    fs::write(dir.join("kept.json"), file.to_string()).unwrap();
+    assert!(complaint(dir, &format!("charter sign kept.json {CHARTER}")).contains("did not take effect"));
+}
+
+#[test]
+fn a_signer_is_shown_every_firm_and_signs_only_what_is_on_its_own_list() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    Cluster::found(dir, &Founding::default()).unwrap();
+    let row = |firm| format!("F{firm},{},\n", SecretKey::generate().public());
+    let own: Vec<String> = (0..30).map(row).collect();
+    let write =
+        |name, rows: &[String]| fs::write(dir.join(name), format!("id,key,max_slots\n{}", rows.concat()));
+    write("own.csv", &own).unwrap();
+    let propose = |last: String| {
+        write("theirs.csv", &[&own[..28], &[last]].concat()).unwrap();
+        gridlock(dir, &format!("charter enrol {CHARTER} --firms theirs.csv --out p.json"));
+    };
+    let sign = |list: &str| format!("charter sign p.json {CHARTER} --key server-2/identity.key{list}");
+
+    for (last, why) in [
+        (row(28), "F28 has the key"),
+        (row(30), "F30 is not on your list"),
+        (own[28].replace(",\n", ",9\n"), "F28 has 9 slots"),
+    ] {
+        propose(last);
+        assert!(complaint(dir, &sign(" --firms own.csv")).contains(why));
+        assert_eq!(answer(dir, &format!("charter sign p.json {CHARTER}"))["signatures_missing"], 3);
+    }
+    propose(own[28].clone());
+    assert_eq!(gridlock(dir, &format!("charter sign p.json {CHARTER}")).matches("Enrol F").count(), 29);
+    assert!(complaint(dir, &sign("")).contains("--firms"));
+    assert_eq!(answer(dir, &sign(" --firms own.csv"))["signatures_missing"], 2);
+
+    gridlock(dir, &format!("charter abandon {CHARTER} --run 1 --out p.json"));
+    assert!(complaint(dir, &sign(" --firms own.csv")).contains("ABANDON"));
 }

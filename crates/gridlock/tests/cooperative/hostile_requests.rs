@@ -28,9 +28,9 @@ impl Target {
         Self { client: cooperative.client.with_patience(PATIENCE), cooperative }
     }
 
-    async fn enrol(&self, id: &str, generation: u32, max_slots: u32) -> (Owner, Member) {
+    async fn enrol(&self, id: &str, replaced: Option<&Member>, max_slots: u32) -> (Owner, Member) {
         let (id, key) = (FirmId::new(id).unwrap(), SecretKey::generate());
-        let member = Member { id, key: key.public(), generation, max_slots };
+        let member = Member { id, key: key.public(), replaces: replaced.map(Member::digest), max_slots };
         assert_eq!(
             self.cooperative
                 .cluster
@@ -111,8 +111,9 @@ fn neighbour(server: ServerId) -> ServerId {
 #[tokio::test(flavor = "multi_thread")]
 async fn bad_requests_are_refused_and_change_nothing() {
     let it = Target::start(Limits { max_books_a_run: 3, ..Limits::default() }).await;
-    let ((thief, stolen), (other, _)) = tokio::join!(it.enrol("VICTIM", 0, 64), it.enrol("OTHER", 0, 64));
-    let (victim, _) = it.enrol("VICTIM", 1, 64).await;
+    let ((thief, stolen), (other, _)) =
+        tokio::join!(it.enrol("VICTIM", None, 64), it.enrol("OTHER", None, 64));
+    let (victim, in_force) = it.enrol("VICTIM", Some(&stolen), 64).await;
     let [old, current] = [1, 2].map(|sequence| it.book(&victim, sequence, None, 4));
     it.client.save(&old).await.unwrap();
     let saved = it.client.save(&current).await.unwrap();
@@ -167,7 +168,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
         Err(Error::Refused(Refusal::UnknownFirm))
     ));
     it.all_refuse_book(Refusal::Unauthorised, &it.book(&thief, 3, None, 4)).await;
-    let two = it.endorse(Enrolment { members: vec![Member { generation: 9, ..stolen }] }, 2);
+    let two = it.endorse(Enrolment { members: vec![in_force.successor(stolen.key, 64)] }, 2);
     it.all_refuse(Invalid::TooFewSignatures { got: 2, needed: 3 }, |_, _| Request::Enrol(two.clone())).await;
     let close = |signers| it.endorse(EarlyClose { run: RunId::FIRST, mode: ScheduleMode::Fixed }, signers);
     it.all_refuse(Invalid::TooFewSignatures { got: 4, needed: 5 }, |_, _| Request::Close(close(4))).await;
@@ -201,7 +202,8 @@ async fn bad_requests_are_refused_and_change_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_that_asks_for_its_large_book_a_thousand_times_at_once_is_put_off() {
     let it = Target::start(Limits::default()).await;
-    let ((greedy, _), (modest, _)) = tokio::join!(it.enrol("GREEDY", 0, 1 << 20), it.enrol("MODEST", 0, 64));
+    let ((greedy, _), (modest, _)) =
+        tokio::join!(it.enrol("GREEDY", None, 1 << 20), it.enrol("MODEST", None, 64));
     let large = it.book(&greedy, 1, None, 250_000);
     it.client.save(&large).await.unwrap();
     it.until_all_know(&greedy).await;

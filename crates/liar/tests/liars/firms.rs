@@ -76,7 +76,7 @@ impl Firms {
         let member = |firm: &Firm| Member {
             id: firm.id.clone(),
             key: firm.owner.key.public(),
-            generation: 0,
+            replaces: None,
             max_slots,
         };
         self.honest.iter().chain(&self.hostile).map(member).collect()

@@ -148,7 +148,7 @@ impl<'a> Recording<'a> {
     async fn enrol(&self) -> anyhow::Result<()> {
         let max_slots = self.operators.charter().limits().max_book_slots;
         let member = |(id, owner): (&String, &Owner)| {
-            Ok(Member { id: FirmId::new(id)?, key: owner.key.public(), generation: 0, max_slots })
+            Ok(Member { id: FirmId::new(id)?, key: owner.key.public(), replaces: None, max_slots })
         };
         let members = self.clients.ids.iter().zip(&self.clients.owners).map(member);
         let members = members.collect::<anyhow::Result<Vec<_>>>()?;

@@ -45,8 +45,8 @@ impl Books {
         let (core, header) = (&self.core, &deposit.signed.header);
         let (key, generation) = {
             let ledger = core.replica.ledger.read();
-            let member = &ledger.firm(header.firm)?.member;
-            (member.key, member.generation)
+            let firm = ledger.firm(header.firm)?;
+            (firm.member.key, firm.generation)
         };
         if self.unlogged.read().len() >= MAX_UNLOGGED {
             return Err(Refusal::Busy);

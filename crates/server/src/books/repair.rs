@@ -108,7 +108,7 @@ impl Books {
                 && let Some(book) = firm.book(key.1)
             {
                 bytes += book.summary.shape.book_bytes();
-                let signer = (book.summary.generation == firm.member.generation).then_some(firm.member.key);
+                let signer = (book.summary.generation == firm.generation).then_some(firm.member.key);
                 batch.push(Pieces { key, signer, contents: None, seeds: BTreeMap::new() });
             }
         }

@@ -43,7 +43,7 @@ impl Ledger {
         let bridged_runs = MAX_BRIDGED_RUNS.min(limits.statement_retention_runs);
         let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(bridged_runs.into()));
 
-        if book.generation != firm.member.generation {
+        if book.generation != firm.generation {
             Err(Refusal::Unauthorised)
         } else if book.sequence <= firm.sequence {
             Err(Refusal::Superseded { newest: firm.sequence })

@@ -61,6 +61,8 @@ pub struct Admitted {
 pub struct Firm {
     /// As the operators enrolled it.
     pub member: Member,
+    /// How often that record has been replaced.
+    pub generation: u32,
     /// The sequence number of its newest admitted book.
     pub sequence: u64,
     /// Its books that a run or a kept statement still needs, oldest first.
@@ -77,6 +79,7 @@ impl Firm {
     pub(super) fn new(member: Member) -> Self {
         Self {
             member,
+            generation: 0,
             sequence: 0,
             books: Vec::new(),
             replacements: 0,
@@ -209,6 +212,7 @@ impl Firm {
     /// the firm's books for this run does not keep it from replacing the last of them.
     pub(super) fn re_enrol(&mut self, member: Member) {
         self.member = member;
+        self.generation = self.generation.wrapping_add(1);
         self.pending.clear();
         self.replacements = 0;
     }

@@ -135,7 +135,7 @@ impl Ledger {
 
     /// Whether enrolling `member` would change anything.
     pub fn would_enrol(&self, member: &Member) -> bool {
-        self.firms.get(&member.id.tag()).is_none_or(|firm| member.supersedes(&firm.member))
+        member.follows(self.firms.get(&member.id.tag()).map(|firm| &firm.member))
     }
 
     /// A firm's page.
@@ -180,15 +180,15 @@ impl Ledger {
 
     /// Gives the firm if this voids books that it had under way. A new firm has none.
     fn enrol(&mut self, member: &Member) -> Option<FirmTag> {
-        let tag = member.id.tag();
-        match self.firms.get_mut(&tag) {
-            Some(firm) if member.supersedes(&firm.member) => {
-                firm.re_enrol(member.clone());
-                return Some(tag);
-            }
-            Some(_) => {}
-            None => _ = self.firms.insert(tag, Firm::new(member.clone())),
+        if !self.would_enrol(member) {
+            return None;
         }
+        let tag = member.id.tag();
+        if let Some(firm) = self.firms.get_mut(&tag) {
+            firm.re_enrol(member.clone());
+            return Some(tag);
+        }
+        self.firms.insert(tag, Firm::new(member.clone()));
         None
     }
 

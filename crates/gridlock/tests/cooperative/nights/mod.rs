@@ -77,7 +77,7 @@ impl Nights {
         let owners: Vec<_> =
             (0..FIRMS).map(|firm| Owner { tag: id(firm).tag(), key: SecretKey::generate() }).collect();
         let member =
-            |firm| Member { id: id(firm), key: owners[firm].key.public(), generation: 0, max_slots: 1000 };
+            |firm| Member { id: id(firm), key: owners[firm].key.public(), replaces: None, max_slots: 1000 };
         let Cooperative { cluster, client, dir } = &cooperative;
         cluster.operators().enrol(client, &(0..FIRMS).map(member).collect::<Vec<_>>()).await.unwrap();
         let bookkeeper =
