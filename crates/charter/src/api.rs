@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, Member,
-    PublicKey, Receipt, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status,
-    VERSION, decode,
+    PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle,
+    Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -28,6 +28,8 @@ pub enum Request {
     Abandon(Endorsed<Abandonment>),
     /// Anyone asks for a firm's record in force. Answered by [`Response::Member`].
     Member(FirmTag),
+    /// Five operators set the open run's cutoff. Answered by [`Response::Rescheduled`] once it is in force.
+    Reschedule(Endorsed<Rescheduling>),
 }
 
 impl Request {
@@ -76,6 +78,8 @@ pub enum Response {
     Abandoned,
     /// See [`Request::Member`].
     Member(Box<Member>),
+    /// See [`Request::Reschedule`].
+    Rescheduled,
 }
 
 impl Response {
@@ -280,6 +284,11 @@ pub enum Refusal {
     /// The run cannot be abandoned, since it has not begun or its result is fixed.
     #[error("only the run in progress can be abandoned, and only until its result is fixed")]
     CannotAbandon,
+    /// The run has closed or was given another cutoff since, or the charter has no cutoff at that time.
+    #[error(
+        "that run is not open, its cutoff was set since, or the time is not a cutoff: make a new proposal"
+    )]
+    CannotReschedule,
 }
 
 impl Refusal {

@@ -30,7 +30,7 @@ pub use self::{
     merkle::{MerklePath, MerkleTree},
     publication::{AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
-    schedule::{Cutoff, CutoffRule, RunId, Schedule, ScheduleMode},
+    schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
     status::{Health, RunStatus, Status},
 };
 

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// What a receipt says: the log admitted this book, and it is in this run unless its firm replaces it
-/// before that run closes.
+/// before that run's cutoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Admission {
     /// The book's owner.

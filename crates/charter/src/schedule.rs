@@ -1,7 +1,9 @@
 //! When runs close, and how long their solver goes on.
 
-use jiff::{Timestamp, civil::Time, tz::TimeZone};
+use jiff::{SignedDuration, Timestamp, civil::Time, tz::TimeZone};
 use serde::{Deserialize, Serialize};
+
+use crate::Signable;
 
 /// With month ends alone, the next cutoff is 31 days away at most. The search starts a day early.
 const DAYS_SEARCHED: usize = 34;
@@ -95,6 +97,27 @@ impl Schedule {
             (at > time).then_some(Cutoff { at, mode: rule.mode })
         })
     }
+
+    /// The cutoff at exactly `time`, if there is one.
+    pub fn cutoff_at(&self, time: Timestamp) -> Option<Cutoff> {
+        let just_before = time.checked_sub(SignedDuration::from_nanos(1)).ok()?;
+        self.cutoff_after(just_before).filter(|cutoff| cutoff.at == time)
+    }
+}
+
+/// An operator's wish that the open run have another cutoff. Later runs take the cutoffs that follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rescheduling {
+    /// The open run. The wish lapses when it closes.
+    pub run: RunId,
+    /// How many such wishes have been granted before. Naming it makes a replay harmless.
+    pub revision: u64,
+    /// One of the charter's cutoffs.
+    pub cutoff: Timestamp,
+}
+
+impl Signable for Rescheduling {
+    const NAMESPACE: &'static str = "gridlock v1 rescheduling";
 }
 
 #[cfg(test)]

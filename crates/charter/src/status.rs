@@ -26,6 +26,8 @@ pub struct Status {
     pub open_run: Option<RunId>,
     /// When that run closes, unless operators close it earlier.
     pub next_cutoff: Option<Cutoff>,
+    /// See [`Rescheduling::revision`](crate::Rescheduling::revision).
+    pub calendar_revision: u64,
     /// The latest run whose statements it hands out.
     pub published: Option<RunId>,
     /// The latest run that the operators gave up.

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_charter::{
     Abandonment, Account, AuditShare, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM, Question,
-    Refusal, Request, Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion,
+    Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion,
     StatementBundle, Status,
 };
 
@@ -47,7 +47,11 @@ impl Api {
     pub async fn handle(&self, session: Session, request: Request) -> Response {
         let mut answer = self.try_handle(session, &request).await;
         if let Err(
-            Refusal::UnknownFirm | Refusal::Unauthorised | Refusal::NotPublished | Refusal::CannotAbandon,
+            Refusal::UnknownFirm
+            | Refusal::Unauthorised
+            | Refusal::NotPublished
+            | Refusal::CannotAbandon
+            | Refusal::CannotReschedule,
         ) = answer
         {
             // The caller may have heard from other servers what we are about to apply.
@@ -66,6 +70,7 @@ impl Api {
             Request::Enrol(batch) => self.enrol(batch).await,
             Request::Close(request) => self.close(request).await,
             Request::Abandon(request) => self.abandon(request).await,
+            Request::Reschedule(request) => self.reschedule(request).await,
             Request::Member(firm) => Ok(Response::Member(Box::new(
                 self.node.core.replica.ledger.read().firm(*firm)?.member.clone(),
             ))),
@@ -174,6 +179,21 @@ impl Api {
         }
     }
 
+    async fn reschedule(&self, request: &Endorsed<Rescheduling>) -> Result<Response, Refusal> {
+        let (core, ledger) = (&self.node.core, &self.node.core.replica.ledger);
+        let wish = *request.verify(&core.charter, QUORUM)?;
+        core.charter.terms().schedule.cutoff_at(wish.cutoff).ok_or(Refusal::CannotReschedule)?;
+        let is_due =
+            |ledger: &Ledger| (ledger.open_run(), ledger.calendar().revision()) == (wish.run, wish.revision);
+        if is_due(&ledger.read()) {
+            core.submit(&Motion::Reschedule(request.clone())).ok_or(Refusal::Busy)?;
+            let decided = ledger.when(|ledger| !is_due(ledger));
+            core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
+        }
+        let is_granted = ledger.read().calendar().last_rescheduling() == Some(wish);
+        if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
+    }
+
     /// What this server says of itself. None of it is secret.
     pub fn status(&self) -> Status {
         let (core, books) = (&self.node.core, &self.node.books);
@@ -201,6 +221,7 @@ impl Api {
             books_missing,
             open_run: Some(ledger.open_run()),
             next_cutoff: ledger.calendar().next(),
+            calendar_revision: ledger.calendar().revision(),
             published: ledger.published(),
             abandoned: ledger.abandoned().last().copied(),
             run,

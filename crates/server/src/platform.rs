@@ -2,6 +2,7 @@
 //! real and under the seeded simulator.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
@@ -19,19 +20,19 @@ impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
 #[derive(Clone)]
 pub struct Platform {
     runtime: Arc<dyn Erased>,
-    skew_s: i64,
+    skew_s: Arc<AtomicI64>,
 }
 
 impl Platform {
     /// Tasks spawned through this handle end when the task that owns `runtime` does.
     pub fn new(runtime: impl Runtime) -> Self {
         let random = Mutex::new(runtime.child("random"));
-        Self { runtime: Arc::new(Wrapped { runtime, random }), skew_s: 0 }
+        Self { runtime: Arc::new(Wrapped { runtime, random }), skew_s: Arc::default() }
     }
 
     /// The same platform with a calendar that is wrong by `skew_s`, as a real machine's may be.
     #[cfg(test)]
-    pub fn with_skew(self, skew_s: i64) -> Self {
+    pub fn with_skew(self, skew_s: Arc<AtomicI64>) -> Self {
         Self { skew_s, ..self }
     }
 
@@ -47,7 +48,7 @@ impl Platform {
 
     /// What this machine believes the date to be, in milliseconds since 1970.
     pub fn unix_ms(&self) -> i64 {
-        self.since(SystemTime::UNIX_EPOCH).as_millis() as i64 + 1000 * self.skew_s
+        self.since(SystemTime::UNIX_EPOCH).as_millis() as i64 + 1000 * self.skew_s.load(Ordering::Relaxed)
     }
 
     /// Resolves after `duration`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlock_book::FirmTag;
 use gridlock_charter::{
     Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Question, Request,
-    Response, RunId, SecretKey, ServerId, Status,
+    Rescheduling, Response, RunId, SecretKey, ServerId, Status,
 };
 use tokio::task::JoinSet;
 
@@ -70,6 +70,13 @@ impl Client {
             matches!(response, Response::Abandoned)
         })
         .await
+    }
+
+    /// Sets the open run's cutoff, and returns once five servers say that it is set.
+    pub async fn reschedule(&self, wish: &Endorsed<Rescheduling>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        let confirms = |response: &Response| matches!(response, Response::Rescheduled);
+        self.have_confirmed(Request::Reschedule(wish.clone()), confirms).await
     }
 
     async fn have_confirmed(&self, request: Request, confirms: fn(&Response) -> bool) -> Result<(), Error> {

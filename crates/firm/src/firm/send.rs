@@ -63,7 +63,7 @@ impl Firm {
         // The same book again is a retry, if it is not admitted yet or was saved for the open run.
         let again = seal(draft.clone());
         let is_current =
-            |saved: &Saved| saved.admission.book == again.id() && saved.admission.run == account.open_run;
+            |saved: &Saved| saved.admission.book == again.id() && saved.admission.run >= account.open_run;
         let is_retry = headers.contains(again.header())
             && (newest > account.sequence || receipts.iter().any(is_current));
         Ok(if is_retry { again } else { seal(Draft { sequence: newest + 1, ..draft }) })

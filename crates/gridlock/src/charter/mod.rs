@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use gridlock_charter::{
-    Abandonment, Charter, EarlyClose, Endorsed, RunId, ScheduleMode, SecretKey, WITNESSES,
+    Abandonment, Charter, EarlyClose, Endorsed, Rescheduling, RunId, ScheduleMode, SecretKey, Status,
+    WITNESSES,
 };
 use gridlock_clearing::Audit;
 use gridlock_firm::Client;
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use self::proposal::{Proposal, Signing};
@@ -38,6 +40,8 @@ enum Command {
     Close(Close),
     /// Propose to give up the run in progress, for good. Its books stay for the next.
     Abandon(Abandon),
+    /// Propose to put the calendar right: give the open run another of the charter's cutoffs.
+    Reschedule(Reschedule),
     /// Sign a proposal. The signature that completes it also submits it.
     Sign(proposal::Sign),
     /// Make the auditor's key, and print its public half.
@@ -85,6 +89,15 @@ struct Abandon {
 }
 
 #[derive(clap::Args)]
+struct Reschedule {
+    /// Take the first cutoff after this time, such as 2027-03-01T12:00Z. By default, the first from now.
+    #[arg(long, value_name = "TIME")]
+    after: Option<Timestamp>,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
 struct AuditArgs {
     #[command(flatten)]
     charter: CharterFile,
@@ -111,6 +124,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             Command::ReplaceKey(args) => roll::replace_key(args).await,
             Command::Close(args) => close(args).await,
             Command::Abandon(args) => abandon(args).await,
+            Command::Reschedule(args) => reschedule(args).await,
             Command::Sign(args) => proposal::sign(args).await,
             Command::AuditorKey { out } => founding::auditor_key(&out),
             Command::Audit(args) => audit(args).await,
@@ -128,7 +142,9 @@ async fn close(args: Close) -> anyhow::Result<Report> {
     let charter = args.signing.charter.load()?;
     let run = match args.run {
         Some(run) => RunId(run),
-        None => open_run(&charter).await?,
+        None => witnessed(&charter, |status| status.open_run).await.context(
+            "fewer than three servers say which run is open: see `gridlock status`, or give --run",
+        )?,
     };
     let mode = if args.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
     args.signing.begin(&charter, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
@@ -139,13 +155,21 @@ async fn abandon(Abandon { run, signing }: Abandon) -> anyhow::Result<Report> {
     signing.begin(&signing.charter.load()?, Proposal::Abandon(wish)).await
 }
 
-/// The third highest open run that the servers name, which two liars cannot raise.
-async fn open_run(charter: &Charter) -> anyhow::Result<RunId> {
+async fn reschedule(Reschedule { after, signing }: Reschedule) -> anyhow::Result<Report> {
+    let charter = signing.charter.load()?;
+    let cutoff = charter.terms().schedule.cutoff_after(after.unwrap_or_else(Timestamp::now));
+    let cutoff = cutoff.context("the charter has no cutoffs: use `gridlock charter close`")?.at;
+    let calendar = witnessed(&charter, |status| Some((status.open_run?, status.calendar_revision))).await;
+    let (run, revision) = calendar.context("fewer than three servers answer: see `gridlock status`")?;
+    signing.begin(&charter, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
+}
+
+/// The third highest value that the servers name, which two liars cannot raise.
+async fn witnessed<T: Ord>(charter: &Charter, value: impl Fn(Status) -> Option<T>) -> Option<T> {
     let statuses = Client::new(charter.clone()).statuses(Duration::from_secs(3)).await;
-    let mut runs: Vec<RunId> = statuses.into_iter().filter_map(|(_, status)| status.ok()?.open_run).collect();
-    runs.sort();
-    let run = runs.into_iter().nth_back(WITNESSES - 1);
-    run.context("fewer than three servers say which run is open: see `gridlock status`, or give --run")
+    let mut values: Vec<T> = statuses.into_iter().filter_map(|(_, status)| value(status.ok()?)).collect();
+    values.sort();
+    values.into_iter().nth_back(WITNESSES - 1)
 }
 
 async fn audit(args: AuditArgs) -> anyhow::Result<Report> {

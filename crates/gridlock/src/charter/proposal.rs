@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_charter::{
-    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, ScheduleMode, SecretKey,
-    VERSION,
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Rescheduling,
+    ScheduleMode, SecretKey, VERSION,
 };
 use gridlock_firm::Client;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,7 @@ pub enum Proposal {
     Enrol(Vec<Endorsed<Enrolment>>),
     Close(Endorsed<EarlyClose>),
     Abandon(Endorsed<Abandonment>),
+    Reschedule(Endorsed<Rescheduling>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +141,7 @@ impl Proposal {
             Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
             Self::Close(wish) => wish.endorse(charter, key),
             Self::Abandon(wish) => wish.endorse(charter, key),
+            Self::Reschedule(wish) => wish.endorse(charter, key),
         }
     }
 
@@ -154,6 +156,7 @@ impl Proposal {
                 .try_fold(0, |most, batch| Ok(missing(batch.check(charter).map(drop))?.max(most))),
             Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+            Self::Reschedule(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
         }
     }
 
@@ -161,6 +164,7 @@ impl Proposal {
         let batches = match self {
             Self::Close(wish) => return Ok(client.close(wish).await?),
             Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
+            Self::Reschedule(wish) => return Ok(client.reschedule(wish).await?),
             Self::Enrol(batches) => batches,
         };
         let enrol = async |batch: &Endorsed<Enrolment>| {
@@ -186,6 +190,10 @@ impl Proposal {
                 let how =
                     if mode == ScheduleMode::Fixed { "on the fixed schedule" } else { "until it is optimal" };
                 format!("Close run {run} now, and compute it {how}.")
+            }
+            Self::Reschedule(wish) => {
+                let Rescheduling { run, cutoff, .. } = wish.message;
+                format!("Let run {run} close at {cutoff}, and later runs at the cutoffs after that.")
             }
             Self::Abandon(wish) => {
                 format!("ABANDON run {} for good. It sets nothing off, and its books stay.", wish.message.run)

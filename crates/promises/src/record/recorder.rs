@@ -98,7 +98,7 @@ impl Recorder {
             Request::Enrol(_) => Asked::Enrol,
             Request::Close(wish) => Asked::Close { run: wish.message.run.0 },
             Request::Member(_) => unreachable!("no recorded client replaces a key"),
-            Request::Abandon(_) => unreachable!("no recorded client abandons a run"),
+            Request::Abandon(_) | Request::Reschedule(_) => unreachable!("no recorded client abandons a run"),
             Request::Save(deposit) => {
                 let header = &deposit.signed.header;
                 Asked::Save { firm: self.firms[&header.firm], sequence: header.sequence }

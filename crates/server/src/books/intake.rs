@@ -61,10 +61,14 @@ impl Books {
         if pins >= MAX_PINS_A_FIRM { Err(Refusal::Busy) } else { Ok(summary) }
     }
 
+    /// Our word from the other side of a cutoff is given anew, since it may be what keeps the book waiting.
     fn is_known_to_the_log(&self, summary: &Summary) -> bool {
-        let ledger = self.core.replica.ledger.read();
-        let firm = ledger.firm(summary.firm);
-        firm.is_ok_and(|firm| firm.book(summary.id).is_some() || firm.is_pending_at(self.core.me, summary.id))
+        let (core, ledger) = (&self.core, self.core.replica.ledger.read());
+        let period = |ms| ledger.calendar().period_of(&core.charter.terms().schedule, ms);
+        let is_current = |then_ms| period(then_ms) == period(core.platform.unix_ms());
+        ledger.firm(summary.firm).is_ok_and(|firm| {
+            firm.book(summary.id).is_some() || firm.stored_at_ms(core.me, summary.id).is_some_and(is_current)
+        })
     }
 
     /// Tells the log of the stored books, thousands under one signature.
@@ -80,7 +84,8 @@ impl Books {
                 .unlogged
                 .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
             if !batch.is_empty()
-                && let Some(ticket) = self.core.submit(&Motion::Stored(batch.clone()))
+                && let Some(ticket) =
+                    self.core.submit(&Motion::Stored(batch.clone(), self.core.platform.unix_ms()))
             {
                 self.core.log.applied(ticket).await;
             }

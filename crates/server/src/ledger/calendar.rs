@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_charter::{Cutoff, QUORUM, SERVERS, Schedule, ScheduleMode, ServerId};
+use gridlock_charter::{Cutoff, QUORUM, Rescheduling, SERVERS, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +19,69 @@ pub struct Calendar {
     readings_ms: BTreeMap<ServerId, i64>,
     /// The mode in which five operators have asked that the open run close now.
     requested: Option<ScheduleMode>,
+    /// Whether a book has been admitted as too late for `next`, which therefore cannot be the next run's too.
+    has_late_books: bool,
+    last_rescheduling: Option<Rescheduling>,
+}
+
+/// Where a moment falls among the cutoffs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Period {
+    /// Before the open run's cutoff.
+    OpenRun,
+    /// Between that and the one after it.
+    NextRun,
+    /// After both. Which run takes such a book is known only once the open one has closed.
+    Later,
 }
 
 impl Calendar {
     /// The open run's cutoff. It is in the past while the close is late.
     pub fn next(&self) -> Option<Cutoff> {
         self.next
+    }
+
+    /// See [`Rescheduling::revision`].
+    pub fn revision(&self) -> u64 {
+        self.last_rescheduling.map_or(0, |last| last.revision + 1)
+    }
+
+    /// The operators' last wish for a cutoff that was granted.
+    pub fn last_rescheduling(&self) -> Option<Rescheduling> {
+        self.last_rescheduling
+    }
+
+    /// Where a reading of a clock falls.
+    pub fn period_of(&self, schedule: &Schedule, reading_ms: i64) -> Period {
+        let has_passed = |cutoff: &Cutoff| cutoff.at <= timestamp(reading_ms);
+        let Some(passed) = self.next.filter(has_passed) else { return Period::OpenRun };
+        schedule.cutoff_after(passed.at).filter(has_passed).map_or(Period::NextRun, |_| Period::Later)
+    }
+
+    /// When a book was stored, given its holders' readings. `None` unless a majority of the seven agree on
+    /// whether that was before the cutoff.
+    pub(super) fn period_of_book(&self, schedule: &Schedule, mut readings_ms: Vec<i64>) -> Option<Period> {
+        readings_ms.sort_unstable();
+        let at_the_latest = self.period_of(schedule, *readings_ms.get(MAJORITY - 1)?);
+        let at_the_earliest = self.period_of(schedule, readings_ms[readings_ms.len() - MAJORITY]);
+        (at_the_latest == Period::OpenRun || at_the_earliest > Period::OpenRun).then_some(at_the_latest)
+    }
+
+    /// Notes that a book has been admitted for the run after the open one.
+    pub(super) fn note_late_book(&mut self) {
+        self.has_late_books = true;
+    }
+
+    /// Gives the open run another of the charter's cutoffs, if the wish is for this revision.
+    pub(super) fn reschedule(&mut self, schedule: &Schedule, wish: Rescheduling) {
+        if let Some(cutoff) = schedule.cutoff_at(wish.cutoff).filter(|_| wish.revision == self.revision()) {
+            *self = Self {
+                next: Some(cutoff),
+                requested: self.requested,
+                last_rescheduling: Some(wish),
+                ..Self::default()
+            };
+        }
     }
 
     /// Whether `server` should tell the time, because its last reading no longer stands for `now_ms`.
@@ -56,8 +113,7 @@ impl Calendar {
             // Skipping a cutoff takes the same five clocks as closing a run at it.
             None => self.pass_cutoff(schedule, self.reached_by(QUORUM)?)?,
         };
-        self.readings_ms.clear();
-        self.requested = None;
+        *self = Self { next: self.next, last_rescheduling: self.last_rescheduling, ..Self::default() };
         Some(closed)
     }
 
@@ -78,16 +134,17 @@ impl Calendar {
     /// was overdue, it keeps its cutoff instead, and the next run gets a later one.
     fn close_on_request(&mut self, schedule: &Schedule, mode: ScheduleMode) -> Option<Cutoff> {
         self.reached_by(QUORUM)?;
-        let median = timestamp(self.reached_by(QUORUM.div_ceil(2))?);
+        let median = self.reached_by(QUORUM.div_ceil(2))?;
         let at = self.next.map_or(median, |cutoff| cutoff.at.min(median));
-        let overdue = self.pass_cutoff(schedule, self.reached_by(MAJORITY)?);
+        let known_to_have_passed = self.next.filter(|_| self.has_late_books).map(|cutoff| cutoff.at);
+        let overdue = self.pass_cutoff(schedule, self.reached_by(MAJORITY).max(known_to_have_passed)?);
         Some(Cutoff { at: overdue.map_or(at, |cutoff| cutoff.at), mode })
     }
 
-    /// If the open run's cutoff has come by `now_ms`, gives it and moves on to the first that has not.
-    fn pass_cutoff(&mut self, schedule: &Schedule, now_ms: i64) -> Option<Cutoff> {
-        let passed = self.next.filter(|cutoff| cutoff.at <= timestamp(now_ms))?;
-        self.next = schedule.cutoff_after(timestamp(now_ms));
+    /// If the open run's cutoff has come by `now`, gives it and moves on to the first that has not.
+    fn pass_cutoff(&mut self, schedule: &Schedule, now: Timestamp) -> Option<Cutoff> {
+        let passed = self.next.filter(|cutoff| cutoff.at <= now)?;
+        self.next = schedule.cutoff_after(now);
         Some(passed)
     }
 
@@ -98,10 +155,10 @@ impl Calendar {
     }
 
     /// The latest time that so many servers' readings have reached.
-    fn reached_by(&self, servers: usize) -> Option<i64> {
+    fn reached_by(&self, servers: usize) -> Option<Timestamp> {
         let mut readings_ms: Vec<_> = self.readings_ms.values().copied().collect();
         readings_ms.sort_unstable();
-        readings_ms.into_iter().nth_back(servers - 1)
+        readings_ms.into_iter().nth_back(servers - 1).map(timestamp)
     }
 }
 

@@ -1,10 +1,9 @@
 //! One firm's page in the ledger: its key, its books, and which runs each of them is for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::{FirmTag, Shape};
 use gridlock_charter::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
-use gridlock_runner::Servers;
 use serde::{Deserialize, Serialize};
 
 /// How many of one firm's books a server can vouch for at once. A further one displaces the oldest, so
@@ -50,7 +49,7 @@ impl Summary {
 pub struct Admitted {
     /// The book.
     pub summary: Summary,
-    /// The run that was open when it was admitted.
+    /// The run that was open when it was admitted, or the next if it came after that one's cutoff.
     pub first_run: RunId,
     /// The last run before it expires or its successor takes over.
     pub last_run: RunId,
@@ -71,9 +70,12 @@ pub struct Firm {
     replacements: u32,
     /// The last run in which it had a book that is no longer kept.
     last_erased_run: Option<RunId>,
-    /// Books that fewer than five servers have stored so far, oldest first.
-    pending: Vec<(Summary, Servers)>,
+    /// Books that some servers have stored and that are not admitted yet, oldest first.
+    pending: Vec<(Summary, Holders)>,
 }
+
+/// The servers that have stored a book, each with the time at which it said so, in milliseconds.
+type Holders = BTreeMap<ServerId, i64>;
 
 impl Firm {
     pub(super) fn new(member: Member) -> Self {
@@ -105,7 +107,24 @@ impl Firm {
 
     /// Whether `server`'s word that it has stored this book is still waiting for others.
     pub fn is_pending_at(&self, server: ServerId, id: BookId) -> bool {
-        self.pending.iter().any(|(summary, holders)| summary.id == id && holders.contains(server))
+        self.stored_at_ms(server, id).is_some()
+    }
+
+    /// The time that `server` gave with such a word.
+    pub fn stored_at_ms(&self, server: ServerId, id: BookId) -> Option<i64> {
+        let alike = self.pending.iter().filter(|(summary, _)| summary.id == id);
+        alike.filter_map(|(_, holders)| holders.get(&server).copied()).next()
+    }
+
+    /// The pending books that five servers hold, newest first, with the times that those gave.
+    pub(super) fn held_by_five(&self) -> Vec<(Summary, Vec<i64>)> {
+        let held = self.pending.iter().rev().filter(|(_, holders)| holders.len() >= QUORUM);
+        held.map(|(summary, holders)| (*summary, holders.values().copied().collect())).collect()
+    }
+
+    /// The earliest run that a new book can be for. It follows the firm's newest, even if that came late.
+    pub(super) fn earliest_run(&self, open: RunId) -> RunId {
+        self.books.last().map_or(open, |newest| newest.first_run.max(open))
     }
 
     /// The earlier runs whose setoffs `book` does not show, oldest first, with the book in each.
@@ -140,6 +159,11 @@ impl Firm {
         })
     }
 
+    /// The most that it brings into the `open` run or the next. So one sum bounds both.
+    pub(super) fn slots_from(&self, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
+        self.slots_in(open, abandoned).max(self.slots_in(self.earliest_run(open), abandoned))
+    }
+
     /// Lets its book in an abandoned run stand for one run more, unless its successor has that one.
     pub(super) fn make_up_for(&mut self, abandoned: RunId) {
         let Some(next) = self.book_in(abandoned).map(|book| book.last_run.next()) else { return };
@@ -161,29 +185,27 @@ impl Firm {
         if self.books.last().is_some_and(|newest| newest.first_run == run) { self.replacements } else { 0 }
     }
 
-    /// Counts one server's word that it has stored a book. True when that makes five.
-    pub(super) fn count_holder(&mut self, server: ServerId, summary: Summary) -> bool {
+    /// Counts one server's word that it has stored a book. It replaces an earlier one on that book.
+    pub(super) fn count_holder(&mut self, server: ServerId, summary: Summary, now_ms: i64) {
         let place = self.pending.iter().position(|(pending, _)| *pending == summary).unwrap_or_else(|| {
-            self.pending.push((summary, Servers::default()));
+            self.pending.push((summary, Holders::new()));
             self.pending.len() - 1
         });
-        self.pending[place].1.insert(server);
-        let is_certified = self.pending[place].1.len() >= QUORUM;
+        self.pending[place].1.insert(server, now_ms);
         let is_another_of_its =
-            |(other, holders): &&(Summary, Servers)| *other != summary && holders.contains(server);
+            |(other, holders): &&(Summary, Holders)| *other != summary && holders.contains_key(&server);
         if let Some(&(displaced, _)) =
             self.pending.iter().filter(is_another_of_its).nth_back(PENDING_A_SERVER - 1)
         {
             self.withdraw(server, |pending| *pending == displaced);
         }
-        is_certified
     }
 
     /// Takes back what `server` said about the books that `which` picks.
     pub(super) fn withdraw(&mut self, server: ServerId, which: impl Fn(&Summary) -> bool) {
         self.pending.retain_mut(|(summary, holders)| {
             if which(summary) {
-                *holders = holders.without(server);
+                holders.remove(&server);
             }
             !holders.is_empty()
         });

@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, RunId, ServerId,
+    Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
+    RunId, ServerId,
 };
 use gridlock_runner::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
@@ -23,8 +24,8 @@ pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, Summary};
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Motion {
-    /// These books, and my seeds of them, are on my disk.
-    Stored(Vec<Summary>),
+    /// These books, and my seeds of them, are on my disk at this time, which is given as for `Clock`.
+    Stored(Vec<Summary>, i64),
     /// The operators have signed this.
     Enrol(Endorsed<Enrolment>),
     /// Five operators have signed this.
@@ -35,6 +36,8 @@ pub enum Motion {
     Run(RunEntry),
     /// Five operators have signed this.
     Abandon(Endorsed<Abandonment>),
+    /// Five operators have signed this.
+    Reschedule(Endorsed<Rescheduling>),
 }
 
 /// What an entry may have changed.
@@ -53,11 +56,11 @@ pub enum Changed {
 pub struct Ledger {
     firms: BTreeMap<FirmTag, Firm>,
     calendar: Calendar,
-    /// The run for which books are being taken.
+    /// The run that closes next. Between its cutoff and its close, books are taken for the one after it.
     open: RunId,
     /// How many firms have a book for it.
     books_in_open: u64,
-    /// How many slots they bring.
+    /// No fewer slots than their books bring into it, or into the next.
     slots_in_open: u64,
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, Cutoff>,
@@ -86,8 +89,8 @@ impl Ledger {
     /// Applies what `author` said. Whatever is invalid, stale or repeated changes nothing.
     pub fn apply(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
         match motion {
-            Motion::Stored(books) => Changed::Firms(
-                books.iter().filter_map(|&book| self.count_stored(charter, author, book)).collect(),
+            Motion::Stored(books, now_ms) => Changed::Firms(
+                books.iter().filter_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
             ),
             Motion::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
@@ -100,10 +103,22 @@ impl Ledger {
                 Changed::Runs
             }
             Motion::Clock(now_ms) => {
-                if let Some(cutoff) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
-                    self.close(cutoff);
+                let closed = self.calendar.count_reading(&charter.terms().schedule, author, now_ms);
+                let Some(cutoff) = closed else { return Changed::Runs };
+                self.close(cutoff);
+                self.admit_undecided(charter)
+            }
+            Motion::Reschedule(request) => {
+                if request.message.run != self.open || request.verify(charter, QUORUM).is_err() {
+                    return Changed::Runs;
                 }
-                Changed::Runs
+                let revision = self.calendar.revision();
+                self.calendar.reschedule(&charter.terms().schedule, request.message);
+                if self.calendar.revision() > revision {
+                    self.admit_undecided(charter)
+                } else {
+                    Changed::Runs
+                }
             }
             Motion::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
@@ -192,7 +207,7 @@ impl Ledger {
         None
     }
 
-    /// From here on, admitted books are for the next run. That alone fixes this run's input.
+    /// From here on, no book is admitted for this run. That alone fixes its input.
     fn close(&mut self, cutoff: Cutoff) {
         self.closed.insert(self.open, cutoff);
         self.open = self.open.next();
@@ -203,7 +218,8 @@ impl Ledger {
     fn count_open_run(&mut self) {
         self.books_in_open =
             self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
-        self.slots_in_open = self.firms.values().map(|firm| firm.slots_in(self.open, &self.abandoned)).sum();
+        self.slots_in_open =
+            self.firms.values().map(|firm| firm.slots_from(self.open, &self.abandoned)).sum();
     }
 
     /// Each run starts from the statements of the one before, so they take turns.

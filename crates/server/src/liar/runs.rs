@@ -176,7 +176,7 @@ fn make_false_motions(node: &Node) {
             let last = ledger.runs().published().values().next_back().map(|run| run.outcome.clone());
             (ledger.open_run(), books.map(|book| phantom(book.summary)).collect(), last)
         };
-        core.submit(&Motion::Stored(phantoms));
+        core.submit(&Motion::Stored(phantoms, i64::MIN));
         core.submit(&Motion::Clock(i64::MAX));
         let mut close = Endorsed::new(EarlyClose { run: open, mode: ScheduleMode::Fixed });
         close.endorse(&core.charter, &core.key).expect("a liar is an operator");

@@ -178,6 +178,16 @@ impl Checker {
         headers.iter().map(|header| header.id()).collect::<BTreeSet<_>>() == needed.collect()
     }
 
+    /// The first run of a book for which a receipt came.
+    pub fn first_run_of(&self, book: BookId) -> RunId {
+        self.0.lock().admitted[&book].run
+    }
+
+    /// What a run that has begun is made from.
+    pub fn roster(&self, run: RunId) -> Option<Roster> {
+        self.0.lock().rosters.get(&run).cloned()
+    }
+
     /// How many books got a receipt, and how many runs began.
     pub fn tally(&self) -> (usize, usize) {
         let record = self.0.lock();

@@ -44,7 +44,7 @@ pub async fn make_false_motions(world: Arc<World>, node: Node) {
         let motion = match dice.below(4) {
             0 => {
                 let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
-                Motion::Stored(vec![Summary::of(phantom.header(), 0)])
+                Motion::Stored(vec![Summary::of(phantom.header(), 0)], 0)
             }
             1 => {
                 Motion::Enrol(fixtures::endorsed(charter, Enrolment { members: vec![stolen] }, &world.liars))

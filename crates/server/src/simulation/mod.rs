@@ -9,6 +9,7 @@
 
 mod checker;
 mod clients;
+mod cutoffs;
 mod disk;
 mod faults;
 mod liar;

@@ -1,6 +1,7 @@
 //! Seven servers, their disks and the network between them.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -50,7 +51,7 @@ pub struct Weather {
 
 struct Machine {
     server: ServerId,
-    skew_s: i64,
+    skew_s: Arc<AtomicI64>,
     disks: [Disk; 3],
     lives: u32,
     process: Option<Handle<()>>,
@@ -101,7 +102,7 @@ impl World {
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
             let disks: [Disk; 3] = Default::default();
             log::found(&*Mounted::new(&disks[0], &dice.0)).await.unwrap();
-            let skew_s = dice.below(21) as i64 - 10;
+            let skew_s = Arc::new(AtomicI64::new(dice.below(21) as i64 - 10));
             machines.push(Mutex::new(Machine { server, skew_s, disks, lives: 0, process: None, api: None }));
         }
         let (checker, weather) = Default::default();
@@ -122,6 +123,12 @@ impl World {
         self.machines[server.index()].lock().disks.clone()
     }
 
+    /// Sets a server's clock so far ahead of the simulated time, and its twin's if it is a liar.
+    pub fn set_skew(&self, server: ServerId, skew_s: i64) {
+        let machines = self.machines.iter().map(Mutex::lock).filter(|machine| machine.server == server);
+        machines.for_each(|machine| machine.skew_s.store(skew_s, Ordering::Relaxed));
+    }
+
     pub fn start_all(self: &Arc<Self>) {
         (0..self.machines.len()).for_each(|place| self.boot(place));
     }
@@ -138,7 +145,7 @@ impl World {
         }
         machine.lives += 1;
         let (world, me, disks, skew_s) =
-            (self.clone(), machine.server, machine.disks.clone(), machine.skew_s);
+            (self.clone(), machine.server, machine.disks.clone(), machine.skew_s.clone());
         for mut platter in disks.iter().map(|disk| disk.lock()) {
             (platter.is_full, platter.has_refused) = (false, false);
         }
