@@ -31,6 +31,8 @@ mod results;
 #[cfg(test)]
 mod scale;
 mod scribe;
+#[cfg(test)]
+mod seed_requests;
 mod segments;
 mod shares;
 mod state;

@@ -8,6 +8,8 @@ mod disks;
 mod founding;
 mod hostile_requests;
 mod nights;
+#[cfg(target_os = "linux")]
+mod power_cuts;
 mod secrets;
 
 use std::io::Write;

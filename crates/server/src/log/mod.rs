@@ -9,6 +9,8 @@ mod amnesia;
 mod blocks;
 mod entry;
 mod follow;
+#[cfg(test)]
+mod forgeries;
 #[cfg(feature = "liar")]
 pub mod lies;
 mod messages;

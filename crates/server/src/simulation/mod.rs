@@ -14,6 +14,7 @@ mod disk;
 mod faults;
 mod liar;
 mod model;
+mod questions;
 mod scenarios;
 mod world;
 
@@ -47,7 +48,7 @@ const LIMITS: Limits = Limits {
 };
 
 /// Runs `story` in a new world, and gives a hash of all that happened.
-fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> String {
+pub fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> String {
     let config = deterministic::Config::new().with_seed(seed).with_start_time(SystemTime::UNIX_EPOCH + START);
     deterministic::Runner::new(config).start(async |context| {
         let auditor = context.auditor();

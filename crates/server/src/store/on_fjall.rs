@@ -76,6 +76,7 @@ impl FjallStore {
         let flat_files = KvSeparationOptions::default().compression(CompressionType::None);
         let keyspace = database
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))?;
+        sync_directories(dir).map_err(failed)?;
         let mut files = Files { database, keyspace, tails: None };
         if has_tails {
             files.tails = Some(Arc::new(Tails::open(&dir.join("seeds"), &files.keys(&[])?).map_err(failed)?));
@@ -89,6 +90,17 @@ impl FjallStore {
             .map_err(failed)?;
         Ok(Self { files, failure, queue, _writer: Joined(Some(writer)) })
     }
+}
+
+/// fjall syncs `keyspaces/` before it makes a keyspace's directory in it, and never after. A power cut may
+/// then drop the keyspace, and with it every synced write. Nor does it sync the store's own name.
+fn sync_directories(dir: &Path) -> std::io::Result<()> {
+    let keyspaces = dir.join("keyspaces");
+    let mut directories = vec![dir.join(".."), keyspaces.clone()];
+    for keyspace in fs::read_dir(keyspaces)? {
+        directories.push(keyspace?.path());
+    }
+    directories.into_iter().try_for_each(|directory| fs::File::open(directory)?.sync_all())
 }
 
 /// fjall records a checksum of each keyspace's list of tables, and never verifies it. An altered list can

@@ -1,0 +1,89 @@
+//! A test in which a lying leader puts entries into its blocks in other servers' names.
+
+use bytes::Bytes;
+use gridlock_charter::{Charter, Schedule, ServerId, encode};
+
+use super::entry::{Cursor, Entry, Life};
+use super::{Gossip, Log};
+use crate::fixtures::{self, operator_key};
+use crate::simulation::simulate;
+
+/// Enough for each of the seven to lead twice.
+const BLOCKS_A_TRIAL: u64 = 14;
+
+/// The entry that the log expects next from `author`, under `signer`'s signature.
+fn next_entry(log: &Log, author: ServerId, signer: ServerId) -> Entry {
+    let Cursor { life, next } = log.position.read().cursors.of(author);
+    Entry::new(&log.charter, &operator_key(signer), author, life, next, Bytes::from_static(b"words"))
+}
+
+/// Entries that would be applied as `victim`'s, but for their signatures. Most reuse one that it did make.
+fn forgeries(log: &Log, victim: ServerId) -> Vec<(&'static str, Entry)> {
+    let Entry { life, index, payload, .. } = next_entry(log, victim, victim);
+    let next_life = Life { number: life.number + 1, ..life };
+    let other_charter = fixtures::charter(Schedule::on_request(), *log.charter.limits());
+    let moved = |charter: &Charter, signed_life, signed_index, signed_payload: &Bytes| {
+        let key = operator_key(victim);
+        let mut entry = Entry::new(charter, &key, victim, signed_life, signed_index, signed_payload.clone());
+        (entry.life, entry.index, entry.payload) = (life, index, payload.clone());
+        entry
+    };
+    vec![
+        ("the leader's own key", next_entry(log, victim, log.me)),
+        ("a restart", Entry::new(&log.charter, &log.key, victim, next_life, 0, Bytes::new())),
+        ("other words", moved(&log.charter, life, index, &Bytes::new())),
+        ("another index", moved(&log.charter, life, index + 1, &payload)),
+        ("another life", moved(&log.charter, next_life, index, &payload)),
+        ("another cooperative", moved(&other_charter, life, index, &payload)),
+    ]
+}
+
+/// The victims are down, so any entry of theirs that is applied came from the liar. Each forgery has a
+/// genuine entry beside it, before or after.
+#[test]
+fn a_leader_cannot_speak_for_another_server() {
+    simulate(1, 0, async |world| {
+        let [liar, first, second, honest @ ..] = ServerId::ALL;
+        let node = |server| world.api(server).unwrap().node;
+        let log = |server| node(server).core.log.clone();
+        let pass_blocks = async || {
+            let (log, height) = (log(honest[0]), log(honest[0]).height());
+            let grown = log.position.when(|position| position.height >= height + BLOCKS_A_TRIAL);
+            let limit = std::time::Duration::from_secs(600);
+            log.platform.within(limit, grown).await.expect("the log goes on");
+        };
+        world.start_all();
+        for server in ServerId::ALL {
+            while world.api(server).is_none() {
+                commonware_runtime::reschedule().await;
+            }
+            log(server).readmitted().await;
+        }
+        [first, second].into_iter().for_each(|server| world.crash(server));
+        pass_blocks().await;
+
+        let leader = log(liar);
+        let cursors = |author| honest.map(|server| log(server).position.read().cursors.of(author));
+        let propose = |entries: [Entry; 2]| {
+            leader.mempool.update(|mempool| {
+                *mempool = Default::default();
+                entries.into_iter().for_each(|entry| mempool.insert(entry));
+            });
+        };
+        for (victim, other) in [(first, second), (second, first)] {
+            for (what, forgery) in forgeries(&leader, victim) {
+                let before = cursors(victim);
+                let gossip = encode(&Gossip::Entry(forgery.clone()));
+                honest.into_iter().for_each(|server| node(server).hear(liar, &gossip));
+                propose([forgery, next_entry(&leader, other, other)]);
+                pass_blocks().await;
+                assert_eq!(cursors(victim), before, "a forgery was applied: {what}");
+            }
+        }
+
+        let before = cursors(first);
+        propose([first, second].map(|author| next_entry(&leader, author, author)));
+        pass_blocks().await;
+        assert_ne!(cursors(first), before, "the liar's blocks never count, so this shows nothing");
+    });
+}
