@@ -51,7 +51,7 @@ def measure(options, case):
         out, report = Path(scratch, "out.csv"), Path(scratch, "report.json")
         command = [options.binary, "rehearse", f"--invoices={path}", f"--out={out}", f"--report={report}"]
         started = time.monotonic()
-        subprocess.run(command + ["--until-optimal"] * options.until_optimal, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(command + ["--until-optimal", "--max-blocks", options.max_blocks] * options.until_optimal, check=True, stdout=subprocess.DEVNULL)
         seconds = time.monotonic() - started
         total, report = checked_total(path, out), json.loads(report.read_text())
     best = best_total(options, path)
@@ -81,6 +81,7 @@ def main(scratch):
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2])
     parser.add_argument("--files", nargs="+", type=Path, help="measure these instead")
     parser.add_argument("--until-optimal", action="store_true")
+    parser.add_argument("--max-blocks", default="4", help="the cap of --until-optimal")
     parser.add_argument("--jobs", type=int, default=1, help="cases to measure at once")
     parser.add_argument("--cache", type=Path, default=scratch, help="keep economies and optima here")
     parser.add_argument("--binary", type=Path, default=ROOT / "target/release/gridlock")

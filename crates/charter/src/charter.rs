@@ -81,6 +81,9 @@ pub struct Limits {
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
     /// can replace a key can read that firm's book.
     pub enrolment_signatures: u8,
+    /// The most blocks by which an `until-optimal` run goes on beyond the fixed schedule. Each has about the
+    /// layers of a whole fixed run and half its gates, and colluding firms can make a run use them all.
+    pub max_further_blocks: u32,
 }
 
 impl Limits {
@@ -107,6 +110,8 @@ impl Default for Limits {
             max_run_slots: 72_000_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
+            // About four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
+            max_further_blocks: 4,
         }
     }
 }

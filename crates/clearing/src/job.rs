@@ -48,7 +48,8 @@ pub enum Mode {
 }
 
 impl Mode {
-    /// [`Mode::UntilOptimal`] with the usual cap.
+    /// [`Mode::UntilOptimal`] with a cap that only a very long chain reaches, for testing the solver. A
+    /// cooperative's cap is in its charter.
     pub const UNTIL_OPTIMAL: Self = Self::UntilOptimal { max_blocks: 200 };
 }
 

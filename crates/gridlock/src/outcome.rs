@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use gridlock_charter::Limits;
 use gridlock_clearing::Audit;
 use gridlock_testbed::{Economy, Totals};
 use serde::Serialize;
@@ -19,9 +20,12 @@ pub struct Options {
     /// Write the run's totals and costs to this JSON file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Go on after the fixed schedule until the result is proved optimal.
+    /// Go on after the fixed schedule until the result is proved optimal, or --max-blocks are spent.
     #[arg(long)]
     pub until_optimal: bool,
+    /// The cap of --until-optimal, as in a charter. The default costs about four fixed runs.
+    #[arg(long, value_name = "N", requires = "until_optimal", default_value_t = Limits::default().max_further_blocks)]
+    pub max_blocks: u32,
     /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
     #[arg(long)]
     pub audit: bool,
@@ -144,7 +148,7 @@ impl Outcome {
         if self.certified == Some(false) {
             eprintln!(
                 "warning: --until-optimal reached its cap of {} blocks. \
-                 The result is valid, but is not proved optimal.",
+                 The result is valid, but is not proved optimal. --max-blocks raises the cap.",
                 self.blocks
             );
         }

@@ -46,7 +46,11 @@ pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
     progress.describe("reading the invoices");
     let economy = Economy::read(&invoices)?;
     let books = Books::of(&economy);
-    let mode = if options.until_optimal { Mode::UNTIL_OPTIMAL } else { Mode::Fixed };
+    let mode = if options.until_optimal {
+        Mode::UntilOptimal { max_blocks: options.max_blocks }
+    } else {
+        Mode::Fixed
+    };
     let (job, input) = books.job(mode, options.audit)?;
 
     let started = Instant::now();

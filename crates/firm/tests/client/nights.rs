@@ -13,6 +13,7 @@ const SHORT_MEMORY: Limits = Limits {
     max_run_slots: 1 << 27,
     max_books_a_run: 100,
     enrolment_signatures: 3,
+    max_further_blocks: 4,
 };
 
 fn open_amounts(firm: &Firm) -> Vec<u64> {

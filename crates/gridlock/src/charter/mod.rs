@@ -1,6 +1,7 @@
 //! `gridlock charter`: what the operators do together, and what the auditor does.
 
 mod founding;
+mod modes;
 mod proposal;
 mod roll;
 
@@ -17,6 +18,7 @@ use gridlock_firm::Client;
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
+pub use self::modes::Modes;
 use self::proposal::{Proposal, Signing};
 
 /// Which of the operators' common tasks to do.
@@ -72,7 +74,8 @@ struct Close {
     /// The run to close. By default, the one that is open.
     #[arg(long, value_name = "N")]
     run: Option<u64>,
-    /// Let the solver go on until the result is proved optimal.
+    /// Let the solver go on until the result is proved optimal, within the charter's cap. That opens how
+    /// hard the run was.
     #[arg(long)]
     until_optimal: bool,
     #[command(flatten)]

@@ -187,8 +187,11 @@ impl Proposal {
         match self {
             Self::Close(wish) => {
                 let EarlyClose { run, mode } = wish.message;
-                let how =
-                    if mode == ScheduleMode::Fixed { "on the fixed schedule" } else { "until it is optimal" };
+                let how = if mode == ScheduleMode::Fixed {
+                    "on the fixed schedule"
+                } else {
+                    "until it is optimal, which opens how hard it was"
+                };
                 format!("Close run {run} now, and compute it {how}.")
             }
             Self::Reschedule(wish) => {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use gridlock_charter::{RunId, ScheduleMode, ServerId};
+use gridlock_charter::{Limits, RunId, ScheduleMode, ServerId};
 use gridlock_firm::Client;
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 use gridlock_testbed::generate::{Kind, Recipe, Twists};
@@ -69,7 +69,8 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
     };
 
     clear_earlier_demo(dir)?;
-    Cluster::found(dir, &Founding { audited: options.audit, ..Founding::default() })?;
+    let limits = Limits { max_further_blocks: options.max_blocks, ..Limits::default() };
+    Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::default() })?;
     write_progress(dir, 0.0)?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;
     let night = Night { cluster: &cluster, dir, books: &books, options: &options, narrate: !json };

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::desk::Desk;
 use super::outlook::Outlook;
 use super::{Output, printable};
+use crate::charter::Modes;
 use crate::words::count;
 
 #[derive(clap::Args)]
@@ -118,6 +119,8 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
     if let Some(running) = &outlook.running {
         writeln!(text, "Run {} is being cleared: {:.0}%.", running.run, 100.0 * running.progress)?;
     }
+    let modes = Modes::of(desk.firm.charter());
+    writeln!(text, "{modes}")?;
     text += if account.book.is_some() {
         "The servers hold your book.\n"
     } else {
@@ -130,7 +133,7 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": outlook, "has_book": account.book.is_some(), "statements": account.statements}),
+        json!({"cooperative": outlook, "modes": modes, "has_book": account.book.is_some(), "statements": account.statements}),
         text,
     )
 }

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::Output;
 use super::desk::{Desk, learn_contacts};
+use crate::charter::Modes;
 use crate::words::count;
 
 #[derive(clap::Args)]
@@ -42,7 +43,9 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
              To be enrolled, give the operators these two lines, which are not secret:\n\nid,key\n{id},{key}"
         ),
     };
-    out.print(json!({"id": id, "key": key}), format!("Made the folder {dir} for {id}.\n{next}"))
+    let modes = Modes::of(&charter);
+    let text = format!("Made the folder {dir} for {id}.\n\n{modes}\n\n{next}");
+    out.print(json!({"id": id, "key": key, "modes": modes}), text)
 }
 
 #[derive(clap::Args)]

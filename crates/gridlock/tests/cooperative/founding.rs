@@ -195,3 +195,43 @@ fn a_signer_is_shown_every_firm_and_signs_only_what_is_on_its_own_list() {
     gridlock(dir, &format!("charter abandon {CHARTER} --run 1 --out p.json"));
     assert!(complaint(dir, &sign(" --firms own.csv")).contains("ABANDON"));
 }
+
+#[test]
+fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    let entries = ServerId::ALL.map(|server| {
+        gridlock(dir, &format!("server init --dir server-{server}"));
+        format!("server-{server}/operator.toml")
+    });
+    let assemble = |flags: &str| format!("charter assemble --name Test {flags} {}", entries.join(" "));
+    for (name, flags, nightly, month_end) in [
+        ("a", "", "fixed", "fixed"),
+        ("b", " --month-end-mode until-optimal", "fixed", "until-optimal"),
+        ("c", " --nightly-mode until-optimal", "until-optimal", "fixed"),
+    ] {
+        let told =
+            gridlock(dir, &assemble(&format!("--nightly 22:00 --month-end 18:00 --out {name}.toml{flags}")));
+        let init = format!("firm init --charter {name}.toml --id SI1 --dir {name}");
+        for text in [told, gridlock(dir, &init)] {
+            assert!(text.contains(&format!("Nightly runs are {nightly}:")), "{text}");
+            assert!(text.contains(&format!("Month-end runs are {month_end}:")), "{text}");
+        }
+    }
+    assert!(
+        complaint(dir, &assemble("--month-end-mode until-optimal --out d.toml")).contains("needs a cutoff")
+    );
+}
+
+#[test]
+fn a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    gridlock(dir, "generate --firms 20 --invoices 100 --chain 100 --out chain.csv");
+    let [fixed, capped, lower] = ["", " --until-optimal", " --until-optimal --max-blocks 1"]
+        .map(|flags| answer(dir, &format!("rehearse --invoices chain.csv{flags}")));
+    assert_eq!((&capped["certified"], &lower["blocks"]), (&json!(false), &json!(1)));
+    for cost in ["and_gates", "layers"] {
+        assert!(capped[cost].as_u64().unwrap() < 5 * fixed[cost].as_u64().unwrap(), "{cost}");
+    }
+}

@@ -148,7 +148,9 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
             firms.push(Participant::up_to_date(FirmTag::of(&ids[statement.firm]), layout.shape));
             layouts.push(layout);
         }
-        let mode = if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UNTIL_OPTIMAL };
+        let max_blocks = facts.setting.limits.max_further_blocks;
+        let mode =
+            if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UntilOptimal { max_blocks } };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
         let mut output =
             rehearse(&Job { firms, mode, audited: facts.setting.audited }, &input, |_| {})?.statements;

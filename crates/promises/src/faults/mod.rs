@@ -24,9 +24,10 @@ use crate::record::{Load, Recording};
 /// The history's name in a schedule's folder.
 const HISTORY: &str = "history.jsonl";
 
-/// Books expire soon enough for a history to show it, and a firm may send as many as it likes.
+/// Books expire soon enough for a history to show it, and a firm may send as many as it likes. A month end
+/// has time to be exact, which the checker demands.
 pub fn limits() -> Limits {
-    Limits { book_expiry_runs: 2, max_books_a_run: 10_000, ..Limits::default() }
+    Limits { book_expiry_runs: 2, max_books_a_run: 10_000, max_further_blocks: 200, ..Limits::default() }
 }
 
 /// Founds a cooperative in `dir`, plays one night for each episode, and checks what the clients saw.

@@ -14,7 +14,9 @@ impl Ledger {
         let cutoff = self.closed.get(&run)?;
         let mode = match cutoff.mode {
             ScheduleMode::Fixed => Mode::Fixed,
-            ScheduleMode::UntilOptimal => Mode::UNTIL_OPTIMAL,
+            ScheduleMode::UntilOptimal => {
+                Mode::UntilOptimal { max_blocks: charter.limits().max_further_blocks }
+            }
         };
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;

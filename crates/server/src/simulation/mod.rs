@@ -45,6 +45,7 @@ const LIMITS: Limits = Limits {
     max_run_slots: 1 << 27,
     max_books_a_run: 100,
     enrolment_signatures: 3,
+    max_further_blocks: 4,
 };
 
 /// Runs `story` in a new world, and gives a hash of all that happened.

@@ -123,6 +123,7 @@ async fn firm(State(app): Shared) -> Answer {
         "cooperative": terms.name,
         "currency": terms.currency,
         "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
+        "modes": crate::charter::Modes::of(firm.charter()).to_string(),
         "hides_partners": firm.padding()?.hide_partners,
     })))
 }

@@ -126,6 +126,7 @@ reviews.addEventListener("change", ({ detail }) => {
   showBookedQuestion(review.runs_to_book);
   showSendForm();
 });
+fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
 $("hide").checked = firm.hides_partners;
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
