@@ -12,7 +12,7 @@ pub struct MerkleTree {
 }
 
 /// The way from a leaf to the root.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MerklePath {
     /// Bit `i` is set where sibling `i` stands on the left.
     lefts: u32,
@@ -38,14 +38,18 @@ impl MerkleTree {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or(Digest([0; 32]))
     }
 
+    /// All nodes, level by level from the leaves up.
+    pub fn nodes(&self) -> impl Iterator<Item = Digest> {
+        self.levels.iter().flatten().copied()
+    }
+
     /// The path from the leaf at `index`.
     pub fn path(&self, index: usize) -> MerklePath {
-        let mut path = MerklePath { lefts: 0, siblings: Vec::new() };
+        let mut path = MerklePath::default();
         for (height, level) in self.levels.iter().enumerate() {
             let at = index >> height;
             if let Some(&sibling) = level.get(at ^ 1) {
-                path.lefts |= (at as u32 & 1) << path.siblings.len();
-                path.siblings.push(sibling);
+                path.push(at, sibling);
             }
         }
         path
@@ -53,8 +57,34 @@ impl MerkleTree {
 }
 
 impl MerklePath {
+    /// The path from the leaf at `index` in a stored tree of so many `leaves`. `node` reads the one at a
+    /// place in [`MerkleTree::nodes`], and is called once a level at most.
+    pub fn read<E>(
+        leaves: usize,
+        index: usize,
+        mut node: impl FnMut(usize) -> Result<Digest, E>,
+    ) -> Result<Self, E> {
+        let mut path = Self::default();
+        let (mut level_start, mut width, mut at) = (0, leaves, index);
+        while width > 1 {
+            if at ^ 1 < width {
+                path.push(at, node(level_start + (at ^ 1))?);
+            }
+            level_start += width;
+            width = width.div_ceil(2);
+            at /= 2;
+        }
+        Ok(path)
+    }
+
+    /// Adds the sibling of the node that is `at` this place in its level.
+    fn push(&mut self, at: usize, sibling: Digest) {
+        self.lefts |= (at as u32 & 1) << self.siblings.len();
+        self.siblings.push(sibling);
+    }
+
     /// The root that this path reaches from `leaf`.
-    pub(crate) fn root_from(&self, leaf: Digest) -> Digest {
+    pub fn root_from(&self, leaf: Digest) -> Digest {
         (0..u32::BITS).zip(&self.siblings).fold(leaf, |node, (i, &sibling)| {
             if self.lefts >> i & 1 == 1 { parent(sibling, node) } else { parent(node, sibling) }
         })
@@ -70,7 +100,12 @@ mod tests {
         for count in 0..20_usize {
             let leaves: Vec<_> = (0..count).map(|i| Digest::of("leaf", &i)).collect();
             let tree = MerkleTree::new(leaves.clone());
+            let nodes: Vec<_> = tree.nodes().collect();
             for i in 0..count {
+                assert_eq!(
+                    MerklePath::read(count, i, |at| nodes.get(at).copied().ok_or(())),
+                    Ok(tree.path(i))
+                );
                 for (j, &leaf) in leaves.iter().enumerate() {
                     assert_eq!(tree.path(i).root_from(leaf) == tree.root(), i == j);
                 }

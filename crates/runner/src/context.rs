@@ -13,7 +13,7 @@ use gridlock_charter::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{ActiveRun, Host, RunEntry, links::Port, results::Shelf, status::Report, store::Store};
+use crate::{ActiveRun, Host, RunEntry, links::Port, status::Report, store::Store};
 
 /// How often a thread that waits for the log looks at it.
 const POLL: Duration = Duration::from_millis(20);
@@ -29,7 +29,6 @@ pub(crate) struct Context {
     pub host: Arc<dyn Host>,
     pub port: Port,
     pub store: Store,
-    pub shelf: Shelf,
     pub report: Report,
     /// The usual one to another server, as last measured by the survey.
     pub round_trip: Mutex<Duration>,

@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
-    sync::Arc,
 };
 
 use gridlock_book::Shape;
@@ -22,8 +21,8 @@ use crate::{
 };
 
 /// A published run that some firm's input draws on.
-struct Earlier {
-    result: Arc<OpenResult>,
+struct Earlier<'a> {
+    result: OpenResult<'a>,
     attempt: [u8; 32],
     release: Seeds,
 }
@@ -34,7 +33,7 @@ pub(crate) fn share(cx: &Context, state: &RunState, roster: &Roster) -> io::Resu
     let open = |run| {
         let published = state.published().get(&run).ok_or_else(|| misfit("a run that is no longer kept"))?;
         let (attempt, release) = (published.outcome.publication.attempt, published.release());
-        Ok((run, Earlier { result: cx.shelf.open(&cx.store, &published.outcome)?, attempt, release }))
+        Ok((run, Earlier { result: OpenResult::open(&cx.store, &published.outcome)?, attempt, release }))
     };
     let earlier = runs.into_iter().map(open).collect::<io::Result<_>>()?;
 
@@ -55,7 +54,7 @@ pub(crate) fn book_seeds(host: &dyn Host, roster: &Roster) -> io::Result<Vec<Hel
 
 fn share_of_firm(
     cx: &Context,
-    earlier: &BTreeMap<RunId, Earlier>,
+    earlier: &BTreeMap<RunId, Earlier<'_>>,
     firm: &Participant,
     sources: &Sources,
     mut planes: Planes<'_>,
@@ -71,8 +70,8 @@ fn share_of_firm(
     }
     for (&shape, run) in shapes.iter().zip(&sources.earlier) {
         let Earlier { result, attempt, release } = &earlier[run];
-        let found = result.slice(&cx.store, firm.tag)?;
-        let (mut slice, _) = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
+        let found = result.slice(firm.tag)?;
+        let mut slice = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
         let old_book;
         let seeds = match firm.history {
             History::Standing if slice.book == sources.book => &book.seeds,

@@ -27,9 +27,7 @@ pub(crate) fn run(cx: &Context) {
             continue;
         }
         // Erasing comes first, because a full disk is one reason for a file to be missing.
-        if let Err(error) = cx.store.sweep(|| names(&cx.store, &cx.host.state()?.worth_keeping(cx.me))) {
-            tracing::warn!(%error, "cannot erase old files of runs");
-        }
+        sweep(cx);
         for holding in &due {
             holding.fetch(cx, &mut fetcher);
             if holdings_now(cx).as_ref() != Some(&due) {
@@ -49,33 +47,51 @@ fn holdings_now(cx: &Context) -> Option<Vec<Holding>> {
     Some(cx.host.state()?.holdings())
 }
 
+fn sweep(cx: &Context) {
+    if let Err(error) = cx.store.sweep(|| names(&cx.store, &cx.host.state()?.worth_keeping(cx.me))) {
+        tracing::warn!(%error, "cannot erase old files of runs");
+    }
+}
+
 /// The names of all files that are needed, unless a missing manifest leaves that unknown.
 fn names(store: &Store, holdings: &[Holding]) -> Option<BTreeSet<Digest>> {
     let mut names = BTreeSet::new();
     for holding in holdings {
-        names.insert(holding.manifest().digest);
-        names.extend(holding.files(store).ok()?.iter().map(|file| match file {
-            Wanted::Blob(blob) => blob.digest,
-            Wanted::Keys(keys) => keys.name(),
-        }));
+        names.extend(holding.names(store).ok()?);
     }
     Some(names)
 }
 
 impl Holding {
+    /// Those of its manifest and of all its files.
+    pub(crate) fn names(&self, store: &Store) -> io::Result<BTreeSet<Digest>> {
+        let name = |file: Wanted| match file {
+            Wanted::Blob(blob) => blob.digest,
+            Wanted::Keys(keys) => keys.name(),
+        };
+        Ok(self.files(store)?.into_iter().map(name).chain([self.manifest().digest]).collect())
+    }
+
     /// Whether all of it is on disk.
     pub(crate) fn is_complete(&self, store: &Store) -> bool {
         self.files(store).is_ok_and(|files| files.iter().all(|file| has(store, file)))
     }
 
     fn fetch(&self, cx: &Context, fetcher: &mut Fetcher) {
-        let mut obtain = |file: &Wanted| has(&cx.store, file) || fetcher.fetch(cx, file);
-        if !obtain(&Wanted::Blob(self.manifest())) {
-            return;
+        if !cx.store.has_blob(self.manifest()) {
+            if !fetcher.fetch(cx, &Wanted::Blob(self.manifest())) {
+                return;
+            }
+            // Nothing could be erased without it. A stand-by that is kept behind the committee has no
+            // other moment at which it holds the newest manifest.
+            sweep(cx);
+            if !holdings_now(cx).is_some_and(|due| due.contains(self)) {
+                return;
+            }
         }
         for file in self.files(&cx.store).unwrap_or_default() {
             // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
-            if !obtain(&file) {
+            if !has(&cx.store, &file) && !fetcher.fetch(cx, &file) {
                 return;
             }
         }

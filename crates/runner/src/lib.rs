@@ -13,10 +13,12 @@
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
 //! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
+//! | `bucket` | The rate limit on a peer's calls, and on the files that it may pull |
 //! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
 //! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
 mod attempt;
+mod bucket;
 mod checkpoint;
 mod context;
 mod duty;
@@ -102,7 +104,6 @@ impl Runner {
             host,
             port,
             store: Store::open(&dir)?,
-            shelf: Default::default(),
             report: Default::default(),
             round_trip: Default::default(),
             bytes_sent: Default::default(),
@@ -125,8 +126,8 @@ impl Runner {
 
     /// A firm's statement, with all that it takes to check it. This reads the disk.
     pub fn statement(&self, run: RunId, firm: FirmTag) -> Result<StatementBundle, Refusal> {
-        let Context { shelf, store, .. } = &*self.cx;
-        self.read(run, |published| shelf.statement(store, published, firm))?.ok_or(Refusal::NotInRun)
+        self.read(run, |published| results::statement(&self.cx.store, published, firm))?
+            .ok_or(Refusal::NotInRun)
     }
 
     /// This server's share of a run's audit. The caller must have made sure that the auditor asks.

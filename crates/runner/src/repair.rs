@@ -1,18 +1,24 @@
 //! Copying the files of runs between servers. Whatever arrives is checked, a blob by its hash and a
 //! seed by its commitment, so one honest holder is enough and a liar can only waste time.
+//!
+//! The links set a run's time, so a peer gets at full speed only what an honest stand-by needs: one copy
+//! of the newest checkpoint or result. All else that it asks for is rate limited.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind, Read, Write},
     sync::atomic::Ordering,
+    thread,
     time::{Duration, Instant},
 };
 
+use gridlock_charter::Digest;
 use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 
 use crate::{
     BlobRef, Servers,
+    bucket::{Rate, TokenBucket},
     context::Context,
     keys::KeyRef,
     links::{Hello, Wanted, Wire},
@@ -26,6 +32,9 @@ const PIECE_TIME: Duration = Duration::from_millis(32);
 const MAX_STRETCH: u32 = 64;
 const MAX_STRETCH_OF_AN_ANSWER: u32 = 3;
 const FILES_AT_ONCE_A_PEER: usize = 3;
+/// Bytes for each peer, beyond one copy of the newest files. The rate is a little over what [`PIECE_TIME`]
+/// asks for, and a twentieth of a link. The burst holds two results of 12 million invoices.
+const FILE_BYTES_A_PEER: Rate = Rate { a_second: 5_000_000, burst: 1 << 30 };
 /// A peer that ran out of time goes to the back of the queue for this long.
 const GRUDGE: Duration = Duration::from_secs(60);
 
@@ -33,6 +42,14 @@ const GRUDGE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Source {
     busy: [[Mutex<()>; FILES_AT_ONCE_A_PEER]; ServerId::COUNT],
+    allowances: [Mutex<Allowance>; ServerId::COUNT],
+}
+
+/// What one peer may still be sent.
+struct Allowance {
+    /// How much it has had of each of the newest blobs.
+    sent: BTreeMap<Digest, u64>,
+    bucket: TokenBucket,
 }
 
 /// Asks for them.
@@ -64,15 +81,54 @@ impl Source {
             }
             Wanted::Blob(blob) => {
                 let (mut file, mut piece) = (cx.store.open_blob(blob)?, vec![0; PIECE_BYTES]);
+                // The length in the request is only the peer's word.
+                let blob = BlobRef { bytes: file.metadata()?.len(), ..blob };
+                let allowance = &self.allowances[peer.index()];
+                let newest = newest_blobs(cx);
+                // The peer may have read of a checkpoint in the log before we have. Then it is still pinned.
+                allowance.lock().begin(blob, |name| newest.contains(&name) || cx.store.is_pinned(name));
                 loop {
                     let count = file.read(&mut piece)?;
                     if count == 0 || cx.is_stopping() {
                         return Ok(());
                     }
+                    let wait = allowance.lock().charge(blob, count as u64, Instant::now());
+                    thread::sleep(wait);
                     wire.send_bytes(&piece[..count], deadline())?;
                     cx.bytes_sent.fetch_add(count as u64, Ordering::Relaxed);
                 }
             }
+        }
+    }
+}
+
+/// Those of the last checkpoint, or else of the last result.
+fn newest_blobs(cx: &Context) -> BTreeSet<Digest> {
+    let newest = cx.host.state().and_then(|state| state.holdings().into_iter().next());
+    newest.and_then(|holding| holding.names(&cx.store).ok()).unwrap_or_default()
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { sent: BTreeMap::new(), bucket: TokenBucket::new(FILE_BYTES_A_PEER) }
+    }
+}
+
+impl Allowance {
+    /// Notes a request, and forgets the blobs that are no longer among the newest.
+    fn begin(&mut self, blob: BlobRef, is_newest: impl Fn(Digest) -> bool) {
+        self.sent.entry(blob.digest).or_default();
+        self.sent.retain(|&name, _| is_newest(name));
+    }
+
+    /// Counts a piece of `blob`, and says how long to wait before sending it.
+    fn charge(&mut self, blob: BlobRef, bytes: u64, now: Instant) -> Duration {
+        match self.sent.get_mut(&blob.digest) {
+            Some(sent) if *sent + bytes <= blob.bytes => {
+                *sent += bytes;
+                Duration::ZERO
+            }
+            _ => self.bucket.reserve(bytes, now),
         }
     }
 }
@@ -159,5 +215,37 @@ fn collect_seeds(
     match HeldSeeds::collect(cx.me, |pair| seeds.get(&pair).cloned()) {
         Some(held) => cx.store.write_keys(keys, &held).map(|()| true),
         None => Ok(false),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHECKPOINT: BlobRef = BlobRef { digest: Digest([1; 32]), bytes: 4 << 30 };
+    const OLD_RESULT: BlobRef = BlobRef { digest: Digest([2; 32]), bytes: 4 << 30 };
+
+    /// How long a copy takes on a link of no limit.
+    fn pull(allowance: &mut Allowance, blob: BlobRef, now: &mut Instant) -> Duration {
+        let began = *now;
+        allowance.begin(blob, |name| name == CHECKPOINT.digest);
+        for _ in (0..blob.bytes).step_by(PIECE_BYTES) {
+            let wait = allowance.charge(blob, PIECE_BYTES as u64, *now);
+            assert!(wait < PIECE_TIME, "an honest peer would give up");
+            *now += wait;
+        }
+        *now - began
+    }
+
+    #[test]
+    fn a_peer_gets_one_copy_of_the_newest_files_at_once_and_all_else_at_a_bounded_rate() {
+        let (mut allowance, mut now) = (Allowance::default(), Instant::now());
+        let seconds_for = |bytes: u64| bytes / FILE_BYTES_A_PEER.a_second;
+        let mut pull = |blob| pull(&mut allowance, blob, &mut now).as_secs();
+        assert_eq!(pull(OLD_RESULT), seconds_for(OLD_RESULT.bytes - FILE_BYTES_A_PEER.burst));
+        assert_eq!(pull(CHECKPOINT), 0);
+        assert_eq!(pull(CHECKPOINT), seconds_for(CHECKPOINT.bytes));
+        assert_eq!(pull(OLD_RESULT), seconds_for(OLD_RESULT.bytes));
+        assert_eq!(allowance.sent.len(), 1);
     }
 }

@@ -4,54 +4,42 @@
 //! everybody else for good. The other is the release pad, and keeps it from the firm itself until the
 //! log has fixed the result. So the slices are public bytes, and any server can hand them out.
 
-use std::{
-    collections::VecDeque,
-    fs::File,
-    io::{self, ErrorKind},
-    os::unix::fs::FileExt,
-    sync::Arc,
-};
+mod index;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::io;
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    AuditShare, BookId, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice,
-    StatementBundle, encode,
+    AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
+    encode,
 };
 use gridlock_circuit::Column;
 use gridlock_clearing::Audit;
 use gridlock_sharing::{HeldSeeds, planes_of};
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use self::index::{Index, Row};
 use crate::{
     BlobRef, Outcome, Published, Roster,
     keys::{KeyRef, Keys, Purpose},
     links::Wanted,
     shares,
-    store::{Pin, Store},
+    store::{OpenBlob, Pin, Store},
 };
-
-/// How many results are held open. Each takes about 150 bytes a firm.
-const SHELF_SPACE: usize = 4;
 
 /// All that a result consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    /// A list of [`IndexEntry`], in order of tag.
+    /// A [`Row`] for each firm, in order of tag.
     index: BlobRef,
+    /// The [nodes](MerkleTree::nodes) of the tree over the slices.
+    tree: BlobRef,
     /// The slices, end to end.
     slices: BlobRef,
     audit: SealedAudit,
-}
-
-#[derive(Serialize, Deserialize)]
-struct IndexEntry {
-    firm: FirmTag,
-    book: BookId,
-    offset: u64,
-    bytes: usize,
-    leaf: Digest,
 }
 
 /// A result that the committee has sealed, on its way to the disk.
@@ -107,12 +95,13 @@ impl Sealed {
         #[cfg(feature = "testing")]
         crate::tap::sealed_result(run, attempt, &self);
         let index = self.index(roster);
-        let root = MerkleTree::new(index.iter().map(|entry| entry.leaf).collect()).root();
+        let tree = MerkleTree::new(index.iter().map(|row| row.leaf).collect());
         for keys in [&self.release_keys, &self.audit_keys] {
             pin.write_keys(&keys.public, &keys.seeds)?;
         }
         let manifest = Manifest {
-            index: pin.write_blob(&encode(&index))?,
+            index: pin.write_blob(&index::encode(&index))?,
+            tree: pin.write_blob(tree.nodes().map(|node| node.0).collect::<Vec<_>>().as_flattened())?,
             slices: pin.write_blob(&self.slices)?,
             audit: SealedAudit { commitments: self.audit_keys.public.commitments, blob: self.audit },
         };
@@ -120,7 +109,7 @@ impl Sealed {
             run,
             cutoff: roster.cutoff,
             attempt: attempt.0,
-            root,
+            root: tree.root(),
             firms: index.len() as u32,
             release: self.release_keys.public.commitments,
             audit: manifest.audit.digest(),
@@ -131,7 +120,7 @@ impl Sealed {
         Ok(Outcome { publication, manifest, and_gates: self.and_gates, layers: self.layers })
     }
 
-    fn index(&self, roster: &Roster) -> Vec<IndexEntry> {
+    fn index(&self, roster: &Roster) -> Vec<Row> {
         let mut rest = self.slices.as_slice();
         let mut pieces = Vec::with_capacity(roster.sources.len());
         for (firm, sources) in roster.job.firms.iter().zip(&roster.sources) {
@@ -140,21 +129,22 @@ impl Sealed {
             (slice, rest) = rest.split_at(firm.shape.statement_bytes());
             pieces.push((firm.tag, sources.book, offset, slice));
         }
-        let entry = |(firm, book, offset, slice): (_, _, _, &[u8])| IndexEntry {
+        let row = |(firm, book, offset, slice): (_, _, _, &[u8])| Row {
             firm,
             book,
             offset,
-            bytes: slice.len(),
+            bytes: slice.len() as u64,
             leaf: Slice::leaf(firm, book, slice),
         };
-        pieces.into_par_iter().map(entry).collect()
+        pieces.into_par_iter().map(row).collect()
     }
 }
 
 impl Manifest {
     /// The files that it refers to.
     pub fn files(&self, run: RunId) -> Vec<Wanted> {
-        vec![Wanted::Keys(self.audit_keys(run).into()), Wanted::Blob(self.index), Wanted::Blob(self.slices)]
+        let blobs = [self.index, self.tree, self.slices].map(Wanted::Blob);
+        [Wanted::Keys(self.audit_keys(run).into())].into_iter().chain(blobs).collect()
     }
 
     fn audit_keys(&self, run: RunId) -> KeyRef {
@@ -162,91 +152,65 @@ impl Manifest {
     }
 }
 
-/// The results that were asked for last.
-#[derive(Default)]
-pub(crate) struct Shelf {
-    open: Mutex<VecDeque<(BlobRef, Arc<OpenResult>)>>,
-    /// One result is opened at a time, without holding up those who ask for an open one.
-    opening: Mutex<()>,
+/// A result's files. Nothing of them is kept in memory, so a question costs the same whichever runs were
+/// asked for before it. Whatever is read is checked, and a file that fails is discarded.
+pub(crate) struct OpenResult<'a> {
+    root: Digest,
+    index: Index<'a>,
+    tree: OpenBlob<'a>,
+    slices: OpenBlob<'a>,
 }
 
-/// A result whose index is in memory.
-pub(crate) struct OpenResult {
-    index: Vec<IndexEntry>,
-    tree: MerkleTree,
-    slices: BlobRef,
-    /// `None` after it was found damaged, until the keeper has fetched it again.
-    file: Mutex<Option<Arc<File>>>,
-}
-
-impl Shelf {
-    pub fn statement(
-        &self,
-        store: &Store,
-        published: &Published,
-        firm: FirmTag,
-    ) -> io::Result<Option<StatementBundle>> {
-        let bundle = |(slice, path)| StatementBundle {
-            certificate: published.certificate.clone(),
-            release: published.release(),
-            slice,
-            path,
-        };
-        Ok(self.open(store, &published.outcome)?.slice(store, firm)?.map(bundle))
+impl<'a> OpenResult<'a> {
+    pub fn open(store: &'a Store, outcome: &Outcome) -> io::Result<Self> {
+        let manifest: Manifest = store.read_value(outcome.manifest)?;
+        Ok(Self {
+            root: outcome.publication.root,
+            index: Index::new(store.open_pieces(manifest.index)?),
+            tree: store.open_pieces(manifest.tree)?,
+            slices: store.open_pieces(manifest.slices)?,
+        })
     }
 
-    pub fn open(&self, store: &Store, outcome: &Outcome) -> io::Result<Arc<OpenResult>> {
-        if let Some(result) = self.find(outcome.manifest) {
-            return Ok(result);
-        }
-        let _opening = self.opening.lock();
-        if let Some(result) = self.find(outcome.manifest) {
-            return Ok(result);
-        }
-        let Manifest { index, slices, .. } = store.read_value(outcome.manifest)?;
-        let index: Vec<IndexEntry> = store.read_value(index)?;
-        let tree = MerkleTree::new(index.iter().map(|entry| entry.leaf).collect());
-        let result = Arc::new(OpenResult { index, tree, slices, file: Mutex::new(None) });
-        let mut open = self.open.lock();
-        open.push_front((outcome.manifest, result.clone()));
-        open.truncate(SHELF_SPACE);
-        Ok(result)
+    /// A firm's slice, unless the firm was not in the run.
+    pub fn slice(&self, firm: FirmTag) -> io::Result<Option<Slice>> {
+        self.index.find(firm)?.map(|(_, row)| self.read_slice(&row)).transpose()
     }
 
-    /// An open result, which moves to the front of the shelf.
-    fn find(&self, manifest: BlobRef) -> Option<Arc<OpenResult>> {
-        let mut open = self.open.lock();
-        let at = open.iter().position(|(name, _)| *name == manifest)?;
-        open.make_contiguous()[..=at].rotate_right(1);
-        Some(open[0].1.clone())
+    /// The same, with its path to the root.
+    pub fn slice_with_path(&self, firm: FirmTag) -> io::Result<Option<(Slice, MerklePath)>> {
+        let Some((place, row)) = self.index.find(firm)? else { return Ok(None) };
+        let node = |at: usize| self.tree.read_array((at * size_of::<Digest>()) as u64).map(Digest);
+        let path = MerklePath::read(self.index.rows(), place, node)?;
+        if path.root_from(row.leaf) != self.root {
+            return Err(self.tree.discard());
+        }
+        Ok(Some((self.read_slice(&row)?, path)))
+    }
+
+    fn read_slice(&self, &Row { firm, book, offset, bytes, leaf }: &Row) -> io::Result<Slice> {
+        let mut sealed = vec![0; bytes as usize];
+        self.slices.read_at(offset, &mut sealed)?;
+        if Slice::leaf(firm, book, &sealed) != leaf {
+            return Err(self.slices.discard());
+        }
+        Ok(Slice { firm, book, sealed })
     }
 }
 
-impl OpenResult {
-    /// A firm's slice, checked against its leaf, unless the firm was not in the run.
-    pub fn slice(&self, store: &Store, firm: FirmTag) -> io::Result<Option<(Slice, MerklePath)>> {
-        let Ok(at) = self.index.binary_search_by_key(&firm, |entry| entry.firm) else { return Ok(None) };
-        let IndexEntry { book, offset, bytes, leaf, .. } = self.index[at];
-        let mut sealed = vec![0; bytes];
-        match self.file(store)?.read_exact_at(&mut sealed, offset) {
-            Ok(()) if Slice::leaf(firm, book, &sealed) == leaf => {
-                Ok(Some((Slice { firm, book, sealed }, self.tree.path(at))))
-            }
-            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
-            _ => {
-                let error = store.discard_blob(self.slices);
-                *self.file.lock() = None;
-                Err(error)
-            }
-        }
-    }
-
-    fn file(&self, store: &Store) -> io::Result<Arc<File>> {
-        match &mut *self.file.lock() {
-            Some(file) => Ok(file.clone()),
-            closed => Ok(closed.insert(Arc::new(store.open_blob(self.slices)?)).clone()),
-        }
-    }
+/// A firm's statement, unless the firm was not in the run.
+pub(crate) fn statement(
+    store: &Store,
+    published: &Published,
+    firm: FirmTag,
+) -> io::Result<Option<StatementBundle>> {
+    let bundle = |(slice, path)| StatementBundle {
+        certificate: published.certificate.clone(),
+        release: published.release(),
+        slice,
+        path,
+    };
+    Ok(OpenResult::open(store, &published.outcome)?.slice_with_path(firm)?.map(bundle))
 }
 
 pub(crate) fn audit_share(store: &Store, published: &Published) -> io::Result<AuditShare> {

@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
@@ -40,6 +40,13 @@ pub(crate) struct Store {
 pub(crate) struct Pin<'a> {
     store: &'a Store,
     names: Vec<Digest>,
+}
+
+/// A blob that is too large to check whole at each reading. Its reader checks each piece.
+pub(crate) struct OpenBlob<'a> {
+    store: &'a Store,
+    blob: BlobRef,
+    file: File,
 }
 
 /// A file being written. Unless it is kept, it vanishes.
@@ -82,6 +89,10 @@ impl Store {
         File::open(self.path(BLOBS, blob.digest))
     }
 
+    pub fn open_pieces(&self, blob: BlobRef) -> io::Result<OpenBlob<'_>> {
+        Ok(OpenBlob { store: self, blob, file: self.open_blob(blob)? })
+    }
+
     pub fn read_blob(&self, blob: BlobRef) -> io::Result<Vec<u8>> {
         let bytes = fs::read(self.path(BLOBS, blob.digest))?;
         if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob)) }
@@ -92,7 +103,7 @@ impl Store {
     }
 
     /// Removes a blob that turned out to be damaged, and returns the error to pass on.
-    pub fn discard_blob(&self, blob: BlobRef) -> io::Error {
+    fn discard_blob(&self, blob: BlobRef) -> io::Error {
         discard(&self.path(BLOBS, blob.digest), |path| fs::remove_file(path))
     }
 
@@ -124,6 +135,10 @@ impl Store {
 
     pub fn pin(&self) -> Pin<'_> {
         Pin { store: self, names: Vec::new() }
+    }
+
+    pub fn is_pinned(&self, name: Digest) -> bool {
+        self.pinned.lock().contains_key(&name)
     }
 
     /// Says that no vote from before the start can count any more.
@@ -161,6 +176,30 @@ impl Store {
 
     fn path(&self, folder: &str, name: Digest) -> PathBuf {
         self.dir.join(folder).join(name.to_string())
+    }
+}
+
+impl OpenBlob<'_> {
+    pub fn bytes(&self) -> u64 {
+        self.blob.bytes
+    }
+
+    /// Reads a piece that the blob is known to have.
+    pub fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        match self.file.read_exact_at(into, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.discard()),
+            outcome => outcome,
+        }
+    }
+
+    pub fn read_array<const N: usize>(&self, offset: u64) -> io::Result<[u8; N]> {
+        let mut piece = [0; N];
+        self.read_at(offset, &mut piece).map(|()| piece)
+    }
+
+    /// For when a piece has failed its check. Returns the error to pass on.
+    pub fn discard(&self) -> io::Error {
+        self.store.discard_blob(self.blob)
     }
 }
 

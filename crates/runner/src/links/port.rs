@@ -18,7 +18,11 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Wire, wait_for_any};
-use crate::{BlobRef, keys::KeyRef};
+use crate::{
+    BlobRef,
+    bucket::{Rate, TokenBucket},
+    keys::KeyRef,
+};
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
@@ -30,6 +34,8 @@ const STRANGERS_AN_ADDRESS: usize = 256;
 /// A call is not displaced by another from the same address before it has had this long. Turning the
 /// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
 const HEAD_START: Duration = Duration::from_secs(5);
+/// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
+pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
 /// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
@@ -72,6 +78,7 @@ pub(crate) struct Port {
     answering: Arc<ServerConfig>,
     calling: [Arc<ClientConfig>; ServerId::COUNT],
     strangers: Mutex<VecDeque<Stranger>>,
+    pub(super) calls: Mutex<[TokenBucket; ServerId::COUNT]>,
     /// Links may arrive before this server has read in the log that it is seated.
     unclaimed: Mutex<[VecDeque<(Digest, usize, Wire)>; ServerId::COUNT]>,
     arrival: Condvar,
@@ -89,6 +96,7 @@ impl Port {
             calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
             charter,
             strangers: Mutex::default(),
+            calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
         })
@@ -193,6 +201,10 @@ impl Port {
         let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
         let mut wire = Wire::establish(socket.clone(), tls.into(), deadline)?;
         let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
+        // Such a call keeps its place among the strangers, so its address is soon turned away unheard.
+        if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
+            return Err(ErrorKind::QuotaExceeded.into());
+        }
         let hello = wire.recv(deadline);
         self.strangers.lock().retain(|stranger| stranger.socket.as_ptr() != Arc::as_ptr(&socket));
         Ok((peer, hello?, wire))

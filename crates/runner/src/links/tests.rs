@@ -246,3 +246,22 @@ fn calls_that_hang_up_at_once_use_up_the_places_of_their_address() {
         assert!(was_turned_away);
     });
 }
+
+#[test]
+fn a_peer_that_has_used_up_its_calls_is_not_answered_and_others_are() {
+    let ((_, ports), is_open) = (ports(), AtomicBool::new(true));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let an_hour_of_calls = port::CALLS_A_PEER.burst + 3600 * port::CALLS_A_PEER.a_second;
+    ports[0].calls.lock()[TWO.index()].reserve(an_hour_of_calls, Instant::now());
+    let hello = Hello::Fetch(Wanted::Blob(crate::BlobRef::of(b"")));
+    let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+    let answers = thread::scope(|scope| {
+        let name_the_caller = |peer, _, mut wire: Wire| wire.send(&peer, deadline);
+        let (port, is_open) = (&ports[0], &is_open);
+        scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
+        let answers = [1, 2].map(|caller| ports[caller].dial(ONE, deadline).and_then(ask).ok());
+        is_open.store(false, Ordering::Relaxed);
+        answers
+    });
+    assert_eq!(answers, [None, Some(ServerId::ALL[2])]);
+}

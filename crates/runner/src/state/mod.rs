@@ -22,7 +22,7 @@ mod tests;
 #[cfg(test)]
 mod worst_case;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridlock_charter::{Charter, RunId};
 use gridlock_sharing::ServerId;
@@ -49,7 +49,8 @@ const MAX_DOUBLINGS: u32 = 7;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunState {
     active: Option<ActiveRun>,
-    published: BTreeMap<RunId, Published>,
+    /// Shared, because a server copies the state after every entry, even a void one.
+    published: Arc<BTreeMap<RunId, Published>>,
 }
 
 /// A run that is closed and not yet published.
@@ -104,7 +105,7 @@ impl RunState {
         let active = self.active.as_mut().filter(|it| (it.run, it.round) == (entry.run, entry.round))?;
         active.count(charter, from, &entry.vote);
         let published = active.publishable()?;
-        self.published.insert(entry.run, published);
+        Arc::make_mut(&mut self.published).insert(entry.run, published);
         self.active = None;
         Some(entry.run)
     }
@@ -122,7 +123,7 @@ impl RunState {
 
     /// Ends a published run's retention. Servers then erase its files.
     pub fn forget(&mut self, run: RunId) {
-        self.published.remove(&run);
+        Arc::make_mut(&mut self.published).remove(&run);
     }
 
     /// The run in progress.

@@ -12,7 +12,7 @@ use gridlock_charter::ServerId;
 use gridlock_clearing::Mode;
 use gridlock_runner::{MEMBERS, Servers, Stage, Vote};
 
-use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, only};
+use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, cooperative::Meddler, only};
 
 fn begun() -> (Cooperative, Night) {
     let (cooperative, night) = (Cooperative::new(Servers::ALL, SHORT), Night::first(4 * FIRMS, Mode::Fixed));
@@ -164,4 +164,33 @@ pub fn damage(cooperative: &Cooperative, server: ServerId) {
         bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
         fs::write(file, bytes).unwrap();
     }
+}
+
+/// Liars can keep a stand-by behind for a whole run, so it must not wait for a quiet moment to erase.
+#[test]
+fn a_stand_by_erases_a_checkpoint_before_it_fetches_the_next() {
+    let (members, stand_by) = (ServerId::ALL[..MEMBERS].to_vec(), ServerId::ALL[MEMBERS]);
+    let mut cooperative = Cooperative::new(members.into(), SHORT);
+    let stop_after = |last| -> Option<Meddler> {
+        Some(Box::new(move |_, _, _, entry| match entry.vote {
+            Vote::Checkpoint { checkpoint, .. } => checkpoint.number <= last,
+            _ => true,
+        }))
+    };
+    let checkpoint = |cooperative: &Cooperative, number| {
+        cooperative.until(|| cooperative.state().active()?.checkpoint.filter(|it| it.number == number))
+    };
+    let until_held = |cooperative: &Cooperative| {
+        cooperative.until(|| cooperative.runner(stand_by).holds_all().then_some(()));
+    };
+    cooperative.log.lock().meddler = stop_after(1);
+    cooperative.close(&Night::first(4 * FIRMS, Mode::Fixed));
+    let first = checkpoint(&cooperative, 1).manifest.digest.to_string();
+    cooperative.start(stand_by);
+    until_held(&cooperative);
+
+    cooperative.log.lock().meddler = stop_after(2);
+    checkpoint(&cooperative, 2);
+    until_held(&cooperative);
+    assert!(!cooperative.files(stand_by, "blobs").iter().any(|file| file.ends_with(&first)));
 }
