@@ -33,7 +33,10 @@ pub(crate) fn share(cx: &Context, state: &RunState, roster: &Roster) -> io::Resu
     let open = |run| {
         let published = state.published().get(&run).ok_or_else(|| misfit("a run that is no longer kept"))?;
         let (attempt, release) = (published.outcome.publication.attempt, published.release());
-        Ok((run, Earlier { result: OpenResult::open(&cx.store, &published.outcome)?, attempt, release }))
+        Ok((
+            run,
+            Earlier { result: OpenResult::open_for_all(&cx.store, &published.outcome)?, attempt, release },
+        ))
     };
     let earlier = runs.into_iter().map(open).collect::<io::Result<_>>()?;
 

@@ -172,6 +172,12 @@ impl<'a> OpenResult<'a> {
         })
     }
 
+    /// For a reader of every firm's slice. It takes 8 bytes of memory a firm.
+    pub fn open_for_all(store: &'a Store, outcome: &Outcome) -> io::Result<Self> {
+        let mut result = Self::open(store, outcome)?;
+        result.index.load_tags().map(|()| result)
+    }
+
     /// A firm's slice, unless the firm was not in the run.
     pub fn slice(&self, firm: FirmTag) -> io::Result<Option<Slice>> {
         self.index.find(firm)?.map(|(_, row)| self.read_slice(&row)).transpose()

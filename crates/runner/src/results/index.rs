@@ -23,7 +23,11 @@ pub(super) struct Row {
     pub leaf: Digest,
 }
 
-pub(super) struct Index<'a>(OpenBlob<'a>);
+pub(super) struct Index<'a> {
+    blob: OpenBlob<'a>,
+    /// Each row's tag, unchecked. Empty unless they were loaded.
+    tags: Vec<u64>,
+}
 
 pub(super) fn encode(rows: &[Row]) -> Vec<u8> {
     let mut bytes = vec![0; rows.len() * ROW_BYTES];
@@ -65,11 +69,20 @@ impl Row {
 
 impl<'a> Index<'a> {
     pub fn new(blob: OpenBlob<'a>) -> Self {
-        Self(blob)
+        Self { blob, tags: Vec::new() }
+    }
+
+    /// Reads all tags into memory, after which a search reads one row.
+    pub fn load_tags(&mut self) -> io::Result<()> {
+        let mut rows = vec![[0; ROW_BYTES]; self.rows()];
+        self.blob.read_at(0, rows.as_flattened_mut())?;
+        self.tags =
+            rows.iter().filter_map(|row| row.first_chunk().copied().map(u64::from_le_bytes)).collect();
+        Ok(())
     }
 
     pub fn rows(&self) -> usize {
-        self.0.bytes() as usize / ROW_BYTES
+        self.blob.bytes() as usize / ROW_BYTES
     }
 
     /// A firm's row and its place, unless the firm was not in the run.
@@ -80,7 +93,7 @@ impl<'a> Index<'a> {
         let (mut low, mut high) = (0, self.rows());
         while low < high {
             let middle = low.midpoint(high);
-            if u64::from_le_bytes(self.0.read_array((middle * ROW_BYTES) as u64)?) < firm.0 {
+            if self.unchecked_tag(middle)? < firm.0 {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -98,9 +111,16 @@ impl<'a> Index<'a> {
         Ok(None)
     }
 
+    fn unchecked_tag(&self, place: usize) -> io::Result<u64> {
+        match self.tags.get(place) {
+            Some(&tag) => Ok(tag),
+            None => self.blob.read_array((place * ROW_BYTES) as u64).map(u64::from_le_bytes),
+        }
+    }
+
     fn checked_row(&self, place: usize) -> io::Result<Row> {
-        let bytes: [u8; ROW_BYTES] = self.0.read_array((place * ROW_BYTES) as u64)?;
+        let bytes: [u8; ROW_BYTES] = self.blob.read_array((place * ROW_BYTES) as u64)?;
         let (fields, sum) = bytes.split_at(FIELD_BYTES);
-        Row::from_bytes(fields).filter(|_| sum == checksum(place, fields)).ok_or_else(|| self.0.discard())
+        Row::from_bytes(fields).filter(|_| sum == checksum(place, fields)).ok_or_else(|| self.blob.discard())
     }
 }
