@@ -82,8 +82,8 @@ fn statements_carry_into_the_next_night_and_are_erased_with_their_run() {
 
     let leaves = |results: usize| {
         let count = |server, kind| cooperative.files(server, kind).len();
-        // A manifest, an index and the slices; and the audit's seeds. No checkpoint and none of its seeds.
-        let is_tidy = |server| (count(server, "blobs"), count(server, "keys")) == (3 * results, results);
+        // A manifest, an index, a tree and the slices; and the audit's seeds. No checkpoint and none of its seeds.
+        let is_tidy = |server| (count(server, "blobs"), count(server, "keys")) == (4 * results, results);
         cooperative.until(|| ServerId::ALL.into_iter().all(is_tidy).then_some(()));
     };
     leaves(2);
