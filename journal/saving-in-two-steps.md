@@ -41,6 +41,6 @@ The figures are in `docs/service.md`: 399,000 books in 69 s on a busy machine, a
 
 ## Cutoffs
 
-Five servers must say that the cutoff has passed. A receipt names the run by the book's place in the log, so a wrong clock
-can move a close a little, and never drop a book. Expiry and retention count runs, not days, for the same reason: no clock
+A receipt names the run that the ledger chose, so a wrong clock can never drop a book. At first that was the run open at the
+book's place in the log, which [let late books in](cutoffs.md). Expiry and retention count runs, not days: no clock
 can make a server erase.

@@ -148,7 +148,8 @@ impl Log {
         record
     }
 
-    /// Runs the consensus library, and starts it again whenever it fails or needs other timeouts.
+    /// Runs the consensus library, and starts it again whenever it fails or needs other timeouts. If it was the
+    /// disk that failed, the server stops.
     async fn drive_library(self: &Arc<Self>, runtime: &impl Runtime) {
         self.may_vote.when(|may_vote| *may_vote).await;
         let mut patience = Patience::LEAST;
@@ -165,6 +166,7 @@ impl Log {
             match simplex::vote(self, runtime, patience, self.better_patience(patience)).await {
                 Some(better) => patience = better,
                 None => {
+                    self.halt.unless(simplex::check_journal_disk(runtime, &self.journal).await).await;
                     tracing::error!(
                         "the journal of votes failed or is old, and is dropped once the others move on"
                     )

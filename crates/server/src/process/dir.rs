@@ -13,7 +13,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use gridlock_charter::{Charter, Operator, SecretKey};
+use gridlock_charter::{Charter, CharterId, Digest, Operator, SecretKey};
 
 use super::{ServerError, Settings};
 use crate::log;
@@ -30,6 +30,8 @@ pub(super) enum Data {
     Books,
     /// Checkpoints and results.
     Runs,
+    /// The id of the charter under which the rest was written.
+    CharterId,
 }
 
 impl Data {
@@ -39,6 +41,7 @@ impl Data {
             Self::Votes => "votes",
             Self::Books => "books",
             Self::Runs => "runs",
+            Self::CharterId => "charter-id",
         }
     }
 }
@@ -108,7 +111,7 @@ impl ServerDir {
         self.key()?;
         let _lock = self.lock()?;
         self.make_data_dir()?;
-        [Data::Log, Data::Votes, Data::Books, Data::Runs]
+        [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId]
             .into_iter()
             .try_for_each(|part| self.set_aside(part))
     }
@@ -167,6 +170,31 @@ impl ServerDir {
             }
         }
         Err(ServerError::AlreadyRunning(self.0.clone()))
+    }
+
+    /// Refuses a charter other than the one that the data belongs to. A note that is missing or damaged
+    /// proves nothing.
+    pub(super) fn check_charter(&self, found: CharterId) -> Result<(), ServerError> {
+        match self.noted_charter().filter(|&expected| expected != found) {
+            Some(expected) => Err(ServerError::OtherCharter { path: self.charter_path(), found, expected }),
+            None => Ok(()),
+        }
+    }
+
+    /// Notes the charter under which this server has caught up. Any other could not have got so far.
+    pub(super) fn note_charter(&self, id: CharterId) {
+        if self.noted_charter().is_none()
+            && let Err(error) =
+                fs::write(self.data(Data::CharterId), [id.0, Digest::of_bytes(&id.0).0].concat())
+        {
+            tracing::warn!(%error, "cannot note the charter's id");
+        }
+    }
+
+    fn noted_charter(&self) -> Option<CharterId> {
+        let note = fs::read(self.data(Data::CharterId)).ok()?;
+        let (id, checksum) = note.split_first_chunk()?;
+        (checksum == Digest::of_bytes(id).0).then_some(CharterId(*id))
     }
 
     pub(super) fn data(&self, part: Data) -> PathBuf {

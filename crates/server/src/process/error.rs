@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use gridlock_charter::CharterError;
+use gridlock_charter::{CharterError, CharterId};
 
 use crate::halt::Halted;
 use crate::store::StoreError;
@@ -36,6 +36,20 @@ pub enum ServerError {
     /// The charter is another cooperative's.
     #[error("{} does not list this server's key", .0.display())]
     NotInCharter(PathBuf),
+    /// The charter was edited, or swapped for another.
+    #[error(
+        "{} has the id {found}, but this server's data belongs to the charter {expected}; put that one back. \
+         Only addresses and operators' names may be edited",
+        path.display()
+    )]
+    OtherCharter {
+        /// Its file.
+        path: PathBuf,
+        /// The id of what is in it.
+        found: CharterId,
+        /// The id that the data was written under.
+        expected: CharterId,
+    },
     /// There is no data directory.
     #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
     NoData(PathBuf),

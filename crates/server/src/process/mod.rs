@@ -43,6 +43,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         return Err(ServerError::NoData(dir.data_path()));
     }
     let _claim = dir.claim()?;
+    dir.check_charter(charter.id())?;
     allow_many_connections();
     forbid_core_dumps();
     tracing::info!(server = me.get(), cooperative = charter.terms().name, "starting");
@@ -57,7 +58,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         .enable_all()
         .build()
         .map_err(ServerError::Threads)?;
-    // The library panics when its journal fails. We would rather carry on without the journal.
+    // The library panics when its journal fails. The log then finds out whether it can carry on.
     let for_log = commonware_runtime::tokio::Config::new()
         .with_worker_threads(LOG_THREADS)
         .with_catch_panics(true)
@@ -82,11 +83,12 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
                 tokio::spawn(monitor::serve(register(socket)?, api));
             }
         }
-        let dir = dir.clone();
+        let (dir, charter_id) = (dir.clone(), charter.id());
         tokio::spawn(async move {
             runs.catch_up().await;
             tracing::info!("caught up");
             dir.erase_set_aside();
+            dir.note_charter(charter_id);
         });
         Err(ServerError::Halted(node.run(runtime.child("log")).await))
     });

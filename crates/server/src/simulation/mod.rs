@@ -50,7 +50,16 @@ const LIMITS: Limits = Limits {
 
 /// Runs `story` in a new world, and gives a hash of all that happened.
 pub fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> String {
-    let config = deterministic::Config::new().with_seed(seed).with_start_time(SystemTime::UNIX_EPOCH + START);
+    simulate_on(deterministic::Config::new(), seed, liars, story)
+}
+
+fn simulate_on(
+    config: deterministic::Config,
+    seed: u64,
+    liars: usize,
+    story: impl AsyncFnOnce(&Arc<World>),
+) -> String {
+    let config = config.with_seed(seed).with_start_time(SystemTime::UNIX_EPOCH + START);
     deterministic::Runner::new(config).start(async |context| {
         let auditor = context.auditor();
         let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::Fixed });

@@ -129,6 +129,12 @@ impl World {
         machines.for_each(|machine| machine.skew_s.store(skew_s, Ordering::Relaxed));
     }
 
+    /// Has every sync of every journal of votes fail, or none. The servers' own stores are not affected.
+    pub fn fail_journals(&self, do_fail: bool) {
+        self.context.storage_fault_config().write().sync_rate =
+            do_fail.then_some(commonware_utils::probability!(1.0));
+    }
+
     pub fn start_all(self: &Arc<Self>) {
         (0..self.machines.len()).for_each(|place| self.boot(place));
     }
@@ -181,7 +187,8 @@ impl World {
                 return std::future::pending().await;
             }
             let reason = node.run(context.child("log")).await;
-            let was_refused = disks.iter().any(|disk| disk.lock().has_refused);
+            let has_journal_failed = context.storage_fault_config().read().sync_rate.is_some();
+            let was_refused = has_journal_failed || disks.iter().any(|disk| disk.lock().has_refused);
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");
             let mut machine = world.machines[place].lock();
             (machine.process, machine.api) = (None, None);

@@ -21,6 +21,7 @@ use commonware_cryptography::blake3::Digest as Payload;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::CacheRef;
+use commonware_runtime::{Blob, WriteOptions};
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId};
@@ -39,6 +40,8 @@ use super::{Finality, Gossip, Log};
 use crate::platform::{Platform, Runtime};
 use crate::store::StoreError;
 
+/// More than the library writes at once.
+const PROBE_BYTES: usize = 1 << 18;
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 
@@ -109,6 +112,19 @@ fn ballot(vote: &Vote) -> (u64, Ballot) {
 /// Whether there is a journal of this server's votes.
 pub async fn has_journal(runtime: &impl Runtime, journal: &str) -> bool {
     runtime.scan(journal).await.is_ok_and(|files| !files.is_empty())
+}
+
+/// Checks that the journal's disk still takes a write. The library does not say why it has failed, and a
+/// damaged journal is no reason to stop, whereas a full disk is.
+pub async fn check_journal_disk(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
+    let partition = format!("{journal}-probe");
+    let write = async {
+        let (blob, _) = runtime.open(&partition, b"probe").await?;
+        blob.write_at(0, vec![0xa5; PROBE_BYTES], WriteOptions::default()).await?;
+        blob.sync().await
+    };
+    let (written, removed) = (write.await, drop_journal(runtime, &partition).await);
+    written.map_err(|error| StoreError::Failed(format!("the journal of votes: {error}"))).and(removed)
 }
 
 /// Erases the journal of this server's votes.
