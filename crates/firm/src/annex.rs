@@ -1,7 +1,7 @@
 //! The annex: what a firm needs, beside its key, to get its list of invoices back from the servers.
 
 use gridlock_book::{Entry, Invoice, Line, Shape, read_book};
-use gridlock_charter::{BookHeader, decode, encode};
+use gridlock_charter::{BookHeader, RunId, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,14 @@ const MAX_UNPACKED_BYTES: usize = 2 << 30;
 pub struct Row {
     /// As it was on the firm's list.
     pub listed: Listed,
-    /// All that had been set off against it by the run that the book accounts for.
-    pub set_off_cents: u64,
+    /// The last run with a setoff against its number, of those that the book accounts for, and the total by then.
+    pub set_off: Option<(RunId, u64)>,
+    /// How much of that total was not taken from the listed amount.
+    pub shown_cents: u64,
+    /// The last run whose setoffs belong to an earlier invoice with this number.
+    pub reused_after: Option<RunId>,
+    /// Its amount was in doubt, so its slot offers nothing.
+    pub is_held_back: bool,
     /// Its slot.
     pub slot: u32,
 }
@@ -79,25 +85,37 @@ impl OpenBook {
         Ok(Self { basis: draft.accounts_for.into(), slots: read_book(draft.shape, &draft.slots)?, rows })
     }
 
+    /// The annex's row for each slot.
+    pub fn rows_by_slot(&self) -> Vec<Option<&Row>> {
+        let mut rows = vec![None; self.slots.len()];
+        self.rows.iter().for_each(|row| rows[row.slot as usize] = Some(row));
+        rows
+    }
+
     /// Puts the invoice beside each of a statement's lines. A slot that has an amount and is not in the
-    /// annex is shown by its tags, so that no setoff can be hidden.
+    /// annex is shown by its tags, so that no setoff can be hidden. An invoice that was held back is not shown.
     pub fn describe(self, lines: Vec<Line>) -> Vec<(Invoice, Line)> {
         let mut lines: Vec<_> = lines.into_iter().map(Some).collect();
         let named = |row: Row| Some((row.listed.invoice, lines[row.slot as usize].take()?));
-        let mut described: Vec<_> = self.rows.into_iter().filter_map(named).collect();
-        described.extend(self.slots.iter().zip(lines).filter_map(|(entry, line)| {
-            let line = line.filter(|line| line.open_cents > 0)?;
-            let invoice = Invoice {
-                side: entry.side,
-                counterparty: format!("tag {:016x}", entry.counterparty.0),
-                number: format!("tag {:016x}", entry.reference.0),
-                amount_cents: entry.amount_cents,
-                name: String::new(),
-                issued: String::new(),
-                due: String::new(),
-            };
-            Some((invoice, line))
-        }));
+        let mut described: Vec<_> =
+            self.rows.into_iter().filter(|row| !row.is_held_back).filter_map(named).collect();
+        let unnamed = |(entry, line): (_, Option<Line>)| {
+            line.filter(|line| line.open_cents > 0).map(|line| (Self::unnamed(entry), line))
+        };
+        described.extend(self.slots.iter().zip(lines).filter_map(unnamed));
         described
+    }
+
+    /// A slot as an invoice, with its tags for names.
+    pub fn unnamed(entry: &Entry) -> Invoice {
+        Invoice {
+            side: entry.side,
+            counterparty: format!("tag {:016x}", entry.counterparty.0),
+            number: format!("tag {:016x}", entry.reference.0),
+            amount_cents: entry.amount_cents,
+            name: String::new(),
+            issued: String::new(),
+            due: String::new(),
+        }
     }
 }

@@ -35,6 +35,9 @@ pub enum Error {
     /// Amounts were said to show the setoffs of a run that is yet to come.
     #[error("amounts cannot show the setoffs of run {0}, which has not been published")]
     NotPublished(RunId),
+    /// The directory has no statement for this run.
+    #[error("there is no statement for run {0}")]
+    NoStatement(RunId),
     /// An invoice may have been set off in a run whose statement is gone.
     #[error(
         "invoice {number} with {counterparty} may have been set off in runs up to {run}, whose statements \

@@ -41,6 +41,6 @@ pub use self::{
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
     firm::{Fetched, Firm, Statement, Verified},
-    history::{Basis, Listed},
+    history::{Basis, Doubt, Listed, Reason},
     sealed::{Draft, Owner, SealedBook},
 };

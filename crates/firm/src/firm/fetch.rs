@@ -12,10 +12,14 @@ use crate::{Error, annex::OpenBook, client::Survey};
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(10);
 
+/// How many of a firm's statements to look for on hearsay, beyond those that retention keeps. Servers
+/// keep the last of each book that no later book accounts for, which is one or two.
+const MOST_BEYOND_RETENTION: usize = 16;
+
 /// The outcome of [`Firm::fetch_statements`].
 #[derive(Clone, Debug, Serialize)]
 pub struct Fetched {
-    /// The runs whose statements are new here, oldest first.
+    /// What is new among [`Firm::runs`], oldest first.
     pub new: Vec<RunId>,
     /// Whether five servers confirmed that there are no others to fetch.
     pub complete: bool,
@@ -24,13 +28,18 @@ pub struct Fetched {
 impl Firm {
     /// Fetches and verifies the statements that are not here yet. One honest server is enough.
     pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
-        let before = self.runs()?;
+        let before = self.directory.runs()?;
         let survey = self.client.survey(&self.owner).await?;
         match &survey {
             Survey::Agreed(account) => self.catch_up(account).await?,
             Survey::Hearsay(accounts) => self.follow_hearsay(accounts).await?,
         }
-        let new = self.runs()?.into_iter().filter(|run| !before.contains(run)).collect();
+        let mut new: Vec<RunId> = self.directory.runs()?;
+        new.retain(|run| !before.contains(run));
+        if !new.is_empty() {
+            let summed = self.history()?.0.runs().into_iter().filter(|run| Some(run) > before.last());
+            new = summed.chain(new).collect::<BTreeSet<_>>().into_iter().collect();
+        }
         Ok(Fetched { new, complete: matches!(survey, Survey::Agreed(_)) })
     }
 
@@ -52,7 +61,7 @@ impl Firm {
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
-        let (firm, here) = (Self { client, ..self.clone() }, self.runs()?);
+        let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
         for &run in account.statements.iter().filter(|run| !here.contains(run)) {
             firm.fetch_statement(run).await?;
         }
@@ -64,7 +73,8 @@ impl Firm {
 
     /// Tries every statement that any server mentions. A liar can waste a few seconds by this.
     async fn follow_hearsay(&self, accounts: &[Account]) -> Result<(), Error> {
-        let (here, kept) = (self.runs()?, self.charter().limits().statement_retention_runs as usize);
+        let here = self.directory.runs()?;
+        let kept = self.charter().limits().statement_retention_runs as usize + MOST_BEYOND_RETENTION;
         let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
         let fetch = |run| {
             let firm = self.clone().with_patience(HEARSAY_PATIENCE.min(self.client.patience()));

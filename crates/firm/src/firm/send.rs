@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 
 use gridlock_book::{Book, Entry};
-use gridlock_charter::{Account, Admission, Receipt, Refusal, RunId, Saved};
+use gridlock_charter::{Account, Admission, BookHeader, Receipt, Refusal, RunId, Saved};
 
 use super::Firm;
 use crate::{
-    Basis, Draft, Error, Listed, SealedBook,
+    Draft, Error, Listed, SealedBook,
     annex::{self, OpenBook, Row},
-    history::{History, key},
+    history::{History, Offer, key},
 };
 
 /// How many books are made in all, if a run is published, or another book saved, while one is on its way.
@@ -20,7 +20,8 @@ impl Firm {
     /// On success five of them are on disk. After a failure, just call it again.
     ///
     /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those
-    /// of a run that is still in progress are taken off by the servers, on shares.
+    /// of a run that is still in progress are taken off by the servers, on shares. An invoice that is
+    /// among [`Self::doubts`] is held back.
     pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
         let _lock = self.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
@@ -42,18 +43,18 @@ impl Firm {
     fn next_book(&self, account: &Account) -> Result<SealedBook, Error> {
         let (mut history, headers) = self.history()?;
         let (list, receipts) = (self.invoices()?, self.receipts()?);
-        self.note_losses(&mut history, account, &receipts, &list)?;
+        self.note_losses(&mut history, account, &receipts, &headers)?;
 
         let now = account.published.into();
-        let entries = list.iter().map(|listed| history.open(listed, now)).collect::<Result<Vec<_>, _>>()?;
-        // An invoice that is set off in full keeps its slot, or the shape would tell of the result.
+        let offers = history.review(&list, now)?;
+        let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
+        // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
         let Book { shape, bytes, slot_of, .. } = Book::lay_out(&entries, self.directory.profile()?.padding)?;
-        let row = |((listed, entry), slot): ((Listed, &Entry), u32)| Row {
-            listed,
-            set_off_cents: history.set_off_cents(entry, now),
-            slot,
+        let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
+            let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
+            Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
-        let rows: Vec<Row> = list.into_iter().zip(&entries).zip(slot_of).map(row).collect();
+        let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
         let annex = annex::pack(shape, rows)?;
 
         // Books whose fate is unknown count too, so that none of them can overtake this one.
@@ -69,7 +70,8 @@ impl Firm {
         Ok(if is_retry { again } else { seal(Draft { sequence: newest + 1, ..draft }) })
     }
 
-    /// Finds books whose last statement was erased before the firm came for it.
+    /// Finds books whose last statement is gone. Servers keep it until a later book accounts for it, so
+    /// this takes a book that was sent from another copy of the directory.
     ///
     /// A book stands from the run on its receipts until it expires or its successor begins. Only the
     /// last of those runs matters, since that statement covers the ones before it.
@@ -78,9 +80,9 @@ impl Firm {
         history: &mut History,
         account: &Account,
         receipts: &[Saved],
-        list: &[Listed],
+        headers: &[BookHeader],
     ) -> Result<(), Error> {
-        let (limits, here) = (self.charter().limits(), self.runs()?);
+        let (limits, here) = (self.charter().limits(), self.directory.runs()?);
         let last_erased =
             account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
         let mut successor: Option<&Admission> = None;
@@ -89,20 +91,16 @@ impl Firm {
             let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
             let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
             if last.0 <= last_erased && !here.contains(&last) {
-                // The servers took that run's setoffs off the next book, whose statements so include them.
-                let next =
-                    successor.map(|next| OpenBook::of(&self.directory.book(next.book)?)).transpose()?;
-                let bridged = next.filter(|next| next.basis < Basis::AfterRun(last));
-                let carried: HashSet<_> = bridged.iter().flat_map(|next| &next.slots).map(key).collect();
+                // A later book carries the totals of its own invoices.
+                let mut carried = HashSet::new();
+                let sequences = admission.sequence + 1..=account.sequence;
+                for later in headers.iter().filter(|header| sequences.contains(&header.sequence)) {
+                    carried.extend(OpenBook::of(&self.directory.book(later.id())?)?.slots.iter().map(key));
+                }
                 let slots = OpenBook::of(&self.directory.book(admission.book)?)?.slots;
                 history.add_loss(last, slots.into_iter().filter(|slot| !carried.contains(&key(slot))));
             }
             successor = Some(admission);
-        }
-        let has_receipts = receipts.iter().any(|saved| saved.admission.sequence == account.sequence);
-        if account.sequence > 0 && account.book.is_none() && !has_receipts {
-            // The newest book is gone, and nothing here says what it held or when it ran.
-            history.add_loss(RunId(last_erased), list.iter().map(|listed| listed.invoice.entry()));
         }
         Ok(())
     }

@@ -1,13 +1,13 @@
 //! What the command line and the page both do: from files to a list, and from a run to a statement.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use gridlock_book::{Entry, Invoice};
+use gridlock_book::{Invoice, Side};
 use gridlock_charter::RunId;
-use gridlock_firm::{Basis, Firm};
+use gridlock_firm::{Basis, Doubt, Firm, Listed, Reason};
 use gridlock_ledgers::{Heading, Import, Item, Money, Settings, Source, Statement};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -34,12 +34,13 @@ pub enum Earlier {
     Keep,
 }
 
-/// What a past run did to an invoice that is about to be listed again.
-struct PastSetoff<'a> {
-    run: RunId,
-    invoice: &'a Invoice,
-    /// The new amount is more than the run left, and is no correction upwards.
-    is_unbooked: bool,
+/// What the user says of the amounts in the files.
+#[derive(Clone, Copy)]
+pub struct Booked {
+    /// The last run whose setoffs they show, or 0 for none.
+    pub through: Option<u64>,
+    /// That is right, whatever speaks against it.
+    pub is_confirmed: bool,
 }
 
 impl Desk {
@@ -94,85 +95,72 @@ impl Desk {
     /// The runs whose setoffs these amounts may or may not show, oldest first. If there are any, the
     /// user has to say which are booked.
     pub fn runs_to_book(&self, items: &[Item]) -> Result<Vec<RunId>> {
-        let mut runs: Vec<RunId> = self.past_setoffs(items)?.iter().map(|setoff| setoff.run).collect();
-        runs.dedup();
-        Ok(runs)
+        let from_ledger = items.iter().filter(|item| !item.is_as_issued);
+        Ok(self.firm.runs_with_setoffs(from_ledger.map(|item| &item.invoice))?)
     }
 
-    /// Puts invoices on the firm's list. `booked_through` is the last run whose setoffs the user has
-    /// booked, or 0 for none.
+    /// Puts invoices on the firm's list.
     ///
-    /// That cannot be inferred. Of 100, let 30 be set off and not booked, and the other 70 be paid:
-    /// the ledger shows 30, just as if the setoff had been booked and 40 paid. But an amount can prove
-    /// the user wrong, and then nothing is listed.
-    pub fn list(&self, items: Vec<Item>, booked_through: Option<u64>, earlier: Earlier) -> Result<()> {
-        let past = self.past_setoffs(&items)?;
-        let basis = match (booked_through, past.last()) {
-            (None, Some(PastSetoff { run, .. })) => bail!(
+    /// What is booked cannot be inferred. Of 100, let 30 be set off and not booked, and the other 70 be
+    /// paid: the ledger shows 30, just as if the setoff had been booked and 40 paid. But the amounts can
+    /// speak against the user. If they do so of single invoices, those are held back when the list is
+    /// sent. If they say that the wrong run was named, nothing is listed.
+    pub fn list(&self, items: Vec<Item>, booked: Booked, earlier: Earlier) -> Result<()> {
+        if booked.through.is_none()
+            && let Some(run) = self.runs_to_book(&items)?.last()
+        {
+            bail!(
                 "some of these invoices have been set off, most recently in run {run}. Say up to which run \
                  your accounts show the setoffs: `--booked-through {run}` for all, `--booked-through 0` for none"
-            ),
-            (None | Some(0), _) => Basis::AsIssued,
-            (Some(run), _) => Basis::AfterRun(RunId(run)),
-        };
-        let is_contradiction =
-            |setoff: &&PastSetoff| setoff.is_unbooked && Basis::AfterRun(setoff.run) <= basis;
-        if let Some(PastSetoff { run, invoice, .. }) = past.iter().find(is_contradiction) {
-            bail!(
-                "invoice {} with {} still shows {}, so its setoff in run {run} has not been booked. Book it and \
-                 export again, or say that run {run} is not booked",
-                invoice.number,
-                invoice.counterparty,
-                Money::cents(invoice.amount_cents),
             );
         }
-
-        let (as_issued, from_ledger): (Vec<Item>, Vec<Item>) =
-            items.into_iter().partition(|item| item.is_as_issued);
-        let invoices = |items: Vec<Item>| items.into_iter().map(|item| item.invoice).collect();
-        match earlier {
-            Earlier::Withdraw => self.firm.replace_invoices(invoices(from_ledger), basis)?,
-            Earlier::Keep => self.firm.add_invoices(invoices(from_ledger), basis)?,
-        }
-        Ok(self.firm.add_invoices(invoices(as_issued), Basis::AsIssued)?)
-    }
-
-    fn past_setoffs<'a>(&self, items: &'a [Item]) -> Result<Vec<PastSetoff<'a>>> {
-        let identity = |invoice: &Invoice| {
-            let Entry { side, counterparty, reference, .. } = invoice.entry();
-            (side, counterparty, reference)
+        let stated = Basis::from(booked.through.filter(|&run| run > 0).map(RunId));
+        let listed = |Item { invoice, is_as_issued }| {
+            let basis = if is_as_issued { Basis::AsIssued } else { stated };
+            Listed { invoice, basis, is_confirmed: booked.is_confirmed }
         };
-        let from_ledger = items.iter().filter(|item| !item.is_as_issued);
-        let invoices: HashMap<_, _> =
-            from_ledger.map(|item| (identity(&item.invoice), &item.invoice)).collect();
-        let mut setoffs = Vec::new();
-        for run in self.firm.runs()? {
-            for (then, line) in self.firm.statement(run)?.lines {
-                if line.setoff_cents > 0
-                    && let Some(&invoice) = invoices.get(&identity(&then))
-                {
-                    let remainder_cents = line.open_cents.saturating_sub(line.setoff_cents);
-                    let is_unbooked =
-                        (remainder_cents + 1..=then.amount_cents).contains(&invoice.amount_cents);
-                    setoffs.push(PastSetoff { run, invoice, is_unbooked });
-                }
-            }
+        let list: Vec<Listed> = items.into_iter().map(listed).collect();
+        let doubts = self.firm.doubts_about(&list)?;
+        if let Some(doubt) = wrong_run(&doubts) {
+            bail!(
+                "{}. Say up to which run your accounts really show the setoffs, or confirm that you have \
+                 (--as-stated)",
+                describe_doubt(doubt)
+            );
         }
-        Ok(setoffs)
+        match earlier {
+            Earlier::Withdraw => Ok(self.firm.replace_list(list)?),
+            Earlier::Keep => Ok(self.firm.extend_list(list)?),
+        }
     }
 
     /// A statement that is in the directory, verified against the charter.
     pub fn statement(&self, run: RunId) -> Result<Statement> {
-        ensure!(self.firm.runs()?.contains(&run), "there is no statement for run {run}");
+        let statement = self.firm.statement(run)?;
         let heading = Heading {
             cooperative: self.firm.charter().terms().name.clone(),
             firm: self.firm.id().to_string(),
             currency: self.currency().to_owned(),
             run: run.0,
+            summed_from: statement.summed_from.map(|run| run.0),
             date: self.firm.publication(run)?.date(self.firm.charter()).to_string(),
         };
-        Ok(Statement::new(heading, self.firm.statement(run)?.lines)?)
+        Ok(Statement::new(heading, statement.lines)?)
     }
+}
+
+/// A doubt that concerns a whole statement. One that is not booked leaves both sides as they were.
+fn wrong_run(doubts: &[Doubt]) -> Option<&Doubt> {
+    let unbooked = || doubts.iter().filter(|doubt| doubt.reason == Reason::LooksUnbooked);
+    let sides: HashSet<_> = unbooked().map(|doubt| (doubt.run, doubt.invoice.side)).collect();
+    let is_on_both_sides = |doubt: &&Doubt| Side::BOTH.iter().all(|&side| sides.contains(&(doubt.run, side)));
+    unbooked().find(is_on_both_sides).or(doubts.iter().find(|doubt| doubt.reason == Reason::LooksBooked))
+}
+
+pub fn describe_doubt(Doubt { invoice, run, reason }: &Doubt) -> String {
+    let Invoice { number, counterparty, amount_cents, .. } = invoice;
+    let amount = Money::cents(*amount_cents);
+    format!("invoice {number} with {counterparty} shows {amount}, so its setoff in run {run} {reason}")
 }
 
 /// Remembers those of a list of contacts that have an id, and says how many.

@@ -53,7 +53,7 @@ impl Format {
 
 pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
     let wanted = args.run.map(RunId);
-    let is_here = desk.firm.runs()?.into_iter().any(|run| Some(run) == wanted);
+    let is_here = wanted.is_some_and(|run| desk.firm.statement(run).is_ok());
     if !args.offline && !is_here {
         let fetched =
             desk.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
@@ -64,9 +64,10 @@ pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
             eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
         }
     }
-    let run = wanted
-        .or(desk.firm.runs()?.pop())
-        .context("there is no statement yet: see `gridlock firm status`")?;
+    let run = match wanted {
+        Some(run) => run,
+        None => desk.firm.runs()?.pop().context("there is no statement yet: see `gridlock firm status`")?,
+    };
     let statement = desk.statement(run)?;
     let Some(path) = args.out else {
         return out.print(&statement, as_text(&statement)?);
@@ -88,6 +89,9 @@ pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
 fn as_text(statement: &Statement) -> Result<String> {
     let Heading { firm, currency, run, .. } = statement.heading();
     let mut text = format!("Statement of run {run} for {firm}, in {currency}\n");
+    if let Some(note) = statement.heading().note() {
+        writeln!(text, "{note}")?;
+    }
     let line = |firm: &str, number: &str, sums: Sums| {
         let [open, setoff, remainder] =
             [sums.open_cents, sums.setoff_cents, sums.remainder_cents].map(Money::cents);
@@ -110,6 +114,9 @@ fn as_text(statement: &Statement) -> Result<String> {
 pub async fn status(desk: &Desk, out: Output) -> Result<()> {
     let (outlook, account) = tokio::join!(Outlook::of(&desk.firm), desk.firm.account());
     let account = account?;
+    // Only the statements themselves tell whether erased ones had setoffs.
+    desk.firm.fetch_statements().await?;
+    let statements = desk.firm.runs()?;
     let closes = match outlook.next_cutoff {
         Some(at) => at.to_zoned(desk.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
         None => "when the operators ask".to_owned(),
@@ -126,14 +133,14 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
     } else {
         "The servers hold no book of yours.\n"
     };
-    let runs: Vec<String> = account.statements.iter().map(RunId::to_string).collect();
+    let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
     } else {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": outlook, "modes": modes, "has_book": account.book.is_some(), "statements": account.statements}),
+        json!({"cooperative": outlook, "modes": modes, "has_book": account.book.is_some(), "statements": statements}),
         text,
     )
 }

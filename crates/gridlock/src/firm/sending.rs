@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use gridlock_charter::Receipt;
+use gridlock_firm::Doubt;
 use gridlock_ledgers::{Import, Money, Problem, Severity, Source};
 use serde_json::{Value, json};
 
-use super::desk::{Desk, Earlier};
+use super::desk::{Booked, Desk, Earlier, describe_doubt};
 use super::{Output, printable};
 use crate::words::count;
 
@@ -70,6 +71,10 @@ pub struct Send {
     /// subtracted for you. Needed once any of the invoices has had a setoff.
     #[arg(long, value_name = "RUN")]
     booked_through: Option<u64>,
+    /// The amounts are right and show just those setoffs, even where they look as if they did not.
+    /// Give it only after checking the invoices that were held back or refused.
+    #[arg(long)]
+    as_stated: bool,
     /// Send what could be read, even if some rows or files could not.
     #[arg(long)]
     despite_errors: bool,
@@ -78,6 +83,9 @@ pub struct Send {
 pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
     let Some(import) = args.files.import(desk)? else {
         ensure!(!desk.firm.invoices()?.is_empty(), "name the files to send");
+        if args.as_stated {
+            desk.firm.confirm_invoices(|_| true)?;
+        }
         return save(desk, json!({}), out).await;
     };
     let (report, errors) = (summary(&import), import.count(Severity::Error));
@@ -96,7 +104,8 @@ pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
 
     desk.firm.fetch_statements().await.context("not saved")?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
-    desk.list(import.items, args.booked_through, earlier).context("nothing was sent")?;
+    let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
+    desk.list(import.items, booked, earlier).context("nothing was sent")?;
     save(desk, report, out).await
 }
 
@@ -136,7 +145,16 @@ async fn save(desk: &Desk, mut report: Value, out: Output) -> Result<()> {
         }
     };
     let saved = desk.firm.send(show).await.context("not saved")?;
-    let (run, listed) = (saved.admission.run, count(desk.firm.invoices()?.len(), "invoice"));
+    let doubts = desk.firm.doubts()?;
+    for doubt in &doubts {
+        eprintln!(
+            "Held back: {}. If the amount is right, send with --as-stated.",
+            printable(&describe_doubt(doubt))
+        );
+    }
+    let held_back = |doubt: &Doubt| json!({"invoice": doubt.invoice, "run": doubt.run, "code": doubt.reason, "message": describe_doubt(doubt)});
+    report["held_back"] = doubts.iter().map(held_back).collect();
+    let (run, listed) = (saved.admission.run, count(desk.firm.invoices()?.len() - doubts.len(), "invoice"));
     let text =
         format!("Saved for run {run}: {listed}, with receipts from {} of 7 servers.", saved.receipts.len());
     report["saved"] = super::records::describe_saved(&saved);

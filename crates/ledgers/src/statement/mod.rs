@@ -17,8 +17,23 @@ pub struct Heading {
     pub currency: String,
     /// The run's number.
     pub run: u64,
+    /// Present if this is the sum of erased statements, from that run up to `run`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub summed_from: Option<u64>,
     /// The day of the run's cutoff, which the servers have signed, as `YYYY-MM-DD`.
     pub date: String,
+}
+
+impl Heading {
+    /// What a bookkeeper has to know of a sum of erased statements.
+    pub fn note(&self) -> Option<String> {
+        let (first, last) = (self.summed_from?, self.run);
+        let runs = if first < last { format!("runs {first} to {last}") } else { format!("run {last}") };
+        Some(format!(
+            "These are all the setoffs of {runs}, whose own statements the servers no longer keep. \
+             Book them like any other, less any that you have booked from those runs already."
+        ))
+    }
 }
 
 /// A statement whose sums have been checked. It serialises as the JSON that `docs/bookkeeper.md` describes.
@@ -89,7 +104,8 @@ impl Statement {
             total.remainder_cents += sums.remainder_cents;
             invoices.push(Row { side, counterparty, name, number, issued, due, sums });
         }
-        if payables.setoff_cents != receivables.setoff_cents {
+        // A sum that comes from a recovered book lacks the invoices that were no longer in that book.
+        if heading.summed_from.is_none() && payables.setoff_cents != receivables.setoff_cents {
             return Err(StatementError::Unbalanced);
         }
         invoices.sort_by_cached_key(|row| (row.side, row.firm().to_lowercase()));

@@ -16,7 +16,7 @@ impl Statement {
     }
 
     fn write_page(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Heading { cooperative, firm, currency, run, date } = &self.heading;
+        let Heading { cooperative, firm, currency, run, date, .. } = &self.heading;
         let [cooperative, firm, currency, date] =
             [cooperative, firm, currency, date].map(|text| escaped(text));
         let setoff = Money::cents(self.payables.setoff_cents);
@@ -43,6 +43,9 @@ impl Statement {
 that you are owed. No money moved, and your net position is unchanged.</p>
 "#
         )?;
+        if let Some(note) = self.heading.note() {
+            writeln!(f, "<p>{note}</p>")?;
+        }
         self.write_side(f, Side::Payable, "Payables: what you owe", "Supplier")?;
         self.write_side(f, Side::Receivable, "Receivables: what you are owed", "Customer")?;
         writeln!(

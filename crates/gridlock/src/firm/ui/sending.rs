@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Answer, App, Shared, sentence};
-use crate::firm::desk::Earlier;
+use crate::firm::desk::{Booked, Earlier, describe_doubt};
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -20,6 +20,8 @@ pub struct Order {
     despite_errors: bool,
     hide_partners: bool,
     booked_through: Option<u64>,
+    #[serde(default)]
+    as_stated: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -28,6 +30,8 @@ pub struct Progress {
     is_sending: bool,
     /// The servers, from 1, whose receipts have come.
     receipts: Vec<u8>,
+    /// Why each invoice that was held back is.
+    held_back: Vec<String>,
     outcome: Option<Outcome>,
 }
 
@@ -66,7 +70,8 @@ async fn send(app: &App, items: Vec<Item>, order: Order) -> Result<RunId> {
     let is_answered = order.booked_through.is_some() || app.desk.runs_to_book(&items)?.is_empty();
     ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
     firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
-    app.desk.list(items, order.booked_through, Earlier::Withdraw)?;
+    let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
+    app.desk.list(items, booked, Earlier::Withdraw)?;
     let show = |receipt: &Receipt| {
         app.progress.send_modify(|progress| {
             let server = receipt.server.get();
@@ -75,7 +80,10 @@ async fn send(app: &App, items: Vec<Item>, order: Order) -> Result<RunId> {
             }
         });
     };
-    Ok(firm.send(show).await?.admission.run)
+    let saved = firm.send(show).await?;
+    let held_back = firm.doubts()?.iter().map(describe_doubt).collect();
+    app.progress.send_modify(|progress| progress.held_back = held_back);
+    Ok(saved.admission.run)
 }
 
 pub async fn progress(State(app): Shared) -> Json<Value> {

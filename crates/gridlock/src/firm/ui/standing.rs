@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use gridlock_book::Side;
 use gridlock_charter::{Refusal, RunId, Saved};
 use gridlock_firm::{Error, Firm};
-use gridlock_ledgers::Money;
+use gridlock_ledgers::{Heading, Money};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
@@ -37,7 +37,9 @@ pub async fn standing(State(app): Shared) -> Answer {
     let mut fetched = app.fetched.lock().await;
     let mut trouble = None;
     let unpublished = Some(RunId::after(outlook.published));
+    let mut has_news = fetched.summaries.is_empty();
     if outlook.open_run.is_some() && fetched.complete_before != unpublished {
+        has_news = true;
         match firm.clone().with_patience(PATIENCE).fetch_statements().await {
             Ok(outcome) => fetched.complete_before = unpublished.filter(|_| outcome.complete),
             Err(Error::Refused(Refusal::UnknownFirm)) => {
@@ -49,11 +51,13 @@ pub async fn standing(State(app): Shared) -> Answer {
             Err(error) => trouble = Some(sentence(&error.into())),
         }
     }
-    for run in firm.runs()? {
+    let runs = if has_news { block_in_place(|| firm.runs())? } else { Vec::new() };
+    for run in runs {
         if let Entry::Vacant(entry) = fetched.summaries.entry(run) {
             let statement = block_in_place(|| app.desk.statement(run))?;
             let setoff = Money::cents(statement.total(Side::Payable).setoff_cents).to_string();
-            entry.insert(json!({"run": run, "date": statement.heading().date, "setoff": setoff}));
+            let Heading { date, summed_from, .. } = statement.heading();
+            entry.insert(json!({"run": run, "summed_from": summed_from, "date": date, "setoff": setoff}));
         }
     }
 

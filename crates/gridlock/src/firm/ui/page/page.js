@@ -37,6 +37,7 @@ async function send() {
     await call("POST", "send", {
       revision: review.revision,
       despite_errors: $("despite").checked,
+      as_stated: $("stated").checked,
       hide_partners: $("hide").checked,
       booked_through: $("booked").value === "" ? null : Number($("booked").value),
     });
@@ -49,7 +50,7 @@ async function send() {
 }
 
 /** Returns whether it is over. */
-function showProgress({ receipts, outcome }) {
+function showProgress({ receipts, held_back, outcome }) {
   const servers = firm.operators.map((name, i) => {
     const isSigned = receipts.includes(i + 1);
     return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
@@ -58,7 +59,12 @@ function showProgress({ receipts, outcome }) {
   const verdict = outcome === null ? [`Not saved yet: ${receipts.length} of the 5 receipts needed.`]
     : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
     : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
-  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict)).hidden = false;
+  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict),
+    held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
+  if (outcome !== null) {
+    $("stated").checked = false;
+    $("stated-question").hidden = held_back.length === 0 && !outcome.failed?.includes("--as-stated");
+  }
   return outcome !== null;
 }
 
@@ -88,11 +94,11 @@ function bookView(book) {
   ];
 }
 
-function statementRow({ run, date, setoff }) {
+function statementRow({ run, summed_from, date, setoff }) {
   const path = (extension) => `statements/${run}/${extension}`;
   return el("li", {},
     el("p", {}, el("strong", {}, `${firm.currency} ${setoff}`), " set off"),
-    quiet(`Run ${run} · ${date}`),
+    quiet(summed_from !== null && summed_from < run ? `Runs ${summed_from} to ${run}` : `Run ${run}`, ` · ${date}`),
     el("p", { className: "downloads" },
       el("a", { href: path("html"), target: "_blank" }, "Read or print"),
       el("a", { href: path("csv"), download: `statement-${run}.csv` }, "CSV to book"),
@@ -120,6 +126,8 @@ async function showStanding() {
 reviews.addEventListener("change", ({ detail }) => {
   if (detail.revision !== review?.revision) {
     $("despite").checked = false;
+    $("stated").checked = false;
+    $("stated-question").hidden = true;
     $("progress").hidden = true;
   }
   review = detail;
