@@ -84,6 +84,8 @@ The answer is checked as far as it can be: an amount above the remainder refutes
 opposite error subtracts twice and only clears too little. E-invoices never show a setoff, whatever the answer.
 `crates/gridlock/tests/firm.rs` plays this case against seven servers.
 
+That check [later proved too strict on one side and too lax on the other](absences-and-wrong-answers.md).
+
 Two gaps remain. If both firms falsely answer "booked" in just that case, nothing can notice. And a standing book knows
 nothing of payments, so an invoice paid by bank is still set off unless one of its firms sends again. The page, the statement
 and the guide all say so.

@@ -51,7 +51,7 @@ means: 100 may be the invoice as issued, of which 30 was set off, or what is lef
 
 Totals, and not each night's figure, because statements are erased. A statement gives what was open as well as what was set
 off, and the annex gives the total when the book was sent, so the last statement of a book makes up for all before it. If
-even that is gone the client refuses those invoices, since any amount would be a guess. With the subtraction taken out,
+even that is gone the client refuses those invoices, since any amount would be a guess. (That [was not enough](absences-and-wrong-answers.md).) With the subtraction taken out,
 7 of the first 10 tests in `tests/client/nights.rs` failed.
 
 **A wrong first version** read setoffs by the rows of the annex. A thief of the key, or merely other software, could then

@@ -203,7 +203,8 @@ pub struct Account {
     pub open_run: RunId,
     /// The latest published run.
     pub published: Option<RunId>,
-    /// The published runs for which it has a statement that is still kept, oldest first.
+    /// The published runs for which it has a statement that is still kept, oldest first. A book's last
+    /// one is kept, with the book, until a later book that accounts for it has been in a run.
     pub statements: Vec<RunId>,
     /// All runs that the operators have given up, oldest first. They decide which run was a book's last.
     pub abandoned: Vec<RunId>,

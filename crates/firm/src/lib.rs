@@ -7,18 +7,27 @@
 //! accounting that keeps a cent from being set off twice.
 //!
 //! ```no_run
-//! # async fn round(open_items: Vec<gridlock_book::Invoice>) -> Result<(), gridlock_firm::Error> {
-//! use gridlock_firm::{Basis, Firm};
+//! # use gridlock_firm::Basis;
+//! # async fn round(export: fn() -> Vec<gridlock_book::Invoice>, mut booked: Basis) -> Result<(), gridlock_firm::Error> {
+//! use gridlock_firm::Firm;
 //!
 //! let firm = Firm::open("our-firm".as_ref())?;
-//! for run in firm.fetch_statements().await?.new {
+//! firm.fetch_statements().await?;
+//! for run in firm.runs()? {
+//!     if Basis::AfterRun(run) <= booked {
+//!         continue;
+//!     }
 //!     for (invoice, line) in firm.statement(run)?.lines {
 //!         println!("book a payment of {} cents on {}", line.setoff_cents, invoice.number);
 //!     }
+//!     booked = Basis::AfterRun(run);
 //! }
-//! firm.replace_invoices(open_items, Basis::AsIssued)?;
+//! firm.replace_invoices(export(), booked)?;
 //! let saved = firm.send(|_receipt| {}).await?;
 //! println!("saved for run {}", saved.admission.run);
+//! for doubt in firm.doubts()? {
+//!     println!("{} is held back: its setoff {}", doubt.invoice.number, doubt.reason);
+//! }
 //! # Ok(()) }
 //! ```
 //!

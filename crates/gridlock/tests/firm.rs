@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use gridlock_charter::{Limits, ServerId};
 use gridlock_testbed::cluster::{Cluster, Founding, Lifetime};
 use serde_json::{Value, json};
 
@@ -29,16 +30,37 @@ impl Office<'_> {
         self.run(&format!("charter {line} {CHARTER}{keys}")).unwrap();
     }
 
+    /// Starts seven servers, and enrols these firms.
+    fn found(&self, limits: Limits, firms: &[&str]) -> Cluster {
+        let coop = self.0.join("coop");
+        Cluster::found(&coop, &Founding { limits, ..Founding::default() }).unwrap();
+        let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
+        cluster.start_all().unwrap();
+        for firm in firms {
+            let made = self.run(&format!("firm init --dir {firm} --id {firm} {CHARTER}")).unwrap();
+            self.as_operators(&format!("enrol --id {firm} --firm-key {}", made["key"].as_str().unwrap()));
+        }
+        cluster
+    }
+
+    /// The setoffs of a firm's payables in each statement that `status` lists.
+    fn to_book(&self, firm: &str) -> Vec<Value> {
+        let status = self.run(&format!("firm status --dir {firm}")).unwrap();
+        let statement = |run| self.run(&format!("firm statement --dir {firm} --run {run}")).unwrap();
+        let runs = status["statements"].as_array().unwrap().iter();
+        runs.map(|run| statement(run)["payables"]["setoff_cents"].clone()).collect()
+    }
+
     fn send(&self, firm: &str, rows: &str, flags: &str) -> Result<Value, String> {
         std::fs::write(self.0.join("open.csv"), format!("side,counterparty,number,amount\n{rows}")).unwrap();
         self.run(&format!("firm send --dir {firm} open.csv{flags}"))
     }
 
-    /// Closes a run, and returns the totals of firm A's payables in it.
-    fn clear(&self, run: u64) -> Value {
+    /// Closes a run, and returns the totals of a firm's payables in it.
+    fn clear(&self, firm: &str, run: u64) -> Value {
         self.as_operators(&format!("close --run {run}"));
         for _ in 0..1200 {
-            if let Ok(statement) = self.run(&format!("firm statement --dir A --run {run}")) {
+            if let Ok(statement) = self.run(&format!("firm statement --dir {firm} --run {run}")) {
                 return statement["payables"].clone();
             }
             std::thread::sleep(Duration::from_millis(250));
@@ -52,14 +74,8 @@ impl Office<'_> {
 #[test]
 fn an_unbooked_setoff_is_not_made_again() {
     let dir = tempfile::tempdir().unwrap();
-    let (office, coop) = (Office(dir.path()), dir.path().join("coop"));
-    Cluster::found(&coop, &Founding::default()).unwrap();
-    let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
-    cluster.start_all().unwrap();
-    for firm in ["A", "B"] {
-        let made = office.run(&format!("firm init --dir {firm} --id {firm} {CHARTER}")).unwrap();
-        office.as_operators(&format!("enrol --id {firm} --firm-key {}", made["key"].as_str().unwrap()));
-    }
+    let office = Office(dir.path());
+    let _cluster = office.found(Limits::default(), &["A", "B"]);
 
     let first = "payable,b,INV-001,100.00\nreceivable,b,7,30.00";
     let error = office.send("A", &format!("{first}\npayable,b,8,ten"), "").unwrap_err();
@@ -67,7 +83,10 @@ fn an_unbooked_setoff_is_not_made_again() {
     assert_eq!(office.run("firm receipts --dir A").unwrap(), json!([]));
     assert_eq!(office.send("A", first, "").unwrap()["saved"]["run"], 1);
     office.send("B", "receivable,a,1,100.00\npayable,a,#7,30.00", "").unwrap();
-    assert_eq!(office.clear(1), json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000}));
+    assert_eq!(
+        office.clear("A", 1),
+        json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000})
+    );
 
     let error = office.send("A", first, " --booked-through 1").unwrap_err();
     assert!(error.contains("has not been booked"), "{error}");
@@ -76,5 +95,40 @@ fn an_unbooked_setoff_is_not_made_again() {
     assert!(error.contains("--booked-through"), "{error}");
     office.send("A", second, " --booked-through 0").unwrap();
     office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0").unwrap();
-    assert_eq!(office.clear(2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
+    assert_eq!(office.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
+}
+
+/// A and B stay away until every run of their books is erased. C only watches the runs go by.
+#[test]
+fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
+    let dir = tempfile::tempdir().unwrap();
+    let office = Office(dir.path());
+    let limits = Limits { book_expiry_runs: 2, statement_retention_runs: 1, ..Limits::default() };
+    let cluster = office.found(limits, &["A", "B", "C"]);
+    let night = |run| {
+        office.send("C", "payable,d,1,1.00", "").unwrap();
+        office.clear("C", run);
+    };
+    office.send("A", "payable,b,1,1000.00\nreceivable,b,2,600.00", "").unwrap();
+    office.send("B", "receivable,a,1,1000.00\npayable,a,2,600.00", "").unwrap();
+    (1..=3).for_each(night);
+
+    assert_eq!(office.to_book("A"), [60_000, 0]);
+    let error = office.send("A", "payable,b,1,400.00", " --booked-through 0").unwrap_err();
+    assert!(error.contains("seems to have been booked"), "{error}");
+    let stale = office.send("A", "payable,b,1,1000.00", " --booked-through 2").unwrap();
+    assert_eq!(stale["held_back"][0]["code"], "looks_unbooked");
+    let raised = office.send("A", "payable,b,1,450.00", " --booked-through 2").unwrap();
+    assert_eq!(raised["held_back"], json!([]));
+
+    // The old statements survive the loss of two disks, one of which is replaced.
+    let [rebuilt, down, ..] = ServerId::ALL;
+    cluster.wipe(rebuilt).unwrap();
+    cluster.start(rebuilt).unwrap();
+    cluster.kill(&[down]);
+    night(4);
+    assert_eq!(office.to_book("B"), [60_000, 0]);
+    assert_eq!(office.to_book("A"), [60_000, 0, 0]);
+    let statement = office.run("firm statement --dir A --run 4").unwrap();
+    assert_eq!(statement["payables"]["open_cents"], 45_000);
 }

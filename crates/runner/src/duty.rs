@@ -25,14 +25,24 @@ pub enum Holding {
     Unreleased(Outcome),
     /// A result that firms can fetch.
     Published(Outcome),
+    /// The statements that outlive their runs.
+    Archive(BlobRef),
 }
 
 impl Holding {
     /// The file that lists all others.
     pub fn manifest(&self) -> BlobRef {
         match self {
-            Self::Checkpoint(manifest) => *manifest,
+            Self::Checkpoint(manifest) | Self::Archive(manifest) => *manifest,
             Self::Unreleased(outcome) | Self::Published(outcome) => outcome.manifest,
+        }
+    }
+
+    /// The archive that will replace the present one when this result is published.
+    fn new_archive(&self) -> Option<Self> {
+        match self {
+            Self::Unreleased(outcome) => outcome.archive.map(Self::Archive),
+            _ => None,
         }
     }
 }
@@ -44,8 +54,15 @@ impl RunState {
             Stage::Releasing(release) => Some(Holding::Unreleased((*release.outcome).clone())),
             _ => active.checkpoint.map(|checkpoint| Holding::Checkpoint(checkpoint.manifest)),
         });
-        let published = self.published().values().rev().map(|run| Holding::Published(run.outcome.clone()));
-        active.into_iter().chain(published).collect()
+        let mut published =
+            self.published().values().rev().map(|run| Holding::Published(run.outcome.clone()));
+        let archives = [active.as_ref().and_then(Holding::new_archive), self.archive().map(Holding::Archive)];
+        active
+            .into_iter()
+            .chain(published.next())
+            .chain(archives.into_iter().flatten())
+            .chain(published)
+            .collect()
     }
 
     /// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a
@@ -56,7 +73,8 @@ impl RunState {
             Vote::Finish(outcome) => Some(Holding::Unreleased((**outcome).clone())),
             _ => None,
         });
-        self.holdings().into_iter().chain(vouched).collect()
+        let archive = vouched.as_ref().and_then(Holding::new_archive);
+        self.holdings().into_iter().chain(vouched).chain(archive).collect()
     }
 
     /// Whether `me` sits in the committee that is computing.

@@ -35,6 +35,9 @@ pub struct Roster {
     pub job: Job,
     /// One for each of the job's firms, in the same order.
     pub sources: Vec<Sources>,
+    /// The statements that are to be kept although this run ends the retention of theirs, or an earlier one
+    /// did. They are in order, and those that the last run's roster lacked come last.
+    pub archived: Vec<(RunId, FirmTag)>,
     /// For [`Publication::cutoff`](gridlock_charter::Publication::cutoff).
     pub cutoff: jiff::Timestamp,
 }

@@ -12,7 +12,8 @@ use std::{
 use gridlock_charter::Digest;
 
 use crate::{
-    Holding, Outcome, checkpoint, context::Context, links::Wanted, repair::Fetcher, results, store::Store,
+    Holding, Outcome, archive, checkpoint, context::Context, links::Wanted, repair::Fetcher, results,
+    store::Store,
 };
 
 /// How often it looks for missing files when the log has not moved, or after a failure to get one.
@@ -103,6 +104,9 @@ impl Holding {
         };
         match self {
             Self::Checkpoint(manifest) => Ok(store.read_value::<checkpoint::Manifest>(*manifest)?.files()),
+            Self::Archive(list) => {
+                Ok(archive::parts(store, Some(*list))?.iter().map(|part| Wanted::Blob(part.blob)).collect())
+            }
             Self::Published(outcome) => of_result(outcome),
             Self::Unreleased(outcome) => {
                 let release = Wanted::Keys(results::release_keys(&outcome.publication).into());

@@ -12,11 +12,13 @@
 //! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
 //! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
+//! | `archive` | The statements that outlive their runs |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
 //! | `bucket` | The rate limit on a peer's calls, and on the files that it may pull |
 //! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
 //! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
+mod archive;
 mod attempt;
 mod bucket;
 mod checkpoint;
@@ -126,8 +128,17 @@ impl Runner {
 
     /// A firm's statement, with all that it takes to check it. This reads the disk.
     pub fn statement(&self, run: RunId, firm: FirmTag) -> Result<StatementBundle, Refusal> {
-        self.read(run, |published| results::statement(&self.cx.store, published, firm))?
-            .ok_or(Refusal::NotInRun)
+        match self.read(run, |published| results::statement(&self.cx.store, published, firm)) {
+            Err(Refusal::NotKept) => {
+                let state = self.cx.host.state().ok_or(Refusal::NotYet)?;
+                let copying =
+                    |_| Refusal::Unavailable("it is still copying old statements from its peers".into());
+                archive::statement(&self.cx.store, &state, (run, firm))
+                    .map_err(copying)?
+                    .ok_or(Refusal::NotKept)
+            }
+            outcome => outcome?.ok_or(Refusal::NotInRun),
+        }
     }
 
     /// This server's share of a run's audit. The caller must have made sure that the auditor asks.

@@ -117,7 +117,7 @@ impl Sealed {
             certified: self.certified,
         };
         let manifest = pin.write_blob(&encode(&manifest))?;
-        Ok(Outcome { publication, manifest, and_gates: self.and_gates, layers: self.layers })
+        Ok(Outcome { publication, manifest, archive: None, and_gates: self.and_gates, layers: self.layers })
     }
 
     fn index(&self, roster: &Roster) -> Vec<Row> {

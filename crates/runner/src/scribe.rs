@@ -8,7 +8,7 @@ use std::{io, sync::mpsc::Receiver, time::Instant};
 use gridlock_charter::encode;
 
 use crate::{
-    Checkpoint, Complaint, Timing, Vote,
+    Checkpoint, Complaint, Timing, Vote, archive,
     attempt::{Office, computing},
     checkpoint::{self, SealedPart},
     keys::Keys,
@@ -56,7 +56,9 @@ impl<'a> Scribe<'a> {
         let Office { active, attempt, books, watchdog, .. } = self.office;
         match work {
             Work::Result(sealed) => {
-                Ok(Vote::Finish(sealed.write(active.run, attempt.id, &books.roster, pin)?.into()))
+                let mut outcome = sealed.write(active.run, attempt.id, &books.roster, pin)?;
+                outcome.archive = archive::write(self.office.cx, &books.roster.archived, pin)?;
+                Ok(Vote::Finish(outcome.into()))
             }
             Work::Checkpoint(sealed, keys, timing) => {
                 let progress_ppm = (sealed.progress * 1e6) as u32;

@@ -133,6 +133,9 @@ fn get_ready(
     active: &ActiveRun,
     books: &mut Books,
 ) -> io::Result<(Start, Vec<SealedPart>)> {
+    for source in state.archive_sources(&books.roster.archived) {
+        require(cx, &source, "old statements are still being fetched")?;
+    }
     let Some(checkpoint) = active.checkpoint else {
         let input;
         (input, books.seeds) = input::share(cx, state, &books.roster)?;
@@ -178,6 +181,9 @@ fn hand_in(cx: &Context, active: &ActiveRun, release: &Release) -> io::Result<()
         return Ok(());
     }
     require(cx, &Holding::Unreleased((*release.outcome).clone()), "the result is still being fetched")?;
+    if let Some(archive) = release.outcome.archive {
+        require(cx, &Holding::Archive(archive), "old statements are still being fetched")?;
+    }
     let publication = &release.outcome.publication;
     let held = cx.store.read_keys(&results::release_keys(publication))?;
     let seeds = held.iter().map(|(pair, seed)| (pair, *seed.expose())).collect();

@@ -95,8 +95,10 @@ impl Api {
             Question::Statement(firm, run) => {
                 {
                     let ledger = ledger();
-                    check_published(&ledger, run)?;
-                    ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?;
+                    if !ledger.statements_of(ledger.firm(firm)?).contains(&run) {
+                        check_published(&ledger, run)?;
+                        return Err(Refusal::NotInRun);
+                    }
                 }
                 Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
             }
@@ -112,7 +114,6 @@ impl Api {
         let (mut account, newest) = {
             let ledger = core.replica.ledger.read();
             let firm = ledger.firm(tag)?;
-            let kept = ledger.runs().published().keys().copied();
             let account = Account {
                 generation: firm.generation,
                 max_slots: firm.quota(core.charter.limits()),
@@ -120,7 +121,7 @@ impl Api {
                 book: None,
                 open_run: ledger.open_run(),
                 published: ledger.published(),
-                statements: kept.filter(|&run| firm.book_in(run).is_some()).collect(),
+                statements: ledger.statements_of(firm),
                 abandoned: ledger.abandoned().iter().copied().collect(),
             };
             (account, firm.books.last().map(|book| book.summary.key()))

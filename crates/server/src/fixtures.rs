@@ -81,7 +81,13 @@ pub fn outcome(run: RunId, input: Digest) -> Box<Outcome> {
         blocks: 0,
         certified: None,
     };
-    Box::new(Outcome { publication, manifest: BlobRef { digest: input, bytes: 0 }, and_gates: 0, layers: 0 })
+    Box::new(Outcome {
+        publication,
+        manifest: BlobRef { digest: input, bytes: 0 },
+        archive: None,
+        and_gates: 0,
+        layers: 0,
+    })
 }
 
 /// A server's part in releasing such a result.

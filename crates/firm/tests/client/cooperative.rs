@@ -256,19 +256,24 @@ impl Cooperative {
         let published = model.published.len() as u64;
         let oldest_kept = (published + 1).saturating_sub(limits.statement_retention_runs.into()).max(1);
         let statement = |run: u64| model.published[run as usize - 1].get(&firm);
+        let bundles = || (1..=published).filter_map(statement);
+        let accounted = bundles().filter_map(|it| model.books[&it.slice.book].header().accounts_for).max();
+        let last_of_books: HashMap<_, _> = bundles().map(|it| (it.slice.book, it.run())).collect();
+        let is_kept = |run: u64| {
+            run >= oldest_kept || last_of_books.values().any(|&last| last.0 == run && Some(last) > accounted)
+        };
         Ok(match asked.question {
             Question::Account(_) => {
                 let newest = model.newest(firm, RunId(u64::MAX));
-                let is_kept = |book: &&Stored| model.lasts_until(book, oldest_kept, limits);
                 Response::Account(Box::new(Account {
                     generation: 0,
                     max_slots: u32::MAX,
                     sequence: newest.map_or(0, |book| book.header().sequence),
-                    book: newest.filter(is_kept).map(|book| book.header().clone()),
+                    book: newest.map(|book| book.header().clone()),
                     open_run: RunId(model.closed + 1),
                     published: (published > 0).then_some(RunId(published)),
-                    statements: (oldest_kept..=published)
-                        .filter(|&run| statement(run).is_some())
+                    statements: (1..=published)
+                        .filter(|&run| is_kept(run) && statement(run).is_some())
                         .map(RunId)
                         .collect(),
                     abandoned: model.abandoned.clone(),
@@ -279,7 +284,7 @@ impl Cooperative {
                 Response::Book(Deposit { seeds: book.all_seeds().held_by(me), ..book.deposit.clone() }.into())
             }
             Question::Statement(_, run) if run.0 > published => Refusal::NotPublished.into(),
-            Question::Statement(_, run) if run.0 < oldest_kept => Refusal::NotKept.into(),
+            Question::Statement(_, run) if !is_kept(run.0) => Refusal::NotKept.into(),
             Question::Statement(_, run) => {
                 Response::Statement(statement(run.0).ok_or(Refusal::NotInRun)?.clone().into())
             }

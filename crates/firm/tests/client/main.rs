@@ -1,5 +1,6 @@
 //! The client against a model of the servers, over real TLS.
 
+mod accounts;
 mod cooperative;
 mod liars;
 mod nights;

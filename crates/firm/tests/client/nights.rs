@@ -6,7 +6,7 @@ use gridlock_firm::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_annex_by
 
 use crate::{cooperative::Cooperative, figures, invoice, mutual, send, two_firms};
 
-const SHORT_MEMORY: Limits = Limits {
+pub const SHORT_MEMORY: Limits = Limits {
     book_expiry_runs: 4,
     statement_retention_runs: 2,
     max_book_slots: 1 << 20,
@@ -16,7 +16,7 @@ const SHORT_MEMORY: Limits = Limits {
     max_further_blocks: 4,
 };
 
-fn open_amounts(firm: &Firm) -> Vec<u64> {
+pub fn open_amounts(firm: &Firm) -> Vec<u64> {
     firm.open_invoices().unwrap().iter().map(|invoice| invoice.amount_cents).collect()
 }
 
@@ -94,13 +94,15 @@ async fn the_last_statement_makes_up_for_erased_ones() {
     assert_eq!([20; 5].map(|cents| cooperative.night(cents)), [20, 20, 20, 20, 0]);
     for firm in &firms {
         firm.send(|_| {}).await.unwrap();
-        assert_eq!(firm.runs().unwrap(), [RunId(4)]);
+        assert_eq!(firm.runs().unwrap(), [RunId(3), RunId(4)]);
+        assert_eq!(firm.statement(RunId(3)).unwrap().summed_from, Some(RunId(1)));
+        assert_eq!([figures(firm, 3)[0].1, figures(firm, 4)[0].1], [60, 20]);
     }
     assert_eq!(cooperative.night(1000), 20);
 }
 
 #[tokio::test]
-async fn an_erased_statement_is_missed_only_for_invoices_that_the_next_book_left_out() {
+async fn a_statement_is_kept_for_invoices_that_the_next_book_left_out() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
     let (firms, _) = two_firms(&cooperative).await;
     cooperative.close();
@@ -112,22 +114,22 @@ async fn an_erased_statement_is_missed_only_for_invoices_that_the_next_book_left
     a.send(|_| {}).await.unwrap();
     assert_eq!(open_amounts(&a), [70]);
     a.replace_invoices(mutual(&a, 100, 150), Basis::AsIssued).unwrap();
-    assert!(matches!(a.send(|_| {}).await, Err(Error::StatementsLost { number, .. }) if number == "2"));
+    a.send(|_| {}).await.unwrap();
+    assert_eq!(open_amounts(&a), [70, 120]);
 }
 
 #[tokio::test]
-async fn a_firm_that_has_lost_track_must_say_what_is_open() {
+async fn a_firm_is_shown_all_setoffs_after_every_run_of_its_book_is_erased() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
     let ([a, _], [_, b_key]) = two_firms(&cooperative).await;
     assert_eq!([20; 7].map(|cents| cooperative.night(cents)).iter().sum::<u64>(), 80);
     let b = cooperative.enrol("B", &b_key);
-    b.replace_invoices(mutual(&b, 100, 150), Basis::AsIssued).unwrap();
     for firm in [&a, &b] {
-        let Err(Error::StatementsLost { run, .. }) = firm.send(|_| {}).await else {
-            panic!("sent old amounts")
-        };
-        send(firm, mutual(firm, 20, 70), Basis::AfterRun(run)).await;
+        let new = firm.fetch_statements().await.unwrap().new;
+        assert_eq!(new.iter().map(|run| figures(firm, run.0)[0].1).sum::<u64>(), 80);
     }
+    send(&a, mutual(&a, 20, 70), Basis::AfterRun(RunId(4))).await;
+    send(&b, mutual(&b, 100, 150), Basis::AsIssued).await;
     assert_eq!(cooperative.night(1000), 20);
 }
 
@@ -142,9 +144,10 @@ async fn the_run_that_makes_up_for_an_abandoned_one_is_not_overlooked() {
         firm.fetch_statements().await.unwrap();
     }
     assert_eq!([20; 3].map(|cents| cooperative.night(cents)), [20, 0, 0]);
-    let sent = [firms[0].send(|_| {}).await, firms[1].send(|_| {}).await];
-    assert_eq!(cooperative.night(1000), 0, "only 20 of the 100 were open");
-    assert!(sent.iter().all(|sent| matches!(sent, Err(Error::StatementsLost { run: RunId(5), .. }))));
+    for firm in &firms {
+        firm.send(|_| {}).await.unwrap();
+    }
+    assert_eq!(cooperative.night(1000), 20, "only 20 of the 100 were open");
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ pub fn write(store: &Store, run: RunId, firms: u64) -> Outcome {
     let shape = Book::lay_out(&[], Padding::default()).unwrap().shape;
     let firm = |firm| Participant::up_to_date(tag(firm), shape);
     let roster = Roster {
+        archived: Vec::new(),
         cutoff: Default::default(),
         job: Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false },
         sources: vec![Sources { book: BookId([run.0 as u8; 32]), earlier: Vec::new() }; firms as usize],

@@ -92,6 +92,8 @@ pub struct Outcome {
     pub publication: Publication,
     /// Lists everything that a server needs to answer them.
     pub manifest: BlobRef,
+    /// Lists the statements of erased runs that are still kept, if there are any.
+    pub archive: Option<BlobRef>,
     /// AND gates in the whole circuit, an exchanged bit counted as two.
     pub and_gates: u64,
     /// Its sequential layers.

@@ -102,7 +102,7 @@ impl Log {
             certified: None,
         };
         let manifest = BlobRef { digest: Digest([4; 32]), bytes: 1 };
-        Box::new(Outcome { publication, manifest, and_gates: 0, layers: 0 })
+        Box::new(Outcome { publication, manifest, archive: None, and_gates: 0, layers: 0 })
     }
 
     fn hand_in(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {

@@ -79,6 +79,7 @@ impl Night {
         firms: impl Iterator<Item = (Shelved, History, Vec<RunId>, Vec<u8>)>,
     ) -> Self {
         let mut roster = Roster {
+            archived: Vec::new(),
             job: Job { firms: Vec::new(), mode, audited: true },
             sources: Vec::new(),
             cutoff: Default::default(),

@@ -239,9 +239,28 @@ impl Firm {
         self.replacements = 0;
     }
 
-    /// Drops the books that were in no run from `oldest_kept` on.
-    pub(super) fn erase_before(&mut self, oldest_kept: RunId) {
+    /// The last statement, as of `run`, of each book that no later one accounts for: the book's place, and
+    /// the run. Each tells what is left of that book's invoices, which the firm may not know, so it is kept
+    /// beyond retention. Books for runs after `run` change nothing here.
+    pub fn last_statements(
+        &self,
+        run: RunId,
+        abandoned: &BTreeSet<RunId>,
+    ) -> impl Iterator<Item = (usize, RunId)> {
+        let begun = self.books.iter().take_while(move |book| book.first_run <= run);
+        let accounted = begun.clone().filter_map(|book| book.summary.accounts_for).max();
+        begun.enumerate().filter_map(move |(place, book)| {
+            let runs = (book.first_run.0..=book.last_run.min(run).0).map(RunId);
+            let last = runs.rev().find(|run| !abandoned.contains(run))?;
+            (Some(last) > accounted).then_some((place, last))
+        })
+    }
+
+    /// Drops the books that were in no run from `oldest_kept` on, unless their last statements are kept.
+    pub(super) fn erase_before(&mut self, oldest_kept: RunId, published: RunId, abandoned: &BTreeSet<RunId>) {
         let ended = self.books.partition_point(|book| book.last_run < oldest_kept);
+        let ended =
+            self.last_statements(published, abandoned).next().map_or(ended, |(place, _)| place.min(ended));
         if let Some(last) = self.books.drain(..ended).next_back() {
             self.last_erased_run = Some(last.last_run);
         }

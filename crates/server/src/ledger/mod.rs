@@ -178,6 +178,13 @@ impl Ledger {
         self.runs.published().keys().next_back().copied()
     }
 
+    /// The runs whose statements `firm` can fetch, oldest first.
+    pub fn statements_of(&self, firm: &Firm) -> Vec<RunId> {
+        let retained = self.runs.published().keys().copied().filter(|&run| firm.book_in(run).is_some());
+        let last = self.published().into_iter().flat_map(|run| firm.last_statements(run, &self.abandoned));
+        last.map(|(_, run)| run).chain(retained).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
     /// The runs that the operators gave up.
     pub fn abandoned(&self) -> &BTreeSet<RunId> {
         &self.abandoned
@@ -232,8 +239,7 @@ impl Ledger {
 
     /// Ends the retention of old runs, except those that a book not yet cleared has missed.
     fn erase_old_runs(&mut self, charter: &Charter, published: RunId) {
-        let retained =
-            RunId(published.next().0.saturating_sub(charter.limits().statement_retention_runs.into()));
+        let retained = oldest_retained(charter, published);
         let first_missed = self.firms.values().flat_map(|firm| {
             let waiting = firm.books.iter().filter(|book| book.first_run > published);
             waiting.filter_map(|book| Some(firm.missed_by(book, &self.abandoned).next()?.0))
@@ -243,6 +249,11 @@ impl Ledger {
         for run in std::mem::replace(&mut self.closed, kept).into_keys() {
             self.runs.forget(run);
         }
-        self.firms.values_mut().for_each(|firm| firm.erase_before(oldest_kept));
+        self.firms.values_mut().for_each(|firm| firm.erase_before(oldest_kept, published, &self.abandoned));
     }
+}
+
+/// The oldest run that retention keeps once `published` is.
+fn oldest_retained(charter: &Charter, published: RunId) -> RunId {
+    RunId(published.next().0.saturating_sub(charter.limits().statement_retention_runs.into()))
 }

@@ -4,7 +4,7 @@ use gridlock_charter::{Charter, RunId, ScheduleMode};
 use gridlock_clearing::{History, Job, Mode, Participant};
 use gridlock_runner::{Roster, Sources};
 
-use super::Ledger;
+use super::{Ledger, oldest_retained};
 
 impl Ledger {
     /// The roster of the run in progress: each firm's newest book from before the close, and the
@@ -34,9 +34,16 @@ impl Ledger {
             ))
         });
         let (firms, sources) = entrants.unzip();
+        let last_statements = self.firms.iter().flat_map(|(&tag, firm)| {
+            firm.last_statements(run, &self.abandoned).map(move |(_, last)| (last, tag))
+        });
+        let retained = oldest_retained(charter, run);
+        let mut archived: Vec<_> = last_statements.filter(|&(last, _)| last < retained).collect();
+        archived.sort_unstable();
         Some(Roster {
             job: Job { firms, mode, audited: charter.terms().auditor.is_some() },
             sources,
+            archived,
             cutoff: cutoff.at,
         })
     }

@@ -1,0 +1,103 @@
+//! The statements that outlive their runs, because their firms have not come back for them.
+//!
+//! A book's last statement tells all that was set off against it, and nothing else does. So each result
+//! comes with an archive of those whose runs are erased, made from the archive before it and from the runs
+//! that are about to go. The log holds its hash, so it is copied, repaired and erased like any other file.
+//!
+//! It is a list of parts in order of run and firm. A part is written again only when a statement leaves it.
+
+use std::io::{self, ErrorKind};
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{RunId, StatementBundle, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlobRef, Holding, RunState,
+    context::Context,
+    results,
+    store::{Pin, Store},
+};
+
+/// A question reads one part whole. Only a part with a single statement holds more than this many bytes.
+const PART_BYTES: usize = 256 << 10;
+
+type Key = (RunId, FirmTag);
+
+/// Some statements, in order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Part {
+    last: Key,
+    statements: usize,
+    pub blob: BlobRef,
+}
+
+fn key(bundle: &StatementBundle) -> Key {
+    (bundle.run(), bundle.slice.firm)
+}
+
+impl RunState {
+    /// That of the last published run.
+    pub(crate) fn archive(&self) -> Option<BlobRef> {
+        self.published().values().next_back()?.outcome.archive
+    }
+
+    /// What it takes to write an archive of these statements.
+    pub(crate) fn archive_sources(&self, wanted: &[Key]) -> Vec<Holding> {
+        let runs = wanted.chunk_by(|a, b| a.0 == b.0).filter_map(|same| self.published().get(&same[0].0));
+        let results = runs.map(|run| Holding::Published(run.outcome.clone()));
+        self.archive().map(Holding::Archive).into_iter().chain(results).collect()
+    }
+}
+
+pub(crate) fn parts(store: &Store, archive: Option<BlobRef>) -> io::Result<Vec<Part>> {
+    archive.map_or(Ok(Vec::new()), |archive| store.read_value(archive))
+}
+
+/// A statement from the newest archive.
+pub(crate) fn statement(store: &Store, state: &RunState, wanted: Key) -> io::Result<Option<StatementBundle>> {
+    let parts = parts(store, state.archive())?;
+    let Some(part) = parts.iter().find(|part| wanted <= part.last) else { return Ok(None) };
+    let bundles: Vec<StatementBundle> = store.read_value(part.blob)?;
+    Ok(bundles.into_iter().find(|bundle| key(bundle) == wanted))
+}
+
+/// Syncs the next archive to the disk, unless it is empty. `wanted` is [`crate::Roster::archived`].
+pub(crate) fn write(cx: &Context, mut wanted: &[Key], pin: &mut Pin<'_>) -> io::Result<Option<BlobRef>> {
+    if wanted.is_empty() {
+        return Ok(None);
+    }
+    let state = cx.host.state().ok_or(ErrorKind::NotConnected)?;
+    let mut next = Vec::new();
+    for part in parts(&cx.store, state.archive())? {
+        let staying;
+        (staying, wanted) = wanted.split_at(wanted.partition_point(|&key| key <= part.last));
+        if staying.len() == part.statements {
+            next.push(part);
+        } else {
+            let mut bundles: Vec<StatementBundle> = cx.store.read_value(part.blob)?;
+            bundles.retain(|bundle| staying.binary_search(&key(bundle)).is_ok());
+            next.extend(write_part(&bundles, pin)?);
+        }
+    }
+
+    let (mut bundles, mut bytes) = (Vec::new(), 0);
+    for &(run, firm) in wanted {
+        let Some(published) = state.published().get(&run) else { continue };
+        let Some(bundle) = results::statement(&cx.store, published, firm)? else { continue };
+        let length = encode(&bundle).len();
+        if bytes + length > PART_BYTES {
+            next.extend(write_part(&std::mem::take(&mut bundles), pin)?);
+            bytes = 0;
+        }
+        bytes += length;
+        bundles.push(bundle);
+    }
+    next.extend(write_part(&bundles, pin)?);
+    pin.write_blob(&encode(&next)).map(Some)
+}
+
+fn write_part(bundles: &[StatementBundle], pin: &mut Pin<'_>) -> io::Result<Option<Part>> {
+    let Some(last) = bundles.last().map(key) else { return Ok(None) };
+    Ok(Some(Part { last, statements: bundles.len(), blob: pin.write_blob(&encode(&bundles))? }))
+}
