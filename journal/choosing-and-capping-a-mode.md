@@ -36,5 +36,5 @@ These are from `rehearse`, with 30 invoices a firm and seed 201, as multiples of
 ## What the cap costs
 
 Where there is a long chain or ring, the capped run cleared exactly what the fixed one did. That is 5.0% short of the optimum with the chain of 100, 0.29% with the chain of 200, and
-0.001% with the ring. A market of 40,000 firms needed 2 blocks. We did not measure 400,000 firms, where an earlier solver needed 3 to 10, so a month end of that size may well stop at the
+0.001% with the ring. At 40,000 firms, market needed 2 blocks and nightly all 4. We did not measure 400,000 firms, where an earlier solver needed 3 to 10, so a month end of that size may well stop at the
 cap, a few millionths short and not certified. A cooperative that has the time can raise the cap with `--max-blocks`.

@@ -15,17 +15,26 @@ can forgive, not how often people do these things: we had no pairs of real ledge
 | exact | 0% | 0% | 0% | 0% | 0% | 0% | 0% | 0 of 5760 |
 | letters and digits | 100% | 100% | 100% | 0% | 0% | 0% | 0% | 72 of 5760 |
 | parts, each without zeros | 100% | 100% | 40% | 67% | 100% | 100% | 100% | 0 of 5760 |
+| parts, and a label before letters too | 100% | 100% | 40% | 100% | 100% | 100% | 100% | 0 of 5760 |
 | joined, then without zeros | 100% | 100% | 100% | 67% | 100% | 100% | 0% | 72 of 5760 |
 | digits only | 100% | 100% | 100% | 100% | 100% | 100% | 0% | 1032 of 5760 |
 
-**Chosen: joined, then without zeros** (`gridlock_book::normalise_number`). None of these forgives both
-`2026-0012` = `20260012` and `2026-0012` = `2026-12`, so it is one or the other. We guess that separators are
-dropped more often than inner zeros, because payment references and older programs refuse them. Its collisions (`2026-1-12`
-and `2026-11-2`) matter only between the same two firms, where the importer sees both and reports them. "Digits only"
-forgives most, but merges whole series such as `A-1` and `B-1`. A label is dropped only before a digit, so that `NOV12` stays
-whole, which is why "Invoice no. RE-1" is not forgiven.
+**Chosen: parts, and a label before letters too** (`gridlock_book::normalise_number`). No rule can forgive both
+`2026-0012` = `20260012` and `2026-0012` = `2026-12` without making `1-1-11` and `1-11-1` one, so it is one or the other.
 
-A generous rule is safe because a false match also needs the same two firms and the same amount, and then both have
+We first chose "joined, then without zeros", guessing that separators are dropped more often than inner zeros, and that the importer would report a collision.
+A trial by the guide showed that to be wrong twice. `1-1-11` and `1-11-1`, of one amount and date, were "counted once", and with two amounts they stopped the sending,
+which the firm could not put right, since the numbers are its supplier's. And the guide promised that zeros do not matter, while `2026-905` missed `2026/0905`.
+A miss costs one setoff, and the firm can mend it by typing the number as it is printed. A collision loses an invoice or blocks a book. So now `20260911` misses `2026/0911`, and the guide says so.
+
+We also weighed keeping the zeros out but the groups joined (`1`, `11` and `11`, `1` still collide), and sending each invoice under both forms (twice the slots, and it could be set off twice).
+"Digits only" forgives most, but merges whole series such as `A-1` and `B-1`. A label is dropped only as whole words, so `NOV12` stays whole. What the guide calls one number is one:
+a supplier with both an `INV-1` and a `BILL-1`, or an `S-1` and an `Š-1`, still gets a finding. A property test spells numbers in every way that the guide allows, and
+checks that the normal form is the number that was meant.
+
+Dropping inner zeros would have put `2027/1` before `2026/999` in the order in which setoffs are spread, so the tag pads the groups again for that.
+
+Forgiving is safe for the other firm because a false match also needs the same two firms and the same amount, and then both have
 confirmed that debt. The rule is part of the protocol, so test vectors pin it. Firm ids keep their zeros, and lose only
 case, punctuation and national variants (`GR` for `EL`, Swiss and Norwegian suffixes, the old Belgian length). A mistyped
 id cannot be detected, because asking a server whether it is enrolled would show who trades with whom. VAT check digits
@@ -61,6 +70,20 @@ QuickBooks account has been tried.** A layout that differs falls back on the use
 Netting an unallocated credit against some invoice needs both firms to choose the same invoice, or neither matches. So
 credits are left out and reported. In a folder of e-invoices that is not enough: both firms hold the same cancelled invoice,
 it matches, and it is set off. So an invoice that a credit note or a correction names is left out too.
+
+## Types, statuses and signs are never guessed
+
+A row used to be an invoice unless its type or status held one of a few English words. Of 15 layouts that were tried, five went wrong with no finding: `dobropis`, Sage's `PC`
+and DATEV's `S` were sent as debts, so was a voided row in a layout whose status we did not read, and of Odoo's signed amounts the bills were left out and the refund was sent.
+
+More words would only move the fault to the next language, so the default is turned round (`ledgers/src/meaning.rs`). A row is a debt only if its whole type and its whole status are known to mean that,
+or the firm has said so. Anything else is left out, and asked once, like a contact. Columns headed "Type" or "Status" are read even where the firm did not choose them.
+An e-invoice's type code follows the same rule, so a pro forma invoice is no longer sent.
+
+- An answer holds for one side, since `S` (debit) is a debt among receivables and a credit among payables. That is also why no short codes are built in.
+- For signs we thought of following the majority of the rows. A small firm's file may well be one bill and two refunds. So in the firm's own columns a single negative invoice leaves
+  that whole side out until it is answered, as does a header with "signed" in it. The built-in layouts write debts as positive.
+- What remains: a credit that is positive, and is marked only in a column that was not chosen, looks like an invoice. It is set off only if the other firm sends it as a debt too.
 
 ## What real e-invoices showed
 

@@ -34,6 +34,10 @@ def unlabelled(s):
     return re.sub(r"^(INVOICE|INV|NO|\W)+(?=\d)", "", s.upper())
 
 
+def without_label_words(s):
+    return re.sub(r"^((INVOICE|INV|NO)(?![A-Z])|\W)+", "", s.upper())
+
+
 def unpadded(s):
     return re.sub(r"(?<!\d)0+(?=\d)", "", s)
 
@@ -42,6 +46,9 @@ RULES = {
     "exact": lambda s: s,
     "letters and digits": plain,
     "parts, each without zeros": lambda s: tuple(map(unpadded, re.findall(r"[A-Z]+|\d+", unlabelled(s)))),
+    "parts, and a label before letters too": lambda s: tuple(
+        map(unpadded, re.findall(r"[A-Z]+|\d+", without_label_words(s)))
+    ),
     "joined, then without zeros": lambda s: unpadded(plain(unlabelled(s))),
     "digits only": lambda s: unpadded(re.sub(r"\D", "", s)),
 }

@@ -44,9 +44,19 @@ impl ReferenceTag {
     ///
     /// An account's setoff goes to its invoices in the order of their tags. So that this is mostly
     /// the oldest first, a tag begins with the number that the text's digits make, modulo 2^24.
+    /// Groups of digits are padded for that, the last to four places and the others to two, so that
+    /// `2026-999` comes before `2027-1`.
     pub fn of(reference: &str) -> Self {
-        let digits = reference.chars().filter_map(|symbol| symbol.to_digit(10));
-        let number = digits.fold(0, |number, digit| (10 * number + u64::from(digit)) % (1 << 24));
+        let mut groups = reference.split('-').peekable();
+        let mut number = 0;
+        while let Some(group) = groups.next() {
+            let digits = group.chars().filter_map(|symbol| symbol.to_digit(10));
+            let places: usize = if groups.peek().is_some() { 2 } else { 4 };
+            let zeros = std::iter::repeat_n(0, places.saturating_sub(digits.clone().count()));
+            number = zeros
+                .chain(digits)
+                .fold(number, |number, digit| (10 * number + u64::from(digit)) % (1 << 24));
+        }
         Self(number << 39 | tag("gridlock v1 reference tag", reference) >> 25)
     }
 

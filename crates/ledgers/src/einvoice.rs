@@ -6,13 +6,12 @@
 use roxmltree::{Document, Node};
 
 use crate::date::parse_date;
+use crate::meaning::Meaning;
 use crate::money::parse_amount;
 use crate::record::{Kind, Parties, Party, Reading, Record};
 use crate::settings::key;
-use crate::{DateOrder, DecimalMark, Problem};
+use crate::{DateOrder, DecimalMark, Problem, Question, Scope, Settings};
 
-/// The credit notes of code list UNTDID 1001.
-const CREDIT_NOTES: [&str; 11] = ["81", "83", "261", "262", "296", "308", "381", "396", "420", "458", "532"];
 const CORRECTED_INVOICE: &str = "384";
 
 /// Paths of local names. `*` is any element.
@@ -81,7 +80,7 @@ const CII: Syntax = Syntax {
     },
 };
 
-pub(crate) fn read(xml: &str) -> Reading {
+pub(crate) fn read(xml: &str, settings: &Settings) -> Reading {
     let document = match Document::parse(xml) {
         Ok(document) => document,
         Err(error) => return Reading::failed(error.pos().row as usize, Problem::BadXml(error.to_string())),
@@ -93,7 +92,7 @@ pub(crate) fn read(xml: &str) -> Reading {
         _ => return Reading::failed(line_of(root), Problem::NotAnEInvoice),
     };
     let mut reading = Reading { format: syntax.format, ..Reading::default() };
-    match syntax.record(root) {
+    match syntax.record(root, settings) {
         Ok(record) => reading.records.push(record),
         Err(problem) => reading.problems.push(problem),
     }
@@ -101,7 +100,7 @@ pub(crate) fn read(xml: &str) -> Reading {
 }
 
 impl Syntax {
-    fn record(&self, root: Node) -> Result<Record, (usize, Problem)> {
+    fn record(&self, root: Node, settings: &Settings) -> Result<Record, (usize, Problem)> {
         let required = |path, what| {
             select(root, path).first().copied().ok_or_else(|| (line_of(root), Problem::Missing(what)))
         };
@@ -115,19 +114,25 @@ impl Syntax {
             .cents;
 
         let type_code = text_at(root, self.type_code);
-        let is_credit =
-            root.has_tag_name("CreditNote") || CREDIT_NOTES.contains(&type_code) || amount_cents < 0;
-        let payee = text_at(root, self.payee_name);
-        let kind = if is_credit {
-            Kind::Credit
-        } else if !payee.is_empty() && key(payee) != key(&seller.name) {
-            // The claim may have been sold to a factor, and is then not the seller's to set off.
-            Kind::Excluded(Problem::Assigned { number: text(number).to_owned(), payee: payee.to_owned() })
+        let question = Question::new(Scope::EInvoices, Question::TYPE_CODE, type_code);
+        let meaning = if root.has_tag_name("CreditNote") || amount_cents < 0 {
+            Some(Meaning::Credit)
         } else {
-            Kind::Invoice
+            settings.meaning(&question).or(Meaning::of_type_code(type_code))
+        };
+        let payee = text_at(root, self.payee_name);
+        let kind = match meaning {
+            None => Kind::Excluded(Problem::UnknownMeaning(question)),
+            Some(Meaning::Credit) => Kind::Credit,
+            Some(Meaning::NoDebt) => Kind::Excluded(Problem::NotAnInvoice(format!("type {type_code}"))),
+            // The claim may have been sold to a factor, and is then not the seller's to set off.
+            Some(Meaning::Debt) if !payee.is_empty() && key(payee) != key(&seller.name) => {
+                Kind::Excluded(Problem::Assigned { number: text(number).to_owned(), payee: payee.to_owned() })
+            }
+            Some(Meaning::Debt) => Kind::Invoice,
         };
         // A final invoice also names earlier ones, its instalments, but leaves them standing.
-        let amends = is_credit || type_code == CORRECTED_INVOICE;
+        let amends = meaning != Some(Meaning::Debt) || type_code == CORRECTED_INVOICE;
         let amended = if amends { select(root, self.preceding) } else { Vec::new() };
 
         Ok(Record {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::ser::SerializeStruct;
 use serde::{Serialize, Serializer};
 
-use crate::Money;
+use crate::{Money, Question};
 
 /// A line of a file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +74,11 @@ pub enum Problem {
     #[error("no firm id is known for \"{0}\". Give its id, or say that it is not a member")]
     UnknownContact(String),
     #[error(
+        "it is not known whether {} with {} \"{}\" are debts, so this is left out. Say so once, on the page or with \
+         `gridlock firm meaning`", .0.among, .0.column, .0.value
+    )]
+    UnknownMeaning(Question),
+    #[error(
         "neither the seller \"{seller}\" nor the buyer \"{buyer}\" has your id. If one is you, give it your id"
     )]
     NotOurs { seller: String, buyer: String },
@@ -138,6 +143,7 @@ impl Problem {
             Self::DamagedNumber(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),
             Self::UnknownContact(_) => ("unknown_contact", Error),
+            Self::UnknownMeaning(_) => ("unknown_meaning", Error),
             Self::NotOurs { .. } => ("not_ours", Error),
             Self::OwnId => ("own_id", Error),
             Self::Conflict { .. } => ("conflict", Error),

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::record::Parties;
 use crate::review::Review;
-use crate::{Finding, Place, Preview, Problem, Settings, Severity, Source};
+use crate::{Finding, Place, Preview, Problem, Question, Settings, Severity, Source};
 
 /// Whose invoices are being read.
 #[derive(Clone, Copy)]
@@ -73,6 +73,17 @@ impl Import {
             count: total.count + 1,
             amount_cents: total.amount_cents.saturating_add(item.invoice.amount_cents),
         })
+    }
+
+    /// The types, statuses and signs that need an answer, and how many documents wait for each.
+    pub fn questions(&self) -> Vec<(&Question, usize)> {
+        let mut counts = BTreeMap::new();
+        for finding in &self.findings {
+            if let Problem::UnknownMeaning(question) = &finding.problem {
+                *counts.entry(question).or_default() += 1;
+            }
+        }
+        counts.into_iter().collect()
     }
 
     /// How many findings have this severity.

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use gridlock_book::normalise_firm_id;
 use serde::{Deserialize, Serialize};
 
-use crate::{DateOrder, DecimalMark};
+use crate::meaning::Meaning;
+use crate::{DateOrder, DecimalMark, Question};
 
-/// A firm's contacts and column mappings. They never leave its machine.
+/// A firm's contacts, column mappings and answers. They never leave its machine.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -16,6 +17,8 @@ pub struct Settings {
     pub contacts: BTreeMap<String, Option<String>>,
     /// Tried in order, before the layouts that are built in.
     pub mappings: Vec<Mapping>,
+    /// Types, statuses and signs, each with whether it marks a debt.
+    pub meanings: Vec<(Question, bool)>,
 }
 
 /// What a column holds.
@@ -82,6 +85,18 @@ impl Settings {
     pub fn forget_contact(&mut self, name: &str) {
         let name = key(name);
         self.contacts.retain(|known, _| key(known) != name);
+    }
+
+    /// Remembers whether a type, a status or a sign marks a debt, or with `None` forgets it.
+    pub fn set_meaning(&mut self, question: Question, is_debt: Option<bool>) {
+        self.meanings.retain(|(answered, _)| !answered.is_same_as(&question));
+        self.meanings.extend(is_debt.map(|is_debt| (question, is_debt)));
+    }
+
+    /// The firm's answer, if it has given one.
+    pub(crate) fn meaning(&self, question: &Question) -> Option<Meaning> {
+        let &(_, is_debt) = self.meanings.iter().find(|(answered, _)| answered.is_same_as(question))?;
+        Some(if is_debt { Meaning::Debt } else { Meaning::NoDebt })
     }
 
     /// Remembers a mapping, ahead of all earlier ones.

@@ -60,8 +60,8 @@ impl Source {
 
     pub(crate) fn read(&self, settings: &Settings) -> Reading {
         match self.content() {
-            Content::Table(text) => table::read(&text, self.side, &settings.mappings),
-            Content::Xml(text) => einvoice::read(&text),
+            Content::Table(text) => table::read(&text, self.side, settings),
+            Content::Xml(text) => einvoice::read(&text, settings),
             Content::Unsupported(problem) => Reading::failed(1, problem),
         }
     }

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use gridlock_book::Side;
-use gridlock_ledgers::{Field, Firm, Import, Mapping, Settings, Source, import, read_contacts};
+use gridlock_ledgers::{
+    Field, Firm, Import, Mapping, Question, Scope, Settings, Source, import, read_contacts,
+};
 use proptest::prelude::*;
 
 const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR" };
@@ -273,4 +275,84 @@ fn the_guides_sample() {
     let guide = include_str!("../../../docs/bookkeeper.md");
     let import = read(guide.split("```csv").nth(1).unwrap().split("```").next().unwrap());
     assert_eq!((import.items.len(), findings(&import)), (2, String::new()));
+}
+
+/// Reads a file with the columns `Partner`, `Ref` and `amount` chosen, after these answers on payables.
+fn read_own(text: &str, amount: &str, side: Side, answers: &[(&str, &str, bool)]) -> Import {
+    let mut settings = settings();
+    let columns = [(Field::Counterparty, "Partner"), (Field::Number, "Ref"), (Field::Amount, amount)];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    for &(column, value, is_debt) in answers {
+        let question = Question { among: Scope::Payables, column: column.into(), value: value.into() };
+        settings.set_meaning(question, Some(is_debt));
+    }
+    let settings = serde_json::from_str(&serde_json::to_string(&settings).unwrap()).unwrap();
+    import(&[Source { side: Some(side), ..Source::new("file", text.into()) }], FIRM, &settings)
+}
+
+#[test]
+fn an_unknown_type_or_status_is_left_out_until_the_firm_says_what_it_means() {
+    let file = "Type,Partner,Ref,Open,Status\n\
+                H,DE1,1,10.00,\nS,DE1,2,10.00,\n,DE1,3,10.00,\nDobropis,DE1,4,10.00,\nSales order,DE1,5,10.00,\n\
+                Bill,DE1,6,10.00,storniert\nBill,DE1,7,10.00,Cancelled\nBill,DE1,8,10.00,Not paid\nX,DE1,9,0.00,X\n";
+    let unasked = read_own(file, "Open", Side::Payable, &[]);
+    assert_eq!(invoices(&unasked), ["Payable DE1 8 1000"]);
+    let asked: Vec<_> = unasked.questions().iter().map(|(question, _)| &*question.value).collect();
+    assert_eq!(asked, ["storniert", "", "H", "S", "Sales order"]);
+
+    let answers = [("type", "h", true), ("Type", "S", false), ("Status", "storniert", false)];
+    let answered = read_own(file, "Open", Side::Payable, &answers);
+    assert_eq!(invoices(&answered), ["Payable DE1 1 1000", "Payable DE1 8 1000"]);
+    assert_eq!(
+        findings(&answered),
+        "3 not_an_invoice, 4 unknown_meaning, 5 credit_note, 6 unknown_meaning, 7 not_approved, 8 not_approved, \
+         10 settled"
+    );
+    // Among receivables, H is a credit.
+    assert_eq!(invoices(&read_own(file, "Open", Side::Receivable, &answers)), ["Receivable DE1 8 1000"]);
+}
+
+#[test]
+fn a_void_row_is_left_out_in_every_layout() {
+    for header in ["Vendor,Num,Open Balance,Type,Status", "counterparty,number,amount,type,status"] {
+        let import = read(&format!("{header}\nDE1,1,10.00,Bill,Voided\nDE1,2,10.00,Vendor Credit,Open\n"));
+        assert_eq!(findings(&import), "2 not_approved, 3 credit_note");
+    }
+}
+
+#[test]
+fn the_sign_of_a_debt_is_asked_where_it_is_in_doubt() {
+    let read = |amount, rows: &str, answers: &[_]| {
+        invoices(&read_own(&format!("Partner,Ref,{amount}\n{rows}"), amount, Side::Payable, answers))
+    };
+    let (bill, refund) = ("DE1,1,-90.00\n", "DE1,2,10.00\n");
+    let both = format!("{bill}{refund}");
+    assert!(read("Due", &both, &[]).is_empty() && read("Amount Due Signed", refund, &[]).is_empty());
+    assert_eq!(read("Due", &both, &[("Due", "negative", true)]), ["Payable DE1 1 9000"]);
+    assert!(read("Due", refund, &[("Due", "negative", true)]).is_empty());
+    assert_eq!(read("Due", &both, &[("Due", "negative", false)]), ["Payable DE1 2 1000"]);
+    assert_eq!(read("Due", refund, &[]), ["Payable DE1 2 1000"]);
+}
+
+#[test]
+fn an_einvoice_of_an_unknown_type_is_asked_about() {
+    // A pro forma invoice, a reversal, and no code at all.
+    for code in ["325", "457", ""] {
+        let sources =
+            [Source::new("file", text("einvoices/ubl.xml").replace(">380<", &format!(">{code}<")).into())];
+        let mut settings = settings();
+        let unasked = import(&sources, FIRM, &settings);
+        assert!(unasked.items.is_empty());
+        settings.set_meaning(unasked.questions()[0].0.clone(), Some(true));
+        assert_eq!(import(&sources, FIRM, &settings).items.len(), 1);
+    }
+}
+
+#[test]
+fn numbers_with_the_same_digits_stay_apart() {
+    let rows = ["1-1-11,50.00", "1-11-1,50.00", "12/1/1,70.00", "1/21/1,90.00"]
+        .map(|row| format!("payable,DE1,{row}\n"));
+    let import = read(&format!("side,counterparty,number,amount\n{}", rows.concat()));
+    assert_eq!((import.items.len(), findings(&import)), (4, String::new()));
 }

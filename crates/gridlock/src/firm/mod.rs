@@ -49,6 +49,8 @@ enum Command {
     Contact(setup::Contact),
     /// Say which columns hold what, for a CSV file that is not recognised.
     Columns(setup::Columns),
+    /// Say whether a type, a status or a sign in your files marks a debt, or list what is remembered.
+    Meaning(setup::Meaning),
     /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
     Padding(setup::Hide),
 }
@@ -70,6 +72,7 @@ pub async fn run(Args { dir, command }: Args, json: bool) -> Result<()> {
         Command::Recover => records::recover(&desk()?, out).await,
         Command::Contact(args) => setup::contact(&desk()?, args, out),
         Command::Columns(args) => setup::columns(&desk()?, args, out),
+        Command::Meaning(args) => setup::meaning(&desk()?, args, out),
         Command::Padding(args) => setup::padding(&desk()?, args, out),
     }
 }

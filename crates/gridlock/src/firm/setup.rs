@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Padding, normalise_firm_id};
 use gridlock_charter::{FirmId, SecretKey};
 use gridlock_firm::Firm;
-use gridlock_ledgers::{DateOrder, DecimalMark, Field, Mapping, Source, read_contacts};
+use gridlock_ledgers::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, read_contacts};
 use serde_json::json;
 
 use super::Output;
@@ -170,6 +170,42 @@ pub fn columns(desk: &Desk, args: Columns, out: Output) -> Result<()> {
     };
     desk.change_settings(|settings| Ok(settings.add_mapping(mapping.clone())?))?;
     out.print(mapping, "Remembered, for every file that has these columns.")
+}
+
+/// For example: `meaning payables Type PC no-debt`, or `meaning payables "Amount Due Signed" negative debt`.
+#[derive(clap::Args)]
+pub struct Meaning {
+    /// Where it holds: payables, receivables or e-invoices.
+    #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
+    among: Option<Scope>,
+    /// The column's header. For an e-invoice's type code, `type`.
+    column: Option<String>,
+    /// What the column holds. For the sign of an amount, `negative`.
+    #[arg(allow_hyphen_values = true)]
+    value: Option<String>,
+    /// Whether such a row is an invoice that is owed.
+    #[arg(value_parser = ["debt", "no-debt", "forget"])]
+    answer: Option<String>,
+}
+
+pub fn meaning(desk: &Desk, args: Meaning, out: Output) -> Result<()> {
+    if let Meaning { among: Some(among), column: Some(column), value: Some(value), answer: Some(answer) } =
+        args
+    {
+        desk.change_settings(|settings| {
+            settings.set_meaning(
+                Question { among, column, value },
+                (answer != "forget").then_some(answer == "debt"),
+            );
+            Ok(())
+        })?;
+    }
+    let meanings = desk.settings()?.meanings;
+    let line = |(Question { among, column, value }, is_debt): &(Question, bool)| {
+        format!("Among {among}, {column} \"{value}\" is {}.", if *is_debt { "a debt" } else { "no debt" })
+    };
+    let lines: Vec<String> = meanings.iter().map(line).collect();
+    out.print(&meanings, if lines.is_empty() { "No meanings yet.".into() } else { lines.join("\n") })
 }
 
 #[derive(clap::Args)]

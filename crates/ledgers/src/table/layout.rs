@@ -53,13 +53,7 @@ const PRESETS: [Preset; 4] = [
         title: None,
         usual_date_order: DateOrder::DayFirst,
         required: &[(Name, &["ContactName"]), (Number, &["InvoiceNumber"]), (Amount, &["InvoiceAmountDue"])],
-        optional: &[
-            (Currency, &["Currency"]),
-            (Issued, &["InvoiceDate"]),
-            (Due, &["DueDate"]),
-            (Type, &["Type"]),
-            (Status, &["Status"]),
-        ],
+        optional: &[(Currency, &["Currency"]), (Issued, &["InvoiceDate"]), (Due, &["DueDate"])],
     },
     Preset {
         format: "QuickBooks report",
@@ -83,7 +77,6 @@ const PRESETS: [Preset; 4] = [
             (Currency, &["Currency"]),
             (Issued, &["Date"]),
             (Due, &["Due Date"]),
-            (Type, &["Transaction Type", "Type"]),
         ],
     },
     Preset {
@@ -102,10 +95,16 @@ const PRESETS: [Preset; 4] = [
     },
 ];
 
+/// Columns that may show a row to be no debt. They are read in any layout, chosen or not.
+const ALWAYS_READ: [(Field, &[&str]); 2] =
+    [(Type, &["Transaction Type", "Document Type", "Type"]), (Status, &["Status", "State"])];
+
 /// A layout, fitted to one file.
 pub(super) struct Layout {
     pub format: &'static str,
     pub style: Style,
+    /// Whether the format is known to write debts as positive amounts on both sides.
+    pub is_sign_known: bool,
     /// How many rows come before the header.
     pub title_rows: usize,
     pub columns: BTreeMap<Field, usize>,
@@ -126,6 +125,12 @@ impl Layout {
             let mut layout = (mappings.iter().find_map(|mapping| Self::of_mapping(mapping, header)))
                 .or_else(|| presets.find_map(|preset| Self::of_preset(preset, header)))?;
             layout.title_rows = at;
+            for (field, names) in ALWAYS_READ {
+                let is_free = |found: &usize| !layout.columns.values().any(|used| used == found);
+                if let Some(found) = names.iter().filter_map(|name| column(header, name)).find(is_free) {
+                    layout.columns.entry(field).or_insert(found);
+                }
+            }
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
             layout.side = side_named_in(name_header.into_iter()).or_else(|| side_named_in(titles.iter()));
             Some(layout)
@@ -137,6 +142,7 @@ impl Layout {
         Some(Self {
             format: "your own columns",
             style: Style::Report,
+            is_sign_known: false,
             title_rows: 0,
             columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
             decimal_mark: mapping.decimal_mark,
@@ -154,6 +160,7 @@ impl Layout {
         Some(Self {
             format: preset.format,
             style: preset.style,
+            is_sign_known: true,
             title_rows: 0,
             columns,
             decimal_mark: None,

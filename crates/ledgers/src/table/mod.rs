@@ -13,10 +13,11 @@ pub use self::contacts::read_contacts;
 use self::layout::{Layout, Style};
 use self::rows::{DELIMITERS, Row, rows};
 use crate::date::parse_date;
+use crate::meaning::Meaning;
 use crate::money::{AmountError, parse_amount};
 use crate::record::{Kind, Parties, Party, Reading, Record};
 use crate::settings::key;
-use crate::{DateOrder, DecimalMark, Field, Mapping, Money, Problem};
+use crate::{DateOrder, DecimalMark, Field, Money, Problem, Question, Settings};
 
 /// The header must be among this many rows at the top.
 const TOP_ROWS: usize = 30;
@@ -25,9 +26,6 @@ const PREVIEW_ROWS: usize = 4;
 /// Words in the first cell of a row of sums.
 const SUM_LABELS: [&str; 6] = ["TOTAL", "SUBTOTAL", "GRANDTOTAL", "PERCENTAGEOFTOTAL", "SUMME", "GESAMT"];
 const GRAND_TOTAL_LABELS: [&str; 2] = ["TOTAL", "GRANDTOTAL"];
-/// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
-const OTHER_TYPES: [&str; 7] = ["PAYMENT", "PMT", "JOURNAL", "DEPOSIT", "CHECK", "CHEQUE", "EXPENSE"];
-const UNAPPROVED: [&str; 6] = ["DRAFT", "SUBMITTED", "AWAITINGAPPROVAL", "VOID", "VOIDED", "DELETED"];
 
 /// The top of a table, from which a user can choose its columns.
 #[derive(Serialize)]
@@ -53,7 +51,8 @@ impl Preview {
     }
 }
 
-pub(crate) fn read(text: &str, side: Option<Side>, mappings: &[Mapping]) -> Reading {
+pub(crate) fn read(text: &str, side: Option<Side>, settings: &Settings) -> Reading {
+    let mappings = &settings.mappings;
     let tops = DELIMITERS.map(|delimiter| rows(text, delimiter).take(TOP_ROWS).collect::<Vec<_>>());
     let fitted = tops.iter().zip(DELIMITERS).find_map(|(top, by)| Some((Layout::find(top, mappings)?, by)));
     let Some((layout, delimiter)) = fitted else {
@@ -73,6 +72,7 @@ pub(crate) fn read(text: &str, side: Option<Side>, mappings: &[Mapping]) -> Read
     let column = |field| body.iter().map(move |row| layout.cell(row, field));
     let table = Table {
         layout,
+        settings,
         header: &rows[layout.title_rows],
         side: side.or(layout.side),
         decimal_mark: layout.decimal_mark.or_else(|| DecimalMark::infer(column(Field::Amount))),
@@ -87,12 +87,16 @@ pub(crate) fn read(text: &str, side: Option<Side>, mappings: &[Mapping]) -> Read
         ..Reading::default()
     };
     table.read_body(body, &mut reading);
+    for side in Side::BOTH {
+        table.read_signs(side, &mut reading.records);
+    }
     reading
 }
 
 /// A file, and what can be learnt only from the whole of it.
 struct Table<'a> {
     layout: &'a Layout,
+    settings: &'a Settings,
     header: &'a Row,
     side: Option<Side>,
     /// Whether the side is the user's word, which beats what a row's type suggests.
@@ -212,7 +216,8 @@ impl Table<'_> {
         };
         Ok(Record {
             line: row.line,
-            kind: self.kind_of(row),
+            // Nobody is asked about a row on which nothing is open.
+            kind: if amount.cents == 0 { Kind::Invoice } else { self.kind_of(row, side) },
             parties: Parties::Ledger { side, other },
             number,
             amount_cents: amount.cents,
@@ -239,17 +244,52 @@ impl Table<'_> {
         }
     }
 
-    fn kind_of(&self, row: &Row) -> Kind {
+    /// A row is an invoice only if neither its type nor its status leaves a doubt.
+    fn kind_of(&self, row: &Row, side: Side) -> Kind {
         let cell = |field| self.layout.cell(row, field).to_owned();
-        let kind = key(&cell(Field::Type));
-        if kind.contains("CREDIT") {
-            Kind::Credit
-        } else if OTHER_TYPES.iter().any(|word| kind.contains(word)) {
-            Kind::Excluded(Problem::NotAnInvoice(cell(Field::Type)))
-        } else if UNAPPROVED.contains(&key(&cell(Field::Status)).as_str()) {
-            Kind::Excluded(Problem::NotApproved { number: cell(Field::Number), status: cell(Field::Status) })
-        } else {
-            Kind::Invoice
+        let meaning = |field, known: fn(&str) -> Option<Meaning>| {
+            if !self.layout.columns.contains_key(&field) {
+                return Ok(Meaning::Debt);
+            }
+            let question =
+                Question::new(side, self.layout.cell(self.header, field), self.layout.cell(row, field));
+            self.settings.meaning(&question).or_else(|| known(&question.value)).ok_or(question)
+        };
+        match (meaning(Field::Type, Meaning::of_type), meaning(Field::Status, Meaning::of_status)) {
+            (Ok(Meaning::Debt), Ok(Meaning::Debt)) => Kind::Invoice,
+            (Ok(Meaning::Credit), _) => Kind::Credit,
+            (Ok(Meaning::NoDebt), _) => Kind::Excluded(Problem::NotAnInvoice(cell(Field::Type))),
+            (_, Ok(Meaning::Credit | Meaning::NoDebt)) => Kind::Excluded(Problem::NotApproved {
+                number: cell(Field::Number),
+                status: cell(Field::Status),
+            }),
+            (Err(question), _) | (_, Err(question)) => Kind::Excluded(Problem::UnknownMeaning(question)),
+        }
+    }
+
+    /// Makes one side's debts positive. Some ledgers write what the firm owes as negative, and a refund as
+    /// positive. So in an unknown format one negative invoice puts all of them in doubt.
+    fn read_signs(&self, side: Side, records: &mut [Record]) {
+        let question = Question::new(side, self.layout.cell(self.header, Field::Amount), Question::NEGATIVE);
+        let is_invoice = |record: &&mut Record| {
+            matches!(record.kind, Kind::Invoice)
+                && record.amount_cents != 0
+                && matches!(record.parties, Parties::Ledger { side: own, .. } if own == side)
+        };
+        let invoices: Vec<_> = records.iter_mut().filter(is_invoice).collect();
+        // Payables that are all refunds show no negative amount, but Odoo's header gives them away.
+        let is_signed = side == Side::Payable && key(&question.column).contains("SIGNED");
+        let is_in_doubt = !self.layout.is_sign_known
+            && (is_signed || invoices.iter().any(|record| record.amount_cents < 0));
+        let answer = self.settings.meaning(&question);
+        for record in invoices {
+            match answer {
+                Some(Meaning::Debt) => record.amount_cents = -record.amount_cents,
+                None if is_in_doubt => {
+                    record.kind = Kind::Excluded(Problem::UnknownMeaning(question.clone()))
+                }
+                _ => {}
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use gridlock_book::Side;
 use gridlock_ledgers::{
-    FileSummary, Import, Item, Mapping, Money, Problem, Settings, Severity, Source, read_contacts,
+    FileSummary, Import, Item, Mapping, Money, Problem, Question, Settings, Severity, Source, read_contacts,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -87,6 +87,14 @@ pub async fn add_contacts(app: Shared, Json(contacts): Json<Vec<(String, Option<
     .await
 }
 
+pub async fn set_meaning(app: Shared, Json((question, is_debt)): Json<(Question, Option<bool>)>) -> Answer {
+    change_settings(app, |settings| {
+        settings.set_meaning(question, is_debt);
+        Ok(())
+    })
+    .await
+}
+
 pub async fn forget_contact(app: Shared, Query(Named { name }): Query<Named>) -> Answer {
     change_settings(app, |settings| {
         settings.forget_contact(&name);
@@ -153,6 +161,8 @@ fn describe(app: &App, sources: &[Source], revision: u64, import: &Import) -> an
         "invoices": import.items.iter().take(SHOWN).map(invoice).collect::<Vec<_>>(),
         "findings": {"error": findings(Severity::Error), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
         "unknown_contacts": import.unknown_contacts.iter().take(SHOWN).collect::<Vec<_>>(),
+        "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
+        "meanings": app.desk.settings()?.meanings,
         "contacts": app.desk.settings()?.contacts,
         "runs_to_book": app.desk.runs_to_book(&import.items)?,
     }))

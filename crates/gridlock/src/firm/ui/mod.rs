@@ -94,6 +94,7 @@ pub async fn serve(desk: Desk, Args { port }: Args, out: Output) -> anyhow::Resu
         .route(&at("api/file"), put(draft::add_file).delete(draft::remove_file))
         .route(&at("api/side"), post(draft::choose_side))
         .route(&at("api/mapping"), post(draft::add_mapping))
+        .route(&at("api/meaning"), post(draft::set_meaning))
         .route(&at("api/contacts"), post(draft::add_contacts))
         .route(&at("api/contact"), delete(draft::forget_contact))
         .route(&at("api/send"), post(sending::start))

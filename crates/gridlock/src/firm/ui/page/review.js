@@ -20,6 +20,7 @@ export async function change(method, path, body) {
   $("review").hidden = review.files.length === 0;
   fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
   showContactQuestions(review.unknown_contacts);
+  showMeaningQuestions(review.questions);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
 }
@@ -101,20 +102,33 @@ function showContactQuestions(unknown) {
   });
 }
 
+const describe = ({ among, column, value }) => `Among ${among}, ${column} “${value}”`;
+const answer = (question, isDebt) => guarded(() => change("POST", "meaning", [question, isDebt]));
+
+function showMeaningQuestions(questions) {
+  fill($("meaning-rows"), questions.map(([question, count]) => el("p", { className: "action" },
+    el("span", {}, describe(question), " ", el("span", { className: "quiet" }, `${plural(count, "row")} waiting`)),
+    el("button", { onclick: answer(question, true) }, "A debt"),
+    el("button", { onclick: answer(question, false) }, "No debt"))));
+  $("meanings").hidden = questions.length === 0;
+}
+
 function showLists(review) {
   const findings = Object.entries(SEVERITIES).map(([severity, title]) => {
     const { count, first } = review.findings[severity];
     const rows = first.map(({ file, line, message }) => [`${file}, line ${line}`, `${message}.`]);
-    // Unknown contacts have a form of their own.
-    const isPressing = severity === "error" && first.some(({ code }) => code !== "unknown_contact");
+    // Unknown contacts and meanings have forms of their own.
+    const isPressing = severity === "error" && first.some(({ code }) => code !== "unknown_contact" && code !== "unknown_meaning");
     return list(`findings ${severity}`, title, count, null, rows, isPressing);
   });
   const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
   const forget = (name) => link("Forget", guarded(() => change("DELETE", `contact?name=${encodeURIComponent(name)}`)));
   const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
+  const meanings = review.meanings.map(([question, isDebt]) => [describe(question), isDebt ? "A debt" : "No debt", link("Forget", answer(question, null))]);
   fill($("lists"), findings,
     list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
-    list("remembered", "Remembered contacts", contacts.length, null, contacts));
+    list("remembered", "Remembered contacts", contacts.length, null, contacts),
+    list("remembered", "Remembered meanings", meanings.length, null, meanings));
 }
 
 /** A folding table. */
