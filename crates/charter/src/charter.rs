@@ -76,6 +76,9 @@ pub struct Limits {
     /// How full a run may be, in slots, before it refuses books that are larger than an equal share of this.
     /// Smaller ones are taken up to twice as many, which is what the servers must have memory for.
     pub max_run_slots: u32,
+    /// The same for the megabytes of all books that are kept, for the open run or for earlier ones. The
+    /// servers must have disks for twice as many.
+    pub max_kept_megabytes: u32,
     /// How many books one firm may save between two cutoffs.
     pub max_books_a_run: u32,
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
@@ -108,6 +111,8 @@ impl Default for Limits {
             max_book_slots: 1 << 23,
             // Thirty million invoices, with the most padding that 400,000 books get by default.
             max_run_slots: 72_000_000,
+            // A new book from each of 400,000 firms for each kept run.
+            max_kept_megabytes: 128_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
             // About four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.

@@ -115,8 +115,11 @@ impl BookBody {
 
     /// The hashes of the commitments, the blob and the annex.
     pub fn digests(&self) -> [Digest; 3] {
-        let commitments = Digest::of("gridlock v1 commitments", &self.commitments);
-        [commitments, Digest::of_bytes(&self.blob), Digest::of_bytes(&self.annex)]
+        [self.commitments_digest(), Digest::of_bytes(&self.blob), Digest::of_bytes(&self.annex)]
+    }
+
+    fn commitments_digest(&self) -> Digest {
+        Digest::of("gridlock v1 commitments", &self.commitments)
     }
 
     /// Checks that this is the body which `header` names.
@@ -158,6 +161,15 @@ impl Deposit {
         let header = &self.signed.header;
         header.check()?;
         self.body.check(header)?;
+        self.check_seeds(server)
+    }
+
+    /// Checks only that the seeds are those that the header commits to for `server`.
+    pub fn check_seeds(&self, server: ServerId) -> Result<(), Invalid> {
+        let header = &self.signed.header;
+        if self.body.commitments_digest() != header.commitments {
+            return Err(Invalid::Contents);
+        }
         let admitted = self.seeds.iter().all(|(pair, seed)| header.admits(&self.body, pair, seed));
         if self.seeds.server() == server && admitted { Ok(()) } else { Err(Invalid::Seed) }
     }

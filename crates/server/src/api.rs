@@ -6,13 +6,14 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, Account, AuditShare, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM, Question,
-    Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion,
-    StatementBundle, Status,
+    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM,
+    Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable,
+    SignedQuestion, StatementBundle, Status,
 };
 
 use crate::ledger::{Ledger, Motion};
 use crate::node::Node;
+use crate::ration::Spending;
 
 /// How long an operator is kept waiting for the log.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -43,7 +44,7 @@ pub struct Api {
 }
 
 impl Api {
-    /// Answers a request that came over the connection `session`. The future must be polled to its end.
+    /// Answers a request that came over the connection `session`. The future may be dropped.
     pub async fn handle(&self, session: Session, request: Request) -> Response {
         let mut answer = self.try_handle(session, &request).await;
         if let Err(
@@ -85,25 +86,33 @@ impl Api {
             None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
         signed.verify(core.charter.id(), core.me, session, &asker).map_err(|_| Refusal::Unauthorised)?;
-        signed.question.firm().map_or(Ok(()), |firm| books.ration(firm))?;
+        core.rations.take(Spending::Requests(signed.question.firm()), 1)?;
+        let turn_to_read = async |bytes| {
+            core.rations.take(Spending::Read(signed.question.firm()), bytes)?;
+            Ok::<_, Refusal>(core.rations.turn(bytes).await)
+        };
         match signed.question {
             Question::Account(firm) => Ok(Response::Account(Box::new(self.account(firm)?))),
             Question::Book(firm, id) => {
-                ledger().firm(firm)?.book(id).ok_or(Refusal::NotKept)?;
-                Ok(Response::Book(Box::new(books.get((firm, id)).ok_or(Refusal::NotYet)?)))
+                let bytes = ledger().firm(firm)?.book(id).ok_or(Refusal::NotKept)?.summary.bytes();
+                let turn = turn_to_read(bytes).await?;
+                Ok(Response::Book(Box::new(turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?)))
             }
             Question::Statement(firm, run) => {
-                {
+                let shape = {
                     let ledger = ledger();
                     if !ledger.statements_of(ledger.firm(firm)?).contains(&run) {
                         check_published(&ledger, run)?;
                         return Err(Refusal::NotInRun);
                     }
-                }
+                    ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?.summary.shape
+                };
+                let _turn = turn_to_read(shape.statement_bytes() as u64).await?;
                 Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
             }
             Question::Audit(run) => {
                 check_published(&ledger(), run)?;
+                let _turn = turn_to_read(Request::MAX_PLAIN_BYTES as u64).await?;
                 Ok(Response::Audit(Box::new(self.runs.audit(run).await?)))
             }
         }
@@ -127,7 +136,7 @@ impl Api {
             (account, firm.books.last().map(|book| book.summary.key()))
         };
         if let Some(key) = newest {
-            account.book = Some(self.node.books.get(key).ok_or(Refusal::NotYet)?.signed.header);
+            account.book = Some(self.node.books.header(key).ok_or(Refusal::NotYet)?);
         }
         Ok(account)
     }
@@ -138,9 +147,10 @@ impl Api {
         let settled =
             || core.replica.ledger.when(|ledger| !members.iter().any(|member| ledger.would_enrol(member)));
         // Operators send a batch to all seven, and the log needs it once. So the servers take turns.
-        let turn = (usize::from(batch.message.digest(core.charter.id()).0[0]) + core.me.index()) % SERVERS;
+        let digest = batch.message.digest(core.charter.id());
+        let turn = (usize::from(digest.0[0]) + core.me.index()) % SERVERS;
         if core.platform.within(ENROLMENT_TURN * turn as u32, settled()).await.is_none() {
-            core.submit(&Motion::Enrol(batch.clone())).ok_or(Refusal::Busy)?;
+            self.submit_once(digest, || Motion::Enrol(batch.clone()))?;
             core.platform.within(PATIENCE, settled()).await.ok_or(Refusal::NotYet)?;
         }
         let ledger = core.replica.ledger.read();
@@ -158,7 +168,7 @@ impl Api {
             return Err(Refusal::NotPublished);
         }
         if run == open {
-            core.submit(&Motion::Close(request.clone())).ok_or(Refusal::Busy)?;
+            self.submit_once(request.message.digest(core.charter.id()), || Motion::Close(request.clone()))?;
             let closed = core.replica.ledger.when(|ledger| ledger.open_run() > run);
             core.platform.within(PATIENCE, closed).await.ok_or(Refusal::NotYet)?;
         }
@@ -169,7 +179,7 @@ impl Api {
         let (core, ledger) = (&self.node.core, &self.node.core.replica.ledger);
         let run = request.verify(&core.charter, QUORUM)?.run;
         if ledger.read().runs().may_abandon(run) {
-            core.submit(&Motion::Abandon(request.clone())).ok_or(Refusal::Busy)?;
+            self.submit_once(request.message.digest(core.charter.id()), || Motion::Abandon(request.clone()))?;
             let decided = ledger.when(|ledger| !ledger.runs().may_abandon(run));
             core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
         }
@@ -187,12 +197,21 @@ impl Api {
         let is_due =
             |ledger: &Ledger| (ledger.open_run(), ledger.calendar().revision()) == (wish.run, wish.revision);
         if is_due(&ledger.read()) {
-            core.submit(&Motion::Reschedule(request.clone())).ok_or(Refusal::Busy)?;
+            self.submit_once(wish.digest(core.charter.id()), || Motion::Reschedule(request.clone()))?;
             let decided = ledger.when(|ledger| !is_due(ledger));
             core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
         }
         let is_granted = ledger.read().calendar().last_rescheduling() == Some(wish);
         if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
+    }
+
+    /// Anybody who has seen a message of the operators can repeat it. The log needs it once.
+    fn submit_once(&self, message: Digest, motion: impl FnOnce() -> Motion) -> Result<(), Refusal> {
+        let core = &self.node.core;
+        if core.rations.take(Spending::Submitted(message), PATIENCE.as_secs()).is_ok() {
+            core.submit(&motion()).ok_or(Refusal::Busy)?;
+        }
+        Ok(())
     }
 
     /// What this server says of itself. None of it is secret.

@@ -18,6 +18,7 @@ mod node;
 mod peers;
 mod platform;
 mod process;
+mod ration;
 mod replica;
 #[cfg(test)]
 mod simulation;

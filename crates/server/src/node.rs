@@ -12,6 +12,7 @@ use crate::ledger::Motion;
 use crate::log::{self, Log, Ticket};
 use crate::peers::{Peers, Query, Transport};
 use crate::platform::{Platform, Runtime};
+use crate::ration::Rations;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
 
@@ -47,6 +48,7 @@ pub struct Core {
     pub replica: Arc<Replica>,
     pub log: Arc<Log>,
     pub halt: Halt,
+    pub rations: Rations,
 }
 
 impl Core {
@@ -119,7 +121,8 @@ impl Node {
             snapshot_every_bytes,
         });
         let log = log.map_err(OpenError::Log)?;
-        let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt });
+        let rations = Rations::new(platform.clone());
+        let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rations });
         let books = Books::open(core.clone(), book_store).map_err(OpenError::Books)?;
         Ok(Self { core, books, stores })
     }

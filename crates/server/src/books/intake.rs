@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 
 use super::{Books, keys_of};
 use crate::ledger::{Motion, PENDING_A_SERVER, Summary};
+use crate::ration::Spending;
 
 /// How long a firm is kept waiting before it is told to ask again.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -15,24 +16,29 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_UNLOGGED: usize = 1 << 16;
 /// Writes and entries that one firm may have under way.
 const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
+/// Calls that wait for one book's receipt. A further one takes the place of the oldest.
+const MAX_WAITING_A_BOOK: usize = 4;
 const BOOKS_AN_ENTRY: usize = 4096;
 /// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
 const ENTRIES_IN_FLIGHT: usize = 3;
 const ENTRY_GAP: Duration = Duration::from_millis(5);
 
 impl Books {
-    /// Saves a firm's book. The future must be polled to its end.
-    pub async fn save(&self, deposit: &Deposit) -> Result<Receipt, Refusal> {
+    /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
+    pub async fn save(self: &Arc<Self>, deposit: &Deposit) -> Result<Receipt, Refusal> {
         let summary = self.vet(deposit)?;
-        self.shelve(&[(summary.key(), deposit.clone())]).await;
-
+        let turn = self.core.rations.turn(summary.bytes()).await;
+        let written = turn.work(|| {
+            deposit.body.check(&deposit.signed.header)?;
+            Ok::<_, Refusal>(self.shelve(vec![(summary.key(), deposit.clone())]))
+        })?;
         let (reply, receipt) = oneshot::channel();
-        self.shelf.lock().places.entry(summary.key()).or_default().waiting.push((summary, reply));
-        if self.is_known_to_the_log(&summary) {
-            self.unpin(std::iter::once(summary.key()));
-        } else {
-            self.unlogged.update(|unlogged| unlogged.push(summary));
-        }
+        let books = self.clone();
+        drop(self.core.platform.spawn(async move {
+            written.await;
+            drop(turn);
+            books.await_admission(summary, reply);
+        }));
         let answer = self.core.platform.within(PATIENCE, receipt).await.and_then(Result::ok);
         answer.unwrap_or_else(|| {
             self.core.replica.touch([summary.firm]);
@@ -40,7 +46,23 @@ impl Books {
         })
     }
 
-    /// Refuses all that can be refused before anything is written, the cheapest checks first.
+    fn await_admission(&self, summary: Summary, reply: oneshot::Sender<Result<Receipt, Refusal>>) {
+        {
+            let mut shelf = self.shelf.lock();
+            let waiting = &mut shelf.places.entry(summary.key()).or_default().waiting;
+            if waiting.len() == MAX_WAITING_A_BOOK {
+                waiting.remove(0);
+            }
+            waiting.push((summary, reply));
+        }
+        if self.is_known_to_the_log(&summary) {
+            self.unpin(std::iter::once(summary.key()));
+        } else {
+            self.unlogged.update(|unlogged| unlogged.push(summary));
+        }
+    }
+
+    /// Refuses all that can be refused without reading the slots and the annex, and charges the firm.
     fn vet(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
         let (core, header) = (&self.core, &deposit.signed.header);
         let (key, generation) = {
@@ -53,12 +75,22 @@ impl Books {
         }
         deposit.signed.verify(core.charter.id(), &key).map_err(|_| Refusal::Unauthorised)?;
         header.check()?;
+        // Every server has the signature. Only the firm has our seeds, so only it can spend its rations.
+        deposit.check_seeds(core.me)?;
+        core.rations.take(Spending::Requests(Some(header.firm)), 1)?;
         let summary = Summary::of(header, generation);
         core.replica.ledger.read().verdict(&core.charter, &summary)?;
-        deposit.check(core.me)?;
         let pins: u32 =
             self.shelf.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
-        if pins >= MAX_PINS_A_FIRM { Err(Refusal::Busy) } else { Ok(summary) }
+        if pins >= MAX_PINS_A_FIRM {
+            return Err(Refusal::Busy);
+        }
+        let spending = match self.holds(summary.key()) {
+            true => Spending::Read(Some(header.firm)),
+            false => Spending::Written(header.firm),
+        };
+        core.rations.take(spending, summary.bytes())?;
+        Ok(summary)
     }
 
     /// Our word from the other side of a cutoff is given anew, since it may be what keeps the book waiting.

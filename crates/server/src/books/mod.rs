@@ -5,7 +5,6 @@
 //! the ledger no longer needs, and lists what it needs and we lack, which `repair` fetches.
 
 mod intake;
-mod ration;
 pub mod repair;
 mod tend;
 
@@ -17,12 +16,12 @@ use std::time::SystemTime;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Deposit, Receipt, Refusal, SERVERS, decode, encode};
+use gridlock_charter::{BookHeader, BookId, Deposit, Receipt, Refusal, ServerId, decode, encode};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::oneshot;
 
-use crate::ledger::{BookKey, Summary};
+use crate::ledger::{BookKey, SMALL_BOOK_BYTES, Summary};
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
 use crate::watched::Watched;
@@ -41,9 +40,10 @@ pub struct Books {
     unlogged: Watched<Vec<Summary>>,
     /// Whether every book admitted before this server started is on its disk.
     is_complete: AtomicBool,
-    rations: Mutex<ration::Rations>,
     /// Held while large books are read for a peer, since the largest takes a gigabyte until it is encoded.
-    copying_for: [Mutex<()>; SERVERS],
+    copying: Mutex<()>,
+    /// Held while any books are read for this peer.
+    copying_for: [Mutex<()>; ServerId::COUNT],
 }
 
 /// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
@@ -63,12 +63,23 @@ struct Place {
     is_durable: bool,
     /// Writes and log entries under way, which must end before the book may be erased.
     pins: u32,
+    /// See [`Summary::bytes`].
+    bytes: u64,
+    /// Kept if the book is large, so that a firm's account can be told without reading it.
+    header: Option<Box<BookHeader>>,
     /// Firms waiting for a receipt.
     waiting: Vec<(Summary, oneshot::Sender<Result<Receipt, Refusal>>)>,
 }
 
 fn store_key((firm, id): BookKey) -> Vec<u8> {
     [KEY_PREFIX, &firm.0.to_be_bytes(), &id.0].concat()
+}
+
+impl Place {
+    fn describe(&mut self, header: &BookHeader) {
+        self.bytes = Summary::of(header, 0).bytes();
+        self.header = (self.bytes > SMALL_BOOK_BYTES).then(|| header.clone().into());
+    }
 }
 
 fn keys_of(firm: FirmTag) -> std::ops::RangeInclusive<BookKey> {
@@ -79,13 +90,19 @@ impl Books {
     /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let keys = store.keys(KEY_PREFIX)?;
-        let (shelf, unlogged, is_complete, rations, copying_for) = Default::default();
-        let books = Self { core, store, shelf, unlogged, is_complete, rations, copying_for };
-        let check = |stored_under: &Vec<u8>| Ok(books.load(stored_under)?.map(|(key, _)| key));
+        let (shelf, unlogged, is_complete, copying, copying_for) = Default::default();
+        let books = Self { core, store, shelf, unlogged, is_complete, copying, copying_for };
+        let check = |stored_under: &Vec<u8>| {
+            Ok(books.load(stored_under)?.map(|(key, deposit)| (key, deposit.signed.header)))
+        };
         let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
         let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
         drop(books.store.write(Batch::remove(damaged.map(|(key, _)| key))));
-        let on_disk = |key| (key, Place { is_durable: true, ..Place::default() });
+        let on_disk = |(key, header)| {
+            let mut place = Place { is_durable: true, ..Place::default() };
+            place.describe(&header);
+            (key, place)
+        };
         books.shelf.lock().places = intact.into_iter().flatten().map(on_disk).collect();
         Ok(Arc::new(books))
     }
@@ -129,6 +146,12 @@ impl Books {
         found.map(|(_, deposit)| deposit)
     }
 
+    /// The header of a book. It reads no large one.
+    pub fn header(&self, key: BookKey) -> Option<BookHeader> {
+        let kept = self.shelf.lock().places.get(&key)?.header.as_deref().cloned();
+        kept.or_else(|| Some(self.get(key)?.signed.header))
+    }
+
     fn load(&self, stored_under: &[u8]) -> Result<Option<(BookKey, Deposit)>, StoreError> {
         let deposit = self.store.get(stored_under)?.and_then(|bytes| decode::<Deposit>(&bytes).ok());
         Ok(deposit.and_then(|deposit| {
@@ -137,26 +160,31 @@ impl Books {
         }))
     }
 
-    /// Puts checked deposits on the disk, and leaves a pin on each. If the write fails, the server stops
-    /// and this never returns.
-    async fn shelve(&self, deposits: &[(BookKey, Deposit)]) {
-        let encoded: Vec<_> = deposits.iter().map(|(key, deposit)| (*key, encode(deposit))).collect();
-        let written = {
-            let (mut shelf, mut batch) = (self.shelf.lock(), Batch::default());
-            for (key, bytes) in encoded {
-                let place = shelf.places.entry(key).or_default();
-                place.pins += 1;
-                if !place.is_durable {
-                    batch.0.push((store_key(key), Some(bytes.into())));
-                }
+    /// Queues checked deposits for the disk, and leaves a pin on each. The future says when they are there,
+    /// and must be polled to its end. If the write fails, the server stops and it never ends.
+    fn shelve(self: &Arc<Self>, deposits: Vec<(BookKey, Deposit)>) -> impl Future<Output = ()> + use<> {
+        let keys: Vec<_> = deposits.iter().map(|(key, _)| *key).collect();
+        let encoded: Vec<_> = deposits
+            .into_iter()
+            .map(|(key, deposit)| (key, encode(&deposit), deposit.signed.header))
+            .collect();
+        let (mut shelf, mut batch) = (self.shelf.lock(), Batch::default());
+        for (key, bytes, header) in encoded {
+            let place = shelf.places.entry(key).or_default();
+            place.pins += 1;
+            place.describe(&header);
+            if !place.is_durable {
+                batch.0.push((store_key(key), Some(bytes.into())));
             }
-            self.store.write(batch)
-        };
-        self.core.halt.unless(written.await).await;
-        let mut shelf = self.shelf.lock();
-        for (key, _) in deposits {
-            shelf.places.entry(*key).or_default().is_durable = true;
-            shelf.missing.remove(key);
+        }
+        let (written, books) = (self.store.write(batch), self.clone());
+        async move {
+            books.core.halt.unless(written.await).await;
+            let mut shelf = books.shelf.lock();
+            for key in keys {
+                shelf.places.entry(key).or_default().is_durable = true;
+                shelf.missing.remove(&key);
+            }
         }
     }
 

@@ -9,24 +9,29 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::{BookBody, Deposit, PublicKey, ServerId, SignedHeader, encode};
+use gridlock_charter::{BookBody, Deposit, ServerId, SignedHeader, encode};
 use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use serde::{Deserialize, Serialize};
 
 use super::Books;
 use crate::ledger::BookKey;
 use crate::peers::Query;
+use crate::ration::Spending;
 
 /// The firm's own copy is usually just behind, so give it this long. Also the pause between two tries.
 const GRACE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 const BOOKS_A_BATCH: usize = 1024;
-/// A batch stops growing at this many bytes of slots.
+/// A batch stops growing at this many bytes of books.
 const BATCH_BYTES: usize = 1 << 20;
 /// An answer stops growing at this many bytes of slots and annexes.
-const ANSWER_BYTES: usize = 32 << 20;
-/// With the longest annex, that is 9 MB.
-const SLOTS_OF_A_SMALL_BOOK: usize = 1 << 14;
+const ANSWER_BYTES: u64 = 8 << 20;
+/// Books larger than this are read for one peer at a time.
+const SHARED_READ_BYTES: u64 = 8 << 20;
+/// In a peer's ration, a book that is read only for its seeds counts as this many times smaller.
+const READS_FOR_A_BYTE_SENT: u64 = 8;
+/// What each book that is asked for counts besides, even if we lack it. Ten seeds take about that.
+const COST_OF_A_KEY: u64 = 384;
 /// A peer gets this long, and as long again for every [`BATCH_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -40,37 +45,39 @@ pub struct BookCopy {
 /// A book being pieced together. All in it has been checked.
 struct Pieces {
     key: BookKey,
-    /// The key that signed it, unless that has since been replaced.
-    signer: Option<PublicKey>,
     contents: Option<(SignedHeader, Arc<BookBody>)>,
     seeds: BTreeMap<Pair, Seed>,
 }
 
 impl Books {
-    /// Answers [`Query::Books`], with an encoded list in the order asked. It may stop early.
+    /// Answers [`Query::Books`], with an encoded list in the order asked. It stops early when the answer is
+    /// full, or the asker's ration is spent.
     pub fn copies_for(&self, asker: ServerId, keys: &[BookKey], with_contents: bool) -> Vec<u8> {
-        let keys = &keys[..keys.len().min(BOOKS_A_BATCH)];
-        let _one_at_a_time = self.may_be_large(keys).then(|| self.copying_for[asker.index()].lock());
-        let (mut copies, mut bytes) = (Vec::new(), 0);
-        for &key in keys {
-            copies.push(self.get(key).map(|Deposit { signed, body, seeds }| {
-                bytes += body.blob.len() + body.annex.len();
+        let _one_query_at_a_time = self.copying_for[asker.index()].lock();
+        let (mut copies, mut bytes, mut one_at_a_time) = (Vec::new(), 0, None);
+        for &key in keys.iter().take(BOOKS_A_BATCH) {
+            let size = self.bytes_to_read(key);
+            let cost = if with_contents { size } else { size / READS_FOR_A_BYTE_SENT } + COST_OF_A_KEY;
+            if bytes > ANSWER_BYTES || self.core.rations.take(Spending::Copied(asker), cost).is_err() {
+                break;
+            }
+            if size > SHARED_READ_BYTES && one_at_a_time.is_none() {
+                one_at_a_time = Some(self.copying.lock());
+            }
+            bytes += size;
+            let deposit = if size > 0 { self.get(key) } else { None };
+            copies.push(deposit.map(|Deposit { signed, body, seeds }| {
                 let shared = seeds.iter().filter(|(pair, _)| !pair.contains(asker));
                 let seeds = shared.map(|(pair, seed)| (pair, seed.clone())).collect();
                 BookCopy { contents: with_contents.then_some((signed, body)), seeds }
             }));
-            if bytes > ANSWER_BYTES {
-                break;
-            }
         }
         encode(&copies)
     }
 
-    /// The ledger tells the size of admitted books only.
-    fn may_be_large(&self, keys: &[BookKey]) -> bool {
-        let ledger = self.core.replica.ledger.read();
-        let slots = |&(firm, id): &BookKey| Some(ledger.firm(firm).ok()?.book(id)?.summary.shape.slots());
-        keys.iter().any(|key| slots(key).is_none_or(|slots| slots > SLOTS_OF_A_SMALL_BOOK))
+    /// The size of a book on our disk, or zero if it is not there.
+    fn bytes_to_read(&self, key: BookKey) -> u64 {
+        self.shelf.lock().places.get(&key).filter(|place| place.is_durable).map_or(0, |place| place.bytes)
     }
 
     pub(super) async fn repair(self: Arc<Self>) {
@@ -85,8 +92,9 @@ impl Books {
                 self.gather(peer, &mut batch, patience).await;
             }
             let whole: Vec<_> = batch.iter().filter_map(|pieces| pieces.assemble(self.core.me)).collect();
-            self.shelve(&whole).await;
-            self.unpin(whole.iter().map(|(key, _)| *key));
+            let keys: Vec<_> = whole.iter().map(|(key, _)| *key).collect();
+            self.shelve(whole).await;
+            self.unpin(keys.into_iter());
 
             let (mut shelf, now) = (self.shelf.lock(), self.core.platform.now());
             let failed: Vec<_> =
@@ -107,9 +115,8 @@ impl Books {
                 && let Ok(firm) = ledger.firm(key.0)
                 && let Some(book) = firm.book(key.1)
             {
-                bytes += book.summary.shape.book_bytes();
-                let signer = (book.summary.generation == firm.generation).then_some(firm.member.key);
-                batch.push(Pieces { key, signer, contents: None, seeds: BTreeMap::new() });
+                bytes += book.summary.bytes() as usize;
+                batch.push(Pieces { key, contents: None, seeds: BTreeMap::new() });
             }
         }
         (batch, bytes)
@@ -132,24 +139,27 @@ impl Books {
                 self.core.peers.fetch(peer, &query, patience).await.unwrap_or_default();
             for (pieces, copy) in wanted.into_iter().zip(copies) {
                 if let Some(copy) = copy {
-                    self.add(pieces, copy);
+                    Self::add(pieces, copy);
                 }
             }
         }
     }
 
-    fn add(&self, pieces: &mut Pieces, copy: BookCopy) {
+    /// The signature is not checked. The id in the log fixes the header, and holders may have the signatures
+    /// of different keys on it, if the firm sent the book before and after a change of key.
+    fn add(pieces: &mut Pieces, copy: BookCopy) {
         let is_the_book = |(signed, body): &(SignedHeader, Arc<BookBody>)| {
-            signed.header.id() == pieces.key.1
-                && body.check(&signed.header).is_ok()
-                && pieces.signer.is_none_or(|key| signed.verify(self.core.charter.id(), &key).is_ok())
+            signed.header.id() == pieces.key.1 && body.check(&signed.header).is_ok()
         };
         if pieces.contents.is_none() {
             pieces.contents = copy.contents.filter(is_the_book);
         }
         if let Some((signed, body)) = &pieces.contents {
-            let genuine =
-                copy.seeds.into_iter().filter(|(pair, seed)| signed.header.admits(body, *pair, seed));
+            let genuine = copy
+                .seeds
+                .into_iter()
+                .take(Pair::all().count())
+                .filter(|(pair, seed)| signed.header.admits(body, *pair, seed));
             pieces.seeds.extend(genuine);
         }
     }

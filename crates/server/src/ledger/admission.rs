@@ -1,28 +1,61 @@
 //! Which books the ledger takes. A server asks before it stores one, and the log asks again at each word.
 
+use std::collections::VecDeque;
+
 use gridlock_book::FirmTag;
-use gridlock_charter::{Admission, BookHeader, Charter, Invalid, Refusal, RunId, ServerId};
+use gridlock_charter::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId};
+use serde::{Deserialize, Serialize};
 
 use super::calendar::Period;
-use super::{Changed, Firm, Ledger, Summary};
+use super::{BookKey, Changed, Firm, Ledger, SMALL_BOOK_BYTES, Summary};
 
 /// How many of the latest runs a new book may leave out. Each adds an old book and a statement to the run.
 const MAX_BRIDGED_RUNS: u32 = 10;
 
+/// A server's word on a large book lapses once it has vouched for this many bytes of later large ones.
+pub(super) const PENDING_LARGE_BYTES: u64 = 1 << 30;
+/// Beyond a cap, a book may take one part in this many of what is left. See [`Room::admits`].
+const PARTS_OF_THE_RESERVE: u64 = 256;
+
+/// The large books for which one server has vouched most recently, oldest first. Some may be admitted by now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Vouched {
+    books: VecDeque<(BookKey, u64)>,
+    bytes: u64,
+}
+
+impl Vouched {
+    /// Adds a book, and gives those that it displaces.
+    fn push(&mut self, book: &Summary) -> Vec<BookKey> {
+        let mut displaced = Vec::new();
+        while self.bytes + book.bytes() > PENDING_LARGE_BYTES
+            && let Some((key, bytes)) = self.books.pop_front()
+        {
+            self.bytes -= bytes;
+            displaced.push(key);
+        }
+        self.books.push_back((book.key(), book.bytes()));
+        self.bytes += book.bytes();
+        displaced
+    }
+}
+
 impl Ledger {
-    /// Counts `author`'s word that it has stored a book. Gives the firm if that admits one.
+    /// Counts `author`'s word that it has stored a book. Gives the firms for which that admits or displaces one.
     pub(super) fn count_stored(
         &mut self,
         charter: &Charter,
         author: ServerId,
         book: Summary,
         now_ms: i64,
-    ) -> Option<FirmTag> {
+    ) -> Vec<FirmTag> {
         if self.verdict(charter, &book) != Ok(None) {
-            return None;
+            return Vec::new();
         }
-        self.firms.get_mut(&book.firm)?.count_holder(author, book, now_ms);
-        self.try_to_admit(charter, book.firm)
+        let mut changed = self.make_room_for_word(author, &book);
+        self.firms.entry(book.firm).and_modify(|firm| firm.count_holder(author, book, now_ms));
+        changed.extend(self.try_to_admit(charter, book.firm));
+        changed
     }
 
     /// After the cutoff has changed, admits the books on whose run their holders' clocks did not agree.
@@ -49,12 +82,32 @@ impl Ledger {
         if period == Period::NextRun {
             self.calendar.note_late_book();
         }
+        let horizon = self.horizon();
         let firm = self.firms.get_mut(&tag)?;
+        self.kept_bytes = self.kept_bytes - firm.bytes_replaced_in(run) + book.bytes();
         self.books_in_open += u64::from(run == self.open && firm.book_in(run).is_none());
-        self.slots_in_open -= firm.slots_from(self.open, &self.abandoned);
+        self.slots_in_open -= firm.slots_at_most(horizon, &self.abandoned);
         firm.admit(book, run, charter.limits().book_expiry_runs);
-        self.slots_in_open += firm.slots_from(self.open, &self.abandoned);
+        self.slots_in_open += firm.slots_at_most(horizon, &self.abandoned);
         Some(tag)
+    }
+
+    /// The oldest give way, and not the newest, so that books which never reach five cannot shut others out.
+    fn make_room_for_word(&mut self, author: ServerId, book: &Summary) -> Vec<FirmTag> {
+        if book.bytes() <= SMALL_BOOK_BYTES {
+            return Vec::new();
+        }
+        let displaced = self.vouched[author.index()].push(book);
+        for (tag, id) in &displaced {
+            self.firms.entry(*tag).and_modify(|firm| firm.withdraw(author, |pending| pending.id == *id));
+        }
+        displaced.into_iter().map(|(tag, _)| tag).collect()
+    }
+
+    /// Voids all books that are not admitted. True if there were any.
+    pub(super) fn void_pending(&mut self) -> bool {
+        self.vouched = Default::default();
+        self.firms.values_mut().fold(false, |any, firm| firm.void_pending() | any)
     }
 
     /// Where a book stands: admitted, `None` if five servers' word would admit it now, or refused.
@@ -85,7 +138,7 @@ impl Ledger {
             Err(Refusal::Superseded { newest: firm.sequence })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
             Err(Invalid::Shape.into())
-        } else if book.shape.slots() > max_slots as usize {
+        } else if book.counted_slots() > u64::from(max_slots) {
             Err(Refusal::OverQuota { max_slots })
         } else if firm.books_sent_for(run) >= limits.max_books_a_run {
             Err(Refusal::TooManyBooks)
@@ -95,21 +148,51 @@ impl Ledger {
             firm.last_run_before(first_bridged).filter(|&run| book.accounts_for < Some(run))
         {
             Err(Refusal::TooFarBehind { run })
-        } else if !self.has_room(limits.max_run_slots.into(), firm, *book, run) {
+        } else if !self.has_room(limits, firm, *book, run) {
             Err(Refusal::RunFull)
         } else {
             Ok(None)
         }
     }
 
-    /// A run that is too large could never be published, and would hold up all later ones. Large books
-    /// fill it up to `max_slots`, first come, first served. As much again is kept for books within an
-    /// equal share, so that a greedy few cannot shut out the rest.
-    fn has_room(&self, max_slots: u64, firm: &Firm, book: Summary, run: RunId) -> bool {
-        let old = firm.slots_from(self.open, &self.abandoned);
-        let standing = if run > self.open { firm.slots_in(self.open, &self.abandoned) } else { 0 };
-        let new = firm.slots_of_new(book, run, &self.abandoned).max(standing);
-        let is_modest = new <= old.max(max_slots / self.firms.len() as u64);
-        self.slots_in_open - old + new <= if is_modest { 2 * max_slots } else { max_slots }
+    /// A run that is too large could never be published, and would hold up all later ones. A server whose
+    /// disk is full stops.
+    fn has_room(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> bool {
+        let firms = self.firms.len() as u64;
+        let in_the_run = Room { cap: limits.max_run_slots.into(), used: self.slots_in_open, shares: firms };
+        let on_the_disk = Room {
+            cap: u64::from(limits.max_kept_megabytes) * 1_000_000,
+            used: self.kept_bytes,
+            shares: firms * (u64::from(limits.statement_retention_runs) + 1),
+        };
+        let old_slots = firm.slots_at_most(self.horizon(), &self.abandoned);
+        let standing =
+            if run > self.open { firm.slots_up_to(self.open, self.horizon(), &self.abandoned) } else { 0 };
+        in_the_run.admits(old_slots, firm.slots_of_new(book, run, &self.abandoned).max(standing))
+            && on_the_disk.admits(firm.bytes_replaced_in(run), book.bytes())
+    }
+}
+
+/// Something that books use up. No more than twice the cap is ever used.
+struct Room {
+    cap: u64,
+    used: u64,
+    /// Into how many equal shares the cap is divided.
+    shares: u64,
+}
+
+impl Room {
+    /// Whether a book of size `new` may take the place of one of size `old`.
+    ///
+    /// Any book may fill the cap, first come, first served. Half as much again goes by Choudhury and Hahne's
+    /// dynamic threshold: each book may take a small part of what is left, so a hundred firms leave two
+    /// thirds of it. The last half is for books within an equal share.
+    fn admits(&self, old: u64, new: u64) -> bool {
+        let others = self.used - old;
+        let reserve = (self.cap + self.cap / 2).saturating_sub(others);
+        new <= old
+            || others + new <= self.cap
+            || new <= reserve / PARTS_OF_THE_RESERVE
+            || new <= self.cap / self.shares && others + new <= 2 * self.cap
     }
 }

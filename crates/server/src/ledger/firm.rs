@@ -10,6 +10,14 @@ use serde::{Deserialize, Serialize};
 /// neither a firm nor a lying server can grow the ledger with books that never reach five.
 pub const PENDING_A_SERVER: usize = 2;
 
+/// A book of up to this many bytes never waits behind larger ones, and no other firm's can displace it.
+pub const SMALL_BOOK_BYTES: u64 = 64 << 10;
+/// A slot pays for this much annex, and a book for [`FREE_ANNEX_BYTES`] more. That is twice the usual length.
+const ANNEX_BYTES_A_SLOT: u64 = 128;
+const FREE_ANNEX_BYTES: u64 = 2 << 10;
+/// The header, the commitments and the seeds of a book, and the store's keys, rounded up.
+const OVERHEAD_BYTES: u64 = 1536;
+
 /// Where a book is filed.
 pub type BookKey = (FirmTag, BookId);
 
@@ -29,13 +37,27 @@ pub struct Summary {
     pub accounts_for: Option<RunId>,
     /// Its padded size.
     pub shape: Shape,
+    /// See [`BookHeader::annex_bytes`].
+    pub annex_bytes: u32,
 }
 
 impl Summary {
     /// Of a header whose signature by the key of `generation` has been checked.
     pub fn of(header: &BookHeader, generation: u32) -> Self {
         let BookHeader { firm, sequence, accounts_for, shape, .. } = *header;
-        Self { firm, id: header.id(), generation, sequence, accounts_for, shape }
+        let annex_bytes = header.annex_bytes.try_into().unwrap_or(u32::MAX);
+        Self { firm, id: header.id(), generation, sequence, accounts_for, shape, annex_bytes }
+    }
+
+    /// What it takes on a server's disk.
+    pub fn bytes(&self) -> u64 {
+        self.shape.book_bytes() as u64 + u64::from(self.annex_bytes) + OVERHEAD_BYTES
+    }
+
+    /// What it counts for in a quota and in a run: its slots, or as many as would pay for its annex.
+    pub(super) fn counted_slots(&self) -> u64 {
+        let annex = u64::from(self.annex_bytes).saturating_sub(FREE_ANNEX_BYTES);
+        annex.div_ceil(ANNEX_BYTES_A_SLOT).max(self.shape.slots() as u64)
     }
 
     /// Where the book is filed.
@@ -53,6 +75,17 @@ pub struct Admitted {
     pub first_run: RunId,
     /// The last run before it expires or its successor takes over.
     pub last_run: RunId,
+}
+
+/// How far the runs have come.
+#[derive(Clone, Copy)]
+pub(super) struct Horizon {
+    /// The latest published run.
+    pub published: Option<RunId>,
+    /// The first that is neither published nor abandoned.
+    pub undecided: RunId,
+    /// The one for which books are taken.
+    pub open: RunId,
 }
 
 /// A firm.
@@ -143,25 +176,33 @@ impl Firm {
 
     /// The slots that `book` would bring into the `open` run if it were admitted now.
     pub(super) fn slots_of_new(&self, summary: Summary, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
-        let book = Admitted { summary, first_run: open, last_run: open };
+        self.slots_with_catch_up(&Admitted { summary, first_run: open, last_run: open }, abandoned)
+    }
+
+    fn slots_with_catch_up(&self, book: &Admitted, abandoned: &BTreeSet<RunId>) -> u64 {
         // To catch up, the circuit lays the whole book beside each of the old ones.
-        let slots = summary.shape.slots();
-        let catch_up = self.missed_by(&book, abandoned).map(|(_, old)| slots + old.summary.shape.slots());
-        slots.max(catch_up.sum()) as u64
+        let slots = book.summary.shape.slots();
+        let catch_up = self.missed_by(book, abandoned).map(|(_, old)| slots + old.summary.shape.slots());
+        book.summary.counted_slots().max(catch_up.sum::<usize>() as u64)
     }
 
-    /// The slots that it brings into the `open` run, those of missed runs included.
-    pub(super) fn slots_in(&self, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
-        let is_new = |book: &Admitted| (book.first_run.0..open.0).all(|run| abandoned.contains(&RunId(run)));
-        self.book_in(open).map_or(0, |book| match is_new(book) {
-            true => self.slots_of_new(book.summary, open, abandoned),
-            false => book.summary.shape.slots() as u64,
-        })
+    /// The most slots that its newest book up to `run` brings into that run, whichever undecided runs are
+    /// abandoned. That would revive a book that expired in them, and leave a new book's catch-up to be done.
+    pub(super) fn slots_up_to(&self, run: RunId, horizon: Horizon, abandoned: &BTreeSet<RunId>) -> u64 {
+        let newest = self.books.iter().rfind(|book| book.first_run <= run);
+        match newest.filter(|book| book.last_run >= horizon.undecided) {
+            Some(book) if Some(book.first_run) > horizon.published => {
+                self.slots_with_catch_up(book, abandoned)
+            }
+            Some(book) => book.summary.counted_slots(),
+            None => 0,
+        }
     }
 
-    /// The most that it brings into the `open` run or the next. So one sum bounds both.
-    pub(super) fn slots_from(&self, open: RunId, abandoned: &BTreeSet<RunId>) -> u64 {
-        self.slots_in(open, abandoned).max(self.slots_in(self.earliest_run(open), abandoned))
+    /// The most that it brings into the open run or the next. So one sum bounds both.
+    pub(super) fn slots_at_most(&self, horizon: Horizon, abandoned: &BTreeSet<RunId>) -> u64 {
+        let in_the_next = self.slots_up_to(horizon.open.next(), horizon, abandoned);
+        self.slots_up_to(horizon.open, horizon, abandoned).max(in_the_next)
     }
 
     /// Lets its book in an abandoned run stand for one run more, unless its successor has that one.
@@ -209,6 +250,16 @@ impl Firm {
             }
             !holders.is_empty()
         });
+    }
+
+    /// Forgets all words on books that are not admitted. True if there were any.
+    pub(super) fn void_pending(&mut self) -> bool {
+        !std::mem::take(&mut self.pending).is_empty()
+    }
+
+    /// The bytes of the book that a new one for the `open` run would erase.
+    pub(super) fn bytes_replaced_in(&self, open: RunId) -> u64 {
+        self.books.last().filter(|newest| newest.first_run == open).map_or(0, |newest| newest.summary.bytes())
     }
 
     /// Makes a book the firm's newest, from the `open` run on.

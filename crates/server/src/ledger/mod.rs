@@ -19,7 +19,8 @@ use gridlock_runner::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
-pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, Summary};
+use self::firm::Horizon;
+pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
 
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +63,10 @@ pub struct Ledger {
     books_in_open: u64,
     /// No fewer slots than their books bring into it, or into the next.
     slots_in_open: u64,
+    /// What all admitted books take on a server's disk.
+    kept_bytes: u64,
+    /// For each server, the large books that it may be holding for want of five words.
+    vouched: [admission::Vouched; ServerId::COUNT],
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, Cutoff>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
@@ -78,6 +83,8 @@ impl Default for Ledger {
             open: RunId::FIRST,
             books_in_open: 0,
             slots_in_open: 0,
+            kept_bytes: 0,
+            vouched: Default::default(),
             closed,
             abandoned,
             runs,
@@ -88,9 +95,16 @@ impl Default for Ledger {
 impl Ledger {
     /// Applies what `author` said. Whatever is invalid, stale or repeated changes nothing.
     pub fn apply(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
+        let open = self.open;
+        let changed = self.apply_motion(charter, author, motion);
+        let has_voided = self.open != open && self.void_pending();
+        if has_voided { Changed::Everything } else { changed }
+    }
+
+    fn apply_motion(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
         match motion {
             Motion::Stored(books, now_ms) => Changed::Firms(
-                books.iter().filter_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
+                books.iter().flat_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
             ),
             Motion::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
@@ -123,6 +137,7 @@ impl Ledger {
             Motion::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
                     self.erase_old_runs(charter, published);
+                    self.count_open_run();
                     self.begin_next_run();
                     Changed::Everything
                 }
@@ -225,13 +240,25 @@ impl Ledger {
     fn count_open_run(&mut self) {
         self.books_in_open =
             self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
+        let horizon = self.horizon();
         self.slots_in_open =
-            self.firms.values().map(|firm| firm.slots_from(self.open, &self.abandoned)).sum();
+            self.firms.values().map(|firm| firm.slots_at_most(horizon, &self.abandoned)).sum();
+        self.kept_bytes =
+            self.firms.values().flat_map(|firm| &firm.books).map(|book| book.summary.bytes()).sum();
+    }
+
+    fn horizon(&self) -> Horizon {
+        Horizon { published: self.published(), undecided: self.first_undecided(), open: self.open }
+    }
+
+    /// The first run that is neither published nor abandoned.
+    fn first_undecided(&self) -> RunId {
+        RunId::after(self.published().max(self.abandoned.last().copied()))
     }
 
     /// Each run starts from the statements of the one before, so they take turns.
     fn begin_next_run(&mut self) {
-        let next = RunId::after(self.published().max(self.abandoned.last().copied()));
+        let next = self.first_undecided();
         if next < self.open {
             self.runs.begin(next);
         }

@@ -39,6 +39,7 @@ const ROLLBACKS: usize = 4;
 /// In simulated time, so it says nothing of the machine that runs the test.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
 const LIMITS: Limits = Limits {
+    max_kept_megabytes: 1000,
     book_expiry_runs: 3,
     statement_retention_runs: 2,
     max_book_slots: 64,

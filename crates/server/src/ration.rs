@@ -1,0 +1,149 @@
+//! What each party that has proved its key may make this server spend. All rates are leaky buckets.
+//! `docs/resources/requests.md` adds them up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use gridlock_book::FirmTag;
+use gridlock_charter::{Digest, Refusal, ServerId};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::ledger::SMALL_BOOK_BYTES;
+use crate::platform::Platform;
+
+/// Requests of one firm, of any kind.
+const REQUESTS: Rate = Rate { a_second: 16, burst: 256 };
+/// Bytes of new books from one firm. Its client reckons with a link of less than half this rate.
+const WRITTEN: Rate = Rate { a_second: 256 << 10, burst: 16 << 20 };
+/// Bytes of books and statements read for one firm, or of audits for the auditor.
+const READ: Rate = Rate { a_second: 2 << 20, burst: 16 << 20 };
+/// Bytes of books copied for one peer. A server with an empty disk draws on six peers at once.
+const COPIED: Rate = Rate { a_second: 8 << 20, burst: 256 << 20 };
+/// Seconds for which the log is given to take one message of the operators, before a repeat is submitted.
+const SUBMITTED: Rate = Rate { a_second: 1, burst: 0 };
+
+/// Large books and statements in hand at once. One that is larger than this is handled alone.
+const LARGE_BYTES_AT_ONCE: u64 = 64 << 20;
+const LARGE_ITEMS_AT_ONCE: u64 = 4;
+
+#[derive(Clone, Copy)]
+struct Rate {
+    a_second: u64,
+    burst: u64,
+}
+
+/// Who spends what. Only authenticated parties are named, so there are few accounts for each enrolled firm.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spending {
+    /// Requests of a firm, or else of the auditor.
+    Requests(Option<FirmTag>),
+    /// Bytes written for a firm.
+    Written(FirmTag),
+    /// Bytes read for a firm, or else for the auditor.
+    Read(Option<FirmTag>),
+    /// Bytes copied for a peer.
+    Copied(ServerId),
+    /// Seconds of waiting for the operators' message that has this digest.
+    Submitted(Digest),
+}
+
+impl Spending {
+    fn rate(self) -> Rate {
+        match self {
+            Self::Requests(_) => REQUESTS,
+            Self::Written(_) => WRITTEN,
+            Self::Read(_) => READ,
+            Self::Copied(_) => COPIED,
+            Self::Submitted(_) => SUBMITTED,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Buckets {
+    /// Each one's level, and when that was.
+    levels: BTreeMap<Spending, (f64, SystemTime)>,
+    /// How many were left when the empty ones were last dropped.
+    swept_at_len: usize,
+}
+
+impl Buckets {
+    /// Any amount is granted while the level is within the burst, so that the largest book can pass.
+    fn take(&mut self, spending: Spending, amount: u64, now: SystemTime) -> bool {
+        let drained = |spending: Spending, (level, then): (f64, SystemTime)| {
+            let elapsed = now.duration_since(then).unwrap_or_default();
+            (level - elapsed.as_secs_f64() * spending.rate().a_second as f64).max(0.0)
+        };
+        if self.levels.len() > 2 * self.swept_at_len {
+            self.levels.retain(|&spending, bucket| drained(spending, *bucket) > 0.0);
+            self.swept_at_len = self.levels.len();
+        }
+        let bucket = self.levels.entry(spending).or_insert((0.0, now));
+        let level = drained(spending, *bucket);
+        let is_granted = level <= spending.rate().burst as f64;
+        *bucket = (if is_granted { level + amount as f64 } else { level }, now);
+        is_granted
+    }
+}
+
+/// One server's accounts of all of them.
+pub struct Rations {
+    platform: Platform,
+    buckets: Mutex<Buckets>,
+    large: Arc<Semaphore>,
+}
+
+/// Leave to hold one book or statement in memory.
+pub struct Turn(Option<OwnedSemaphorePermit>);
+
+impl Rations {
+    /// With nothing spent.
+    pub fn new(platform: Platform) -> Self {
+        let large = Arc::new(Semaphore::new(LARGE_BYTES_AT_ONCE as usize));
+        Self { platform, buckets: Mutex::default(), large }
+    }
+
+    /// Counts `amount`, unless the party has spent too much lately.
+    pub fn take(&self, spending: Spending, amount: u64) -> Result<(), Refusal> {
+        let is_granted = self.buckets.lock().take(spending, amount, self.platform.now());
+        if is_granted { Ok(()) } else { Err(Refusal::Busy) }
+    }
+
+    /// Waits for the large items that came earlier. A small one never waits.
+    pub async fn turn(&self, bytes: u64) -> Turn {
+        if bytes <= SMALL_BOOK_BYTES {
+            return Turn(None);
+        }
+        let bytes = bytes.clamp(LARGE_BYTES_AT_ONCE / LARGE_ITEMS_AT_ONCE, LARGE_BYTES_AT_ONCE);
+        Turn(self.large.clone().acquire_many_owned(bytes as u32).await.ok())
+    }
+}
+
+impl Turn {
+    /// Hashes, copies or reads the item. If it is large, the thread first hands its other tasks over.
+    pub fn work<T>(&self, work: impl FnOnce() -> T) -> T {
+        if self.0.is_some() { tokio::task::block_in_place(work) } else { work() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_ration_runs_out_comes_back_and_survives_the_clock_being_set_back() {
+        let mut buckets = Buckets::default();
+        let mut granted = |firm, now_ms| {
+            let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms);
+            (0..9).filter(|_| buckets.take(Spending::Written(FirmTag(firm)), 8 << 20, now)).count()
+        };
+        let hour = 3_600_000;
+        assert_eq!([granted(1, hour), granted(2, hour), granted(1, hour + 31_000)], [3, 3, 0]);
+        assert_eq!(granted(1, hour + 32_000), 1);
+        assert_eq!([granted(1, 0), granted(1, 32_000)], [0, 1]);
+    }
+}
