@@ -8,6 +8,7 @@ mod budget;
 mod frame;
 mod link;
 mod listener;
+mod pace;
 pub mod tls;
 
 pub use self::{

@@ -24,6 +24,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     frame::{self, Frame, Kind},
+    pace::Pace,
     tls,
 };
 
@@ -162,9 +163,10 @@ impl Link {
         let task = tokio::spawn({
             let calls = calls.clone();
             async move {
+                let unpaced = Pace::new(None);
                 tokio::select! {
-                    ended = calls.read_answers(from) => ended,
-                    ended = frame::write_all(to, queue) => ended,
+                    ended = calls.read_answers(from, &unpaced) => ended,
+                    ended = frame::write_all(to, &unpaced, queue) => ended,
                 }
             }
         });
@@ -211,7 +213,7 @@ impl Calls {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn read_answers(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
+    async fn read_answers(&self, mut from: impl AsyncRead + Unpin, pace: &Pace) -> io::Result<()> {
         loop {
             let head = frame::read_head(from.read_u8().await?, &mut from).await?;
             if head.bytes > MAX_ANSWER_BYTES {
@@ -222,7 +224,7 @@ impl Calls {
                 self.heard.fetch_add(1, Relaxed);
                 self.waiting().contains_key(&head.call)
             };
-            let Some(payload) = frame::read_payload(&mut from, head.bytes, is_awaited).await? else {
+            let Some(payload) = frame::read_payload(&mut from, head.bytes, pace, is_awaited).await? else {
                 continue;
             };
             let answer = match head.kind {

@@ -1,25 +1,41 @@
 //! The server's end. Everything that a stranger can make it spend has a limit.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use gridlock_charter::{Charter, Request, Response, SecretKey, ServerId, Session, encode};
+use gridlock_charter::{Charter, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc, oneshot},
     task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    budget::{Budget, Charge, Spender},
+    budget::{Budget, Charge, SMALL, Spender},
     frame::{self, Frame, Kind},
+    pace::Pace,
     tls::{self, Audience},
 };
 
 /// What each call is charged beyond its bytes, for its task and its place in queues.
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+/// What a call that no party pays for costs beyond its bytes, against [`ListenerLimits::bytes_a_second`].
+const UNPAID_CALL_BYTES: usize = 16 << 10;
+/// For each [`UNPAID_CALL_BYTES`], such a call keeps its place for this long at most. A caller that asks for
+/// a status now and then must not be held up for long by a flood from others.
+const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
+/// A connection counts as this much younger once its handshake is done, and after each call that is paid for.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 /// What a listener will spend.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +52,13 @@ pub struct ListenerLimits {
     pub connections_an_address: usize,
     /// Unanswered calls on one connection. Further ones wait in the socket.
     pub calls_a_connection: usize,
+    /// The same at first. It grows by one with each call that an authenticated party pays for, and shrinks
+    /// back by one with each other call.
+    pub first_calls_a_connection: usize,
+    /// A rate for each of: long requests, long answers, and calls that no party pays for.
+    pub bytes_a_second: Option<u32>,
+    /// How long a message is safe from being pushed out by a long one.
+    pub grace: Duration,
     /// How long a handshake may take.
     pub handshake: Duration,
     /// How long a connection may stay open with no call on it.
@@ -47,13 +70,23 @@ impl Default for ListenerLimits {
         Self {
             request_bytes: 384 << 20,
             memory_bytes: 2 << 30,
-            memory_bytes_an_address: 512 << 20,
+            memory_bytes_an_address: 640 << 20,
             connections: 16_384,
-            connections_an_address: 2_048,
+            connections_an_address: 8_192,
             calls_a_connection: 4_096,
+            first_calls_a_connection: 4_096,
+            bytes_a_second: None,
+            grace: Duration::from_secs(1),
             handshake: Duration::from_secs(10),
             idle: Duration::from_secs(30),
         }
+    }
+}
+
+impl ListenerLimits {
+    /// For the public API, where anybody may call.
+    pub fn public() -> Self {
+        Self { first_calls_a_connection: 8, bytes_a_second: Some(64 << 20), ..Self::default() }
     }
 }
 
@@ -82,23 +115,47 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
     limits: ListenerLimits,
     handler: impl Fn(Caller, Request) -> Answer + Send + Sync + 'static,
 ) {
-    serve(socket, charter, identity, Audience::Public, limits, move |caller, bytes| {
+    listen(socket, charter, identity, Audience::Public, limits, move |caller, bytes| {
         let answer = Request::from_wire(&bytes).map(|request| handler(caller, request));
         async move {
-            encode(&match answer {
+            let response = match answer {
                 Ok(answer) => answer.await,
                 Err(refusal) => refusal.into(),
-            })
+            };
+            Answered { payload: encode(&response), is_paid: is_paid(&response) }
         }
     })
     .await;
 }
 
+/// Whether this answer is only given out of the ration of a party that has proved its key. A message of the
+/// operators proves nothing of who repeats it.
+fn is_paid(response: &Response) -> bool {
+    match response {
+        Response::Receipt(_) | Response::Account(_) | Response::Book(_) => true,
+        Response::Statement(_) | Response::Audit(_) => true,
+        Response::Refused(refusal) => matches!(
+            refusal,
+            Refusal::OverQuota { .. }
+                | Refusal::TooManyBooks
+                | Refusal::Superseded { .. }
+                | Refusal::TooFarBehind { .. }
+                | Refusal::NotPublished
+                | Refusal::NotInRun
+                | Refusal::NotKept
+                | Refusal::NotYet
+                | Refusal::RunFull
+                | Refusal::Abandoned
+        ),
+        _ => false,
+    }
+}
+
 /// Answers calls until this future is dropped, which closes every connection.
 ///
-/// Each call is a task of its own, and runs to its end even if the caller leaves: a firm that has its
-/// five receipts hangs up on the other two servers, who should still store its book. So the handler
-/// must bound its own waiting.
+/// Each call is a task of its own, and goes on even if the caller leaves: a firm that has its five receipts
+/// hangs up on the other two servers, who should still store its book. So the handler must bound its own
+/// waiting. Its future is dropped only if the call's memory is needed for others.
 pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
     socket: TcpListener,
     charter: Charter,
@@ -107,10 +164,37 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
     limits: ListenerLimits,
     handler: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
 ) {
-    let acceptor = tls::server_config(&charter, &identity, audience).into();
-    let memory = Budget::new(limits.memory_bytes, limits.memory_bytes_an_address);
-    let connections = Budget::new(limits.connections, limits.connections_an_address);
-    let listener = Arc::new(Listener { charter, acceptor, limits, memory, connections, handler });
+    listen(socket, charter, identity, audience, limits, move |caller, bytes| {
+        let answer = handler(caller, bytes);
+        async move { Answered { payload: answer.await, is_paid: true } }
+    })
+    .await;
+}
+
+struct Answered {
+    payload: Vec<u8>,
+    is_paid: bool,
+}
+
+async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
+    socket: TcpListener,
+    charter: Charter,
+    identity: SecretKey,
+    audience: Audience,
+    limits: ListenerLimits,
+    handler: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
+) {
+    let connections = Budget::new(limits.connections, limits.connections_an_address, limits.grace);
+    let listener = Arc::new(Listener {
+        acceptor: tls::server_config(&charter, &identity, audience).into(),
+        charter,
+        limits,
+        memory: Budget::new(limits.memory_bytes, limits.memory_bytes_an_address, limits.grace),
+        inbound: Pace::new(limits.bytes_a_second),
+        outbound: Pace::new(limits.bytes_a_second),
+        unpaid: Pace::new(limits.bytes_a_second),
+        handler,
+    });
     let mut tasks = JoinSet::new();
     loop {
         while tasks.try_join_next().is_some() {}
@@ -119,9 +203,9 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
             sleep(Duration::from_millis(50)).await;
             continue;
         };
-        let mut place = listener.connections.open(Spender::at(address.ip()));
-        if place.grow(1) {
-            tasks.spawn(listener.clone().converse(stream, address, place));
+        let charge = connections.open(Spender::at(address.ip()));
+        if charge.grow(1) {
+            tasks.spawn(listener.clone().converse(stream, address, charge));
         }
     }
 }
@@ -131,79 +215,158 @@ struct Listener<Handler> {
     acceptor: TlsAcceptor,
     limits: ListenerLimits,
     memory: Arc<Budget>,
-    connections: Arc<Budget>,
+    inbound: Pace,
+    outbound: Pace,
+    unpaid: Pace,
     handler: Handler,
 }
 
-/// An answer keeps its memory, and its call's place on the connection, until it is written.
-type Reply = Frame<(Charge, OwnedSemaphorePermit)>;
+/// What the calls on one connection share.
+struct Connection {
+    caller: Caller,
+    /// Its place among the listener's connections.
+    charge: Charge,
+    /// A permit for each further call that may be read.
+    free_places: Semaphore,
+    /// Its places, free or not.
+    places: AtomicUsize,
+    /// The sender in each frame is dropped once that is written.
+    replies: mpsc::Sender<Frame<oneshot::Sender<()>>>,
+    must_close: Notify,
+}
+
+impl Connection {
+    /// Gives back a call's place: twice if the call was paid for, and otherwise not at all, within the limits.
+    fn end_call(&self, is_paid: bool, limits: &ListenerLimits) {
+        let allowed = limits.first_calls_a_connection..=limits.calls_a_connection;
+        let step =
+            |places| Some(if is_paid { places + 1 } else { places - 1 }).filter(|it| allowed.contains(it));
+        let has_changed = self.places.fetch_update(Relaxed, Relaxed, step).is_ok();
+        self.free_places.add_permits(if has_changed { 2 * usize::from(is_paid) } else { 1 });
+    }
+}
 
 impl<Handler, Answer> Listener<Handler>
 where
     Handler: Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
-    Answer: Future<Output = Vec<u8>> + Send + 'static,
+    Answer: Future<Output = Answered> + Send + 'static,
 {
     async fn converse(
         self: Arc<Self>,
         stream: TcpStream,
         address: SocketAddr,
-        place: Charge,
+        charge: Charge,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let stream = timeout(self.limits.handshake, self.acceptor.accept(stream)).await??;
-        let (_, connection) = stream.get_ref();
-        let caller = Caller {
-            server: tls::peer(&self.charter, connection),
-            session: tls::session(connection)?,
-            address,
+        let stream = tokio::select! {
+            stream = timeout(self.limits.handshake, self.acceptor.accept(stream)) => stream??,
+            () = charge.pushed_out() => return Ok(()),
         };
-        let Some(_place) = place.pass_to(caller.spender()) else { return Ok(()) };
+        let (_, tls) = stream.get_ref();
+        let caller = Caller { server: tls::peer(&self.charter, tls), session: tls::session(tls)?, address };
+        let Some(charge) = charge.pass_to(caller.spender()) else { return Ok(()) };
+        charge.renew(HEAD_START);
         let (from, to) = tokio::io::split(stream);
         let (replies, queue) = mpsc::channel(self.limits.calls_a_connection);
-        tokio::select! {
-            ended = self.read_calls(caller, from, replies) => ended,
-            ended = frame::write_all(to, queue) => ended,
-        }
+        let places = self.limits.first_calls_a_connection.min(self.limits.calls_a_connection);
+        let connection = Arc::new(Connection {
+            caller,
+            charge,
+            free_places: Semaphore::new(places),
+            places: places.into(),
+            replies,
+            must_close: Notify::new(),
+        });
+        let ended = tokio::select! {
+            ended = self.read_calls(&connection, from) => ended,
+            ended = frame::write_all(to, &self.outbound, queue) => ended,
+            () = connection.charge.pushed_out() => Ok(()),
+            () = connection.must_close.notified() => Ok(()),
+        };
+        connection.charge.end();
+        ended
     }
 
     async fn read_calls(
         self: &Arc<Self>,
-        caller: Caller,
+        connection: &Arc<Connection>,
         mut from: impl AsyncRead + Unpin,
-        replies: mpsc::Sender<Reply>,
     ) -> io::Result<()> {
-        let places = Arc::new(Semaphore::new(self.limits.calls_a_connection));
         loop {
             let first = match timeout(self.limits.idle, from.read_u8()).await {
                 Ok(first) => first?,
-                Err(_) if places.available_permits() == self.limits.calls_a_connection => return Ok(()),
+                // Each call under way has a reference.
+                Err(_) if Arc::strong_count(connection) == 1 => return Ok(()),
                 Err(_) => continue,
             };
             let head = frame::read_head(first, &mut from).await?;
-            let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
-            let mut charge = self.memory.open(caller.spender());
+            connection.free_places.acquire().await.map_err(io::Error::other)?.forget();
+            let charge = self.memory.open(connection.caller.spender());
             let too_large = head.bytes > self.limits.request_bytes as usize;
             let wanted = !too_large && charge.grow(CALL_OVERHEAD_BYTES);
+            let make_room = |bytes| {
+                let has_room = wanted && charge.grow(bytes);
+                if !has_room {
+                    charge.end();
+                }
+                has_room
+            };
+            let request = tokio::select! {
+                request = frame::read_payload(&mut from, head.bytes, &self.inbound, make_room) => request?,
+                () = charge.pushed_out() => return Ok(()),
+            };
+            // An empty request is read whole without asking for room, wanted or not.
             let request =
-                frame::read_payload(&mut from, head.bytes, |bytes| wanted && charge.grow(bytes)).await?;
-
-            let (this, replies) = (self.clone(), replies.clone());
-            tokio::spawn(async move {
-                // An empty request is read whole without asking for room, wanted or not.
-                let (kind, payload) = match request.filter(|_| wanted) {
-                    Some(request) => this.answer(caller, request, &mut charge).await,
-                    None if too_large => (Kind::TooLarge, this.limits.request_bytes.to_le_bytes().to_vec()),
-                    None => (Kind::Busy, Vec::new()),
-                };
-                replies.send(Frame { kind, call: head.call, payload, _held: (charge, place) }).await.ok();
-            });
+                request.filter(|_| wanted).ok_or(if too_large { Kind::TooLarge } else { Kind::Busy });
+            tokio::spawn(self.clone().take_call(connection.clone(), head, request, charge));
         }
     }
 
-    async fn answer(&self, caller: Caller, request: Vec<u8>, charge: &mut Charge) -> (Kind, Vec<u8>) {
-        let paid_bytes = request.len() + CALL_OVERHEAD_BYTES;
-        let answer = (self.handler)(caller, request).await;
-        let fits = answer.len() <= paid_bytes || charge.grow(answer.len() - paid_bytes);
-        if fits { (Kind::Payload, answer) } else { (Kind::Busy, Vec::new()) }
+    /// A call keeps its memory and its place on the connection until its answer is written.
+    async fn take_call(
+        self: Arc<Self>,
+        connection: Arc<Connection>,
+        head: frame::Head,
+        request: Result<Vec<u8>, Kind>,
+        charge: Charge,
+    ) {
+        let answer = match request {
+            Ok(request) => self.answer(connection.caller, request, &charge).await.ok_or(Kind::Busy),
+            Err(kind) => Err(kind),
+        };
+        let is_paid = answer.as_ref().is_ok_and(|answer| answer.is_paid);
+        let (kind, payload) = match answer {
+            Ok(answer) => (Kind::Payload, answer.payload),
+            Err(Kind::TooLarge) => (Kind::TooLarge, self.limits.request_bytes.to_le_bytes().to_vec()),
+            Err(kind) => (kind, Vec::new()),
+        };
+        let (_held, written) = oneshot::channel();
+        connection.replies.send(Frame { kind, call: head.call, payload, _held }).await.ok();
+        tokio::select! {
+            _ = written => {}
+            () = charge.pushed_out() => connection.must_close.notify_one(),
+        }
+        drop(charge);
+        if is_paid {
+            connection.charge.renew(HEAD_START);
+        } else {
+            let cost = UNPAID_CALL_BYTES + head.bytes.min(SMALL);
+            tokio::select! {
+                _ = timeout(UNPAID_CALL_WAIT * (cost / UNPAID_CALL_BYTES) as u32, self.unpaid.take(cost)) => {}
+                () = connection.replies.closed() => {}
+            }
+        }
+        connection.end_call(is_paid, &self.limits);
+    }
+
+    /// `None` if there is no room for the answer, or no longer for the request.
+    async fn answer(&self, caller: Caller, request: Vec<u8>, charge: &Charge) -> Option<Answered> {
+        let charged_bytes = request.len() + CALL_OVERHEAD_BYTES;
+        let answer = tokio::select! {
+            answer = (self.handler)(caller, request) => answer,
+            () = charge.pushed_out() => return None,
+        };
+        let fits = answer.payload.len() <= charged_bytes || charge.grow(answer.payload.len() - charged_bytes);
+        fits.then_some(answer)
     }
 }

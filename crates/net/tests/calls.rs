@@ -1,6 +1,12 @@
 //! Links and listeners over loopback: who is let in, and what a stranger can make a server spend.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use gridlock_charter::{
     Charter, Operator, Refusal, Request, Response, RunId, RunStatus, SecretKey, ServerId, Status, Terms,
@@ -145,7 +151,7 @@ async fn memory_is_bounded_and_small_requests_get_past_large_ones() {
             }
         }
     };
-    let limits = ListenerLimits { memory_bytes: 8 << 20, ..Default::default() };
+    let limits = ListenerLimits { memory_bytes: 8 << 20, grace: PATIENCE, ..Default::default() };
     let link = Link::to_api(&start(Audience::Public, limits, handler).await, FIRST);
     let others = async {
         drop(arrived.acquire().await);
@@ -158,15 +164,87 @@ async fn memory_is_bounded_and_small_requests_get_past_large_ones() {
     assert_eq!(link.call(PATIENCE, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
+async fn dial(charter: &Charter) -> tokio_rustls::client::TlsStream<TcpStream> {
+    let connector = tokio_rustls::TlsConnector::from(tls::client_config(charter, FIRST, None));
+    let stream = TcpStream::connect(&charter.operator(FIRST).address).await.unwrap();
+    connector.connect(tls::server_name(), stream).await.unwrap()
+}
+
+fn frame_head(bytes: u32) -> Vec<u8> {
+    [&[0; 5][..], &bytes.to_le_bytes()].concat()
+}
+
+/// No timeout ends a connection within these tests.
+fn without_timeouts() -> ListenerLimits {
+    ListenerLimits { handshake: 2 * PATIENCE, idle: 2 * PATIENCE, ..Default::default() }
+}
+
 #[tokio::test]
-async fn one_address_has_only_so_many_connections() {
-    let limits = ListenerLimits { connections_an_address: 1, ..Default::default() };
+async fn one_address_has_only_so_many_connections_and_the_idle_one_gives_way() {
+    let limits = ListenerLimits { connections_an_address: 1, ..without_timeouts() };
     let charter = start(Audience::Public, limits, echo).await;
-    let (first, second) = (Link::to_api(&charter, FIRST), Link::to_api(&charter, FIRST));
-    first.call(PATIENCE, vec![1]).await.unwrap();
-    assert!(matches!(second.call(PATIENCE, vec![1]).await, Err(NetError::Unreachable(_))));
-    drop(first);
-    call_until_answered(&second).await;
+    let mut idle = dial(&charter).await;
+    Link::to_api(&charter, FIRST).call(PATIENCE, vec![1]).await.unwrap();
+    assert!(tokio::time::timeout(PATIENCE, idle.read_u8()).await.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address() {
+    const KIB: u32 = 1 << 10;
+    for (announced, sent, kind) in [(128 * KIB, 65 * KIB, 0), (1, 1, 1), (128 * KIB, 128 * KIB, 2)] {
+        let handler = async |_, bytes: Vec<u8>| match bytes[0] {
+            1 => vec![0; 128 << 10],
+            2 => std::future::pending().await,
+            _ => Vec::new(),
+        };
+        let limits = ListenerLimits { memory_bytes_an_address: 1 << 20, ..without_timeouts() };
+        let charter = start(Audience::Public, limits, handler).await;
+        let call = [frame_head(announced), vec![kind; sent as usize]].concat();
+        let mut hostile = Vec::new();
+        for _ in 0..16 {
+            let mut stream = dial(&charter).await;
+            stream.write_all(&call.repeat(if kind == 1 { 64 } else { 1 })).await.ok();
+            stream.flush().await.ok();
+            hostile.push(stream);
+        }
+        assert_eq!(Link::to_api(&charter, FIRST).call(PATIENCE, vec![0; 200 << 10]).await, Ok(Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn a_connection_gets_more_calls_at_once_only_for_those_that_are_paid_for() {
+    for (refusal, grows) in [(Refusal::Unauthorised, false), (Refusal::NotInRun, true)] {
+        let (socket, charter) = socket_and_charter().await;
+        let (under_way, most) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
+        let handler = {
+            let most = most.clone();
+            move |_, _| {
+                most.fetch_max(Arc::strong_count(&under_way), Ordering::Relaxed);
+                let (under_way, refusal) = (under_way.clone(), refusal.clone());
+                async move {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    drop(under_way);
+                    refusal.into()
+                }
+            }
+        };
+        let limits = ListenerLimits::public();
+        tokio::spawn(serve_api(socket, charter.clone(), key(1), limits, handler));
+        let link = Arc::new(Link::to_api(&charter, FIRST));
+        let call =
+            |link: Arc<Link>| async move { link.request(PATIENCE, |_| Request::Status).await.unwrap() };
+        (0..100).map(|_| call(link.clone())).collect::<JoinSet<_>>().join_all().await;
+        assert_eq!(most.load(Ordering::Relaxed) > limits.first_calls_a_connection, grows);
+    }
+}
+
+#[tokio::test]
+async fn long_requests_and_answers_keep_to_the_rate() {
+    let limits = ListenerLimits { bytes_a_second: Some(4 << 20), ..Default::default() };
+    let link = Link::to_api(&start(Audience::Public, limits, echo).await, FIRST);
+    let began = std::time::Instant::now();
+    link.call(PATIENCE, vec![0; (1 << 20) + (256 << 10)]).await.unwrap();
+    assert!(began.elapsed() > Duration::from_millis(350));
 }
 
 /// Or else a liar with a few addresses could take all that there is, and no vote would get through.

@@ -7,6 +7,7 @@ use gridlock_firm::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_annex_by
 use crate::{cooperative::Cooperative, figures, invoice, mutual, send, two_firms};
 
 pub const SHORT_MEMORY: Limits = Limits {
+    max_kept_megabytes: 1000,
     book_expiry_runs: 4,
     statement_retention_runs: 2,
     max_book_slots: 1 << 20,

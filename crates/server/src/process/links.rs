@@ -97,7 +97,7 @@ impl Drop for Unanswered<'_> {
 /// Takes the peers' messages and answers their queries.
 pub async fn serve_peers(socket: TcpListener, node: Node) {
     let (charter, key) = ((*node.core.charter).clone(), node.core.key.clone());
-    let turns = Arc::new(ServerId::ALL.map(|_| Semaphore::new(QUERIES_A_PEER)));
+    let turns = Arc::new(ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUERIES_A_PEER))));
     let limits = ListenerLimits { request_bytes: 4 << 20, ..ListenerLimits::default() };
     let handler = move |caller: Caller, bytes: Vec<u8>| {
         let (node, turns) = (node.clone(), turns.clone());
@@ -105,8 +105,11 @@ pub async fn serve_peers(socket: TcpListener, node: Node) {
             match (caller.server, bytes.first()) {
                 (Some(peer), Some(&TELL)) => node.hear(peer, &bytes[1..]),
                 (Some(peer), Some(&ASK)) => {
-                    let _turn = turns[peer.index()].acquire().await;
-                    let answer = tokio::task::spawn_blocking(move || node.answer(peer, &bytes[1..]));
+                    let turn = turns[peer.index()].clone().acquire_owned().await;
+                    let answer = tokio::task::spawn_blocking(move || {
+                        let _turn = turn;
+                        node.answer(peer, &bytes[1..])
+                    });
                     return answer.await.unwrap_or_default();
                 }
                 _ => {}

@@ -170,7 +170,7 @@ async fn serve_firms(socket: TcpListener, api: Api) {
     };
     #[cfg(feature = "liar")]
     let handler = crate::liar::api(handler);
-    gridlock_net::serve_api(socket, charter, key, ListenerLimits::default(), handler).await;
+    gridlock_net::serve_api(socket, charter, key, ListenerLimits::public(), handler).await;
 }
 
 fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {
