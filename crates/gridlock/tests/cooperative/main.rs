@@ -5,6 +5,7 @@ mod commands;
 mod cutoff;
 mod demo;
 mod disks;
+mod floods;
 mod founding;
 mod hostile_requests;
 mod nights;

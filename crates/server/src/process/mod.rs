@@ -8,6 +8,7 @@ mod runs;
 mod settings;
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,9 +24,10 @@ pub use self::dir::ServerDir;
 pub use self::error::ServerError;
 pub use self::settings::Settings;
 use crate::api::Api;
+use crate::ledger::SMALL_BOOK_BYTES;
 use crate::node::{Node, OpenError, Parts};
 use crate::platform::Platform;
-use crate::store::{FjallStore, StoreError};
+use crate::store::{BySize, FjallStore, StoreError};
 
 const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
@@ -115,9 +117,7 @@ fn open_node(
             platform: platform.clone(),
             transport,
             log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
-            book_store: Arc::new(
-                FjallStore::open_for_books(&dir.data(Data::Books)).map_err(OpenError::Books)?,
-            ),
+            book_store: Arc::new(open_book_store(&dir.data(Data::Books)).map_err(OpenError::Books)?),
             journal: "journal".into(),
             snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
         })
@@ -137,6 +137,14 @@ fn open_node(
         tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
         dir.set_aside(part)?;
     }
+}
+
+fn open_book_store(dir: &Path) -> Result<BySize<FjallStore>, StoreError> {
+    Ok(BySize {
+        small: FjallStore::open_for_books(dir)?,
+        large: FjallStore::open_for_books(&dir.join("large"))?,
+        small_bytes: SMALL_BOOK_BYTES as usize,
+    })
 }
 
 fn start_runner(

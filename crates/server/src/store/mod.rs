@@ -1,5 +1,6 @@
 //! A server's disk, as an ordered map with durable, atomic writes.
 
+mod by_size;
 mod on_fjall;
 mod tails;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+pub use self::by_size::BySize;
 pub use self::on_fjall::FjallStore;
 use crate::watched::Watched;
 

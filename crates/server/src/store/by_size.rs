@@ -1,0 +1,74 @@
+//! Two stores as one, so that the many small values never queue behind the write of a large one.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, select, try_join_all};
+
+use super::{Batch, Store, StoreError};
+
+/// Sends each value to one of two stores by its length. A key must always be given the same value. A batch is
+/// atomic, and in order with others, only within each of the two.
+pub struct BySize<S> {
+    /// For values of up to `small_bytes`.
+    pub small: S,
+    /// For the others.
+    pub large: S,
+    /// The longest small value.
+    pub small_bytes: usize,
+}
+
+impl<S: Store> Store for BySize<S> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.small.get(key)?.map_or_else(|| self.large.get(key), |value| Ok(Some(value)))
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        let mut keys = self.small.keys(prefix)?;
+        keys.extend(self.large.keys(prefix)?);
+        keys.sort();
+        Ok(keys)
+    }
+
+    fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
+        let (mut small, mut large) = (Batch::default(), Batch::default());
+        for (key, value) in batch.0 {
+            match &value {
+                Some(bytes) if bytes.len() > self.small_bytes => large.0.push((key, value)),
+                Some(_) => small.0.push((key, value)),
+                None => {
+                    large.0.push((key.clone(), None));
+                    small.0.push((key, None));
+                }
+            }
+        }
+        let parts = [(&self.small, small), (&self.large, large)];
+        let writes =
+            parts.into_iter().filter(|(_, part)| !part.0.is_empty()).map(|(store, part)| store.write(part));
+        try_join_all(writes).map(|written| written.map(drop)).boxed()
+    }
+
+    fn failure(&self) -> BoxFuture<'static, StoreError> {
+        select(self.small.failure(), self.large.failure()).map(|first| first.factor_first().0).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::store::FjallStore;
+
+    #[test]
+    fn values_go_to_their_own_store_and_are_found_and_removed_in_either() {
+        let dir = tempfile::tempdir().unwrap();
+        let [small, large] = ["small", "large"].map(|name| FjallStore::open(&dir.path().join(name)).unwrap());
+        let store = BySize { small, large, small_bytes: 1 };
+        let put = |(key, bytes): (&str, usize)| (key.into(), Some(vec![0; bytes].into()));
+        block_on(store.write(Batch([("a", 2), ("b", 1), ("c", 2), ("d", 1)].map(put).into()))).unwrap();
+        block_on(store.write(Batch::remove(["c".into(), "d".into()]))).unwrap();
+        assert_eq!(store.keys(b"").unwrap(), [b"a", b"b"]);
+        assert_eq!(store.large.keys(b"").unwrap(), [b"a"]);
+        assert_eq!([b"a", b"b"].map(|key| store.get(key).unwrap().unwrap().len()), [2, 1]);
+    }
+}
