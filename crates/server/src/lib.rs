@@ -5,6 +5,7 @@
 //! are a `node`, which reaches clock, disk and network only through traits. `process` gives it real
 //! ones and a runner for the computation; the `simulation` in the tests gives it seeded, faulty ones.
 
+mod allowance;
 mod api;
 mod books;
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::select_all;
-use gridlock_charter::{Charter, SecretKey, ServerId, decode, encode};
+use gridlock_charter::{Charter, SecretKey, ServerId, encode};
 
 use crate::books::Books;
 use crate::halt::{Halt, Halted};
@@ -144,7 +144,7 @@ impl Node {
 
     /// Takes what [`Transport::tell`] sent from an authenticated peer.
     pub fn hear(&self, from: ServerId, message: &[u8]) {
-        if let Ok(gossip) = decode(message) {
+        if let Some(gossip) = self.core.peers.read_gossip(from, message) {
             self.core.log.hear(from, gossip);
         }
     }
@@ -152,10 +152,10 @@ impl Node {
     /// Answers what [`Transport::ask`] sent from an authenticated peer. A server does so even while it
     /// catches up: its peers check all that they get, and when all restart somebody has to go first.
     pub fn answer(&self, from: ServerId, query: &[u8]) -> Vec<u8> {
-        match decode(query) {
-            Ok(Query::Log(query)) => self.core.log.answer(from, query),
-            Ok(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
-            Err(_) => Vec::new(),
+        match self.core.peers.read_query(from, query) {
+            Some(Query::Log(query)) => self.core.log.answer(from, query),
+            Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
+            None => Vec::new(),
         }
     }
 }

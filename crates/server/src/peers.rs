@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::allowance::{Allowances, Rate};
 use crate::ledger::BookKey;
 use crate::log;
 use crate::platform::Platform;
@@ -19,6 +20,12 @@ use crate::platform::Platform;
 const SILENCE: Duration = Duration::from_secs(4);
 /// The longest report or piece of a snapshot, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
+/// What is taken from one peer, in messages and queries. The rest is dropped unread.
+const MESSAGE_RATE: Rate = Rate { bytes_a_second: 16 << 20, burst: Duration::from_secs(1) };
+/// What a message costs on top of its bytes.
+const MESSAGE_COST: usize = 2 << 10;
+/// What one peer is sent in answers. The time taken to make them counts too, at the same rate.
+const ANSWER_RATE: Rate = Rate { bytes_a_second: 8 << 20, burst: Duration::from_secs(4) };
 
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
 pub trait Transport: Send + Sync {
@@ -63,12 +70,47 @@ pub struct Peers {
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
     /// How long each has kept us waiting for data, in all. A query under way counts with its limit.
     waited: Mutex<[Duration; SERVERS]>,
+    for_messages: Allowances,
+    for_answers: Allowances,
 }
 
 impl Peers {
     /// The peers of `me`.
     pub fn new(me: ServerId, transport: Arc<dyn Transport>, platform: Platform) -> Self {
-        Self { me, transport, platform, answered_at: Mutex::default(), waited: Mutex::default() }
+        Self {
+            me,
+            transport,
+            answered_at: Mutex::default(),
+            waited: Mutex::default(),
+            for_messages: Allowances::new(MESSAGE_RATE, &platform),
+            for_answers: Allowances::new(ANSWER_RATE, &platform),
+            platform,
+        }
+    }
+
+    /// Decodes a peer's message, if its allowance pays for it.
+    pub fn read_gossip(&self, from: ServerId, message: &[u8]) -> Option<log::Gossip> {
+        let gossip: log::Gossip = self.read(from, message)?;
+        self.for_messages.charge(from, gossip.surcharge());
+        Some(gossip)
+    }
+
+    /// The same for a query.
+    pub fn read_query(&self, from: ServerId, query: &[u8]) -> Option<Query> {
+        self.read(from, query)
+    }
+
+    fn read<T: DeserializeOwned>(&self, from: ServerId, bytes: &[u8]) -> Option<T> {
+        self.for_messages.try_charge(from, bytes.len() + MESSAGE_COST).then(|| decode(bytes).ok())?
+    }
+
+    /// Charges a peer for an answer that took `work` to make, and gives how long to hold it back. A report
+    /// is small and never held back, since a peer that is catching up must not seem to have lost us.
+    pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
+        if query == encode(&Query::Log(log::Query::Report)) {
+            return Duration::ZERO;
+        }
+        self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))
     }
 
     /// All six.

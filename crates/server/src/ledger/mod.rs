@@ -145,7 +145,10 @@ impl Ledger {
             },
             Motion::Abandon(request) => {
                 let run = request.message.run;
-                if request.verify(charter, QUORUM).is_ok() && self.runs.abandon(run) {
+                if self.runs.may_abandon(run)
+                    && request.verify(charter, QUORUM).is_ok()
+                    && self.runs.abandon(run)
+                {
                     self.abandoned.insert(run);
                     self.firms.values_mut().for_each(|firm| firm.make_up_for(run));
                     self.count_open_run();

@@ -3,7 +3,7 @@
 //! A server votes for a block only once it is on its disk, so three honest servers hold every block
 //! that was ever agreed on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,16 +12,22 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::entry::Entry;
-use super::{Gossip, Log, Query};
+use super::entry::{Cursors, Entry};
+use super::{Finality, Gossip, Log, Query, simplex};
+use crate::allowance::Rate;
 use crate::peers;
 use crate::store::Batch;
 
-const MAX_BLOCK_BYTES: usize = 2 << 20;
-/// The most that a block takes to encode without its entries.
-const HEAD_BYTES: usize = 128;
-/// Bounds the signatures that a lying leader can make the others check.
-const MAX_ENTRIES: usize = 256;
+/// The most that a block's entries may [cost](Entry::cost), which bounds its length too.
+const MAX_BLOCK_COST: usize = 2 << 20;
+/// What one leader proposes of one author's entries.
+pub const AUTHOR_RATE: Rate = Rate { bytes_a_second: 384 << 10, burst: Duration::from_secs(2) };
+/// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
+/// some to spare, so that no honest leader is refused.
+pub const LEADER_RATE: Rate =
+    Rate { bytes_a_second: (SERVERS + 1) * AUTHOR_RATE.bytes_a_second, burst: Duration::from_secs(6) };
+/// A server whose ledger is more views than this behind the log neither proposes entries nor votes for any.
+const MAX_UNAPPLIED_VIEWS: u64 = 4;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
 /// Or here.
@@ -31,7 +37,9 @@ const FETCH_LIMIT: Duration = Duration::from_secs(5);
 /// timeout late fails its committee, so liars must not be able to sit on a block that long.
 const HEDGE: Duration = Duration::from_millis(400);
 /// How long a leader with nothing to say waits before it proposes an empty block.
-const IDLE_PACE: Duration = Duration::from_millis(400);
+const IDLE_PACE: Duration = Duration::from_millis(250);
+/// The same if entries are waiting, but their authors have used up their allowances with this leader.
+const THROTTLED_PACE: Duration = Duration::from_millis(20);
 /// How long a block that is being voted on may trail the vote before we go and ask for it.
 const PUSH_GRACE: Duration = Duration::from_millis(100);
 const PUSHED_A_PEER: usize = 4;
@@ -71,7 +79,7 @@ impl Block {
     }
 
     fn read(bytes: Bytes) -> Option<Self> {
-        if bytes.len() > MAX_BLOCK_BYTES {
+        if bytes.len() > MAX_BLOCK_COST {
             return None;
         }
         let (view, parent, entries) = decode(&bytes).ok()?;
@@ -86,6 +94,8 @@ pub struct Recent {
     pushed: [VecDeque<Arc<Block>>; SERVERS],
     /// Those on disk that have not been applied or overtaken.
     durable: BTreeMap<BlockId, Arc<Block>>,
+    /// Those, and the ones that are on their way to the disk.
+    written: BTreeSet<BlockId>,
 }
 
 impl Recent {
@@ -96,6 +106,7 @@ impl Recent {
     /// Forgets the durable blocks up to `view`.
     pub fn trim(&mut self, view: u64) {
         self.durable.retain(|id, _| id.view > view);
+        self.written.retain(|id| id.view > view);
     }
 }
 
@@ -112,31 +123,46 @@ impl Log {
         while let Some(block) = unapplied.pop() {
             block.entries.iter().for_each(|entry| _ = cursors.advance(entry));
         }
-        let any = self.mempool.until(|mempool| {
-            Some(mempool.select(cursors, self.me, MAX_BLOCK_BYTES - HEAD_BYTES))
-                .filter(|entries| !entries.is_empty())
-        });
-        let mut entries = self.platform.within(IDLE_PACE, any).await.unwrap_or_default();
-        entries.truncate(MAX_ENTRIES);
+        let entries = self.platform.within(IDLE_PACE, self.gather(cursors)).await.unwrap_or_default();
         let block = Arc::new(Block::new(view, parent, entries));
         self.peers.tell(self.peers.all(), &Gossip::Block(block.bytes.clone()));
         self.keep(&block).await;
         block.id.digest
     }
 
-    /// Whether to vote for a proposal. It depends on the block alone, never on what has been applied:
-    /// entries that make no sense are ignored later, by all alike.
+    /// Waits for entries that follow `cursors`, and charges their authors for those that it gives.
+    async fn gather(&self, cursors: Cursors) -> Vec<Entry> {
+        self.caught_up().await;
+        self.mempool.when(|mempool| mempool.has_next(&cursors)).await;
+        let affordable = self.mempool.until(|mempool| {
+            let allowance = ServerId::ALL.map(|author| self.as_author.left(author));
+            Some(mempool.select(cursors, self.me, allowance, MAX_BLOCK_COST)).filter(|it| !it.is_empty())
+        });
+        let entries = self.platform.within(THROTTLED_PACE, affordable).await.unwrap_or_default();
+        entries.iter().for_each(|entry| _ = self.as_author.charge(entry.author, entry.cost()));
+        entries
+    }
+
+    /// Back pressure: waits until the ledger is close behind the log.
+    async fn caught_up(&self) {
+        let newest = Finality::view(&self.finality.read());
+        self.position.when(|position| position.tip.view + MAX_UNAPPLIED_VIEWS >= newest).await;
+    }
+
+    /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
+    /// those that make no sense are ignored later, by all alike.
     pub(super) async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
         let block = self.obtain(id).await;
-        // A readmission makes the ledger look at every firm, so a liar gets one a block like anyone else.
-        let readmissions =
-            |author| block.entries.iter().filter(|it| it.author == author && it.is_readmission()).count();
+        let cost = block.entries.iter().map(Entry::cost).sum();
         let is_valid = block.parent == parent
-            && block.entries.len() <= MAX_ENTRIES
-            && ServerId::ALL.into_iter().all(|author| readmissions(author) <= 1)
+            && cost <= MAX_BLOCK_COST
+            && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
             && block.entries.iter().all(|entry| entry.is_genuine(&self.charter));
         if is_valid {
             self.keep(&block).await;
+            if cost > 0 {
+                self.caught_up().await;
+            }
         }
         is_valid
     }
@@ -148,8 +174,21 @@ impl Log {
 
     async fn keep(&self, block: &Arc<Block>) {
         if !self.recent.read().durable.contains_key(&block.id) {
+            self.recent.update(|recent| recent.written.insert(block.id));
             self.sync(Batch::put(block.id.key(), block.bytes.clone())).await;
             self.recent.update(|recent| recent.durable.insert(block.id, block.clone()));
+        }
+    }
+
+    /// Erases the proposals that lost to `block`, which is final. They do not count toward the next
+    /// snapshot, so a leader that shows each server another block could fill the disk before it.
+    pub(super) fn erase_rivals_of(&self, block: &Block) {
+        let is_rival =
+            |id: &&BlockId| (block.parent.view + 1..=block.id.view).contains(&id.view) && **id != block.id;
+        let keys: Vec<_> = self.recent.read().written.iter().filter(is_rival).map(BlockId::key).collect();
+        if !keys.is_empty() {
+            // If this is lost, a snapshot erases them.
+            drop(self.store.write(Batch::remove(keys)));
         }
     }
 

@@ -9,8 +9,11 @@ use serde::{Deserialize, Serialize};
 
 /// The most that one entry can say.
 pub const MAX_PAYLOAD_BYTES: usize = 1536 << 10;
-/// The most that the rest of an entry takes to encode.
-const ENVELOPE_BYTES: usize = 128;
+/// What any entry costs on top of its payload. It covers the envelope, the author's signature, and the
+/// seven more that the ledger may check.
+pub const ENTRY_COST: usize = 16 << 10;
+/// A readmission makes the ledger look at every firm.
+const READMISSION_COST: usize = 256 << 10;
 
 /// Names one life of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,9 +71,10 @@ impl Entry {
         self.index == 0
     }
 
-    /// An upper bound on its encoded length.
-    pub fn bytes(&self) -> usize {
-        self.payload.len() + ENVELOPE_BYTES
+    /// What it takes to carry, check and apply, in bytes of payload that take as much. That is more than
+    /// its encoded length.
+    pub fn cost(&self) -> usize {
+        self.payload.len() + if self.is_readmission() { READMISSION_COST } else { ENTRY_COST }
     }
 }
 

@@ -59,6 +59,7 @@ impl Log {
                 self.machine.apply(entry.author, &entry.payload);
             }
         }
+        self.erase_rivals_of(block);
         position.tip = block.id;
         position.height += 1;
         position.bytes_to_snapshot =

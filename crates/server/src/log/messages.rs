@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Log;
 use super::blocks::BlockId;
-use super::entry::Entry;
+use super::entry::{ENTRY_COST, Entry};
 use super::simplex::Channel;
 use super::stamps::{SignedStamp, Stamp};
 
@@ -23,6 +23,18 @@ pub enum Gossip {
     Stamp(SignedStamp),
     /// The receiver's stamp is on the sender's disk.
     Witnessed(Stamp),
+}
+
+impl Gossip {
+    /// What it takes to handle, beyond what any message of its length does.
+    pub fn surcharge(&self) -> usize {
+        match self {
+            Self::Entry(_) => ENTRY_COST,
+            // The answers wait in one queue with our votes.
+            Self::Consensus(Channel::Backfill, _) => 4 * ENTRY_COST,
+            _ => 0,
+        }
+    }
 }
 
 /// What servers ask each other about the log.

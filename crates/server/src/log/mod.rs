@@ -3,7 +3,8 @@
 //! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
 //! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `record`,
 //! `stamps` and `amnesia` keep a server from contradicting its votes, whatever happens to its disk, and
-//! `patience` says how long it waits for a leader. Nothing here knows what entries mean.
+//! `patience` and `leaders` say how long it waits for a leader. Nothing here knows what entries mean.
+//! `docs/resources/log.md` lists what a peer can make the log spend.
 
 mod amnesia;
 mod blocks;
@@ -11,6 +12,7 @@ mod entry;
 mod follow;
 #[cfg(test)]
 mod forgeries;
+mod leaders;
 #[cfg(feature = "liar")]
 pub mod lies;
 mod messages;
@@ -20,6 +22,8 @@ mod record;
 mod simplex;
 mod snapshot;
 mod stamps;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -41,6 +45,7 @@ pub use self::entry::MAX_PAYLOAD_BYTES;
 pub use self::messages::{Gossip, Query};
 pub use self::queue::Ticket;
 pub use self::record::found;
+use crate::allowance::Allowances;
 use crate::halt::Halt;
 use crate::peers::Peers;
 use crate::platform::{Platform, Runtime};
@@ -134,6 +139,11 @@ pub struct Log {
     outbox: Mutex<queue::Outbox>,
     mempool: Watched<queue::Mempool>,
     recent: Watched<blocks::Recent>,
+    /// What is left to each server, for its entries in our blocks.
+    as_author: Allowances,
+    /// For its blocks.
+    as_leader: Allowances,
+    leaders: Mutex<leaders::Leaders>,
     inboxes: simplex::Inboxes,
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
@@ -171,6 +181,9 @@ impl Log {
             outbox: Mutex::default(),
             mempool: Watched::default(),
             recent: Watched::default(),
+            as_author: Allowances::new(blocks::AUTHOR_RATE, &platform),
+            as_leader: Allowances::new(blocks::LEADER_RATE, &platform),
+            leaders: Mutex::new(leaders::Leaders::new(Duration::ZERO)),
             inboxes: simplex::Inboxes::default(),
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),
@@ -241,7 +254,7 @@ impl Log {
         self.position.when(|position| position.height > height).await;
     }
 
-    /// For how long no block has been applied. Even an idle log adds two a second.
+    /// For how long no block has been applied. Even an idle log adds several a second.
     pub fn stalled_for(&self) -> Duration {
         self.platform.since(*self.moved_at.lock())
     }

@@ -27,9 +27,14 @@ impl Patience {
         Duration::from_millis(1200) * self.0
     }
 
-    /// For a whole view.
+    /// For a whole view. This is the most that a lying leader costs, until it is suspended.
     pub fn with_view(self) -> Duration {
-        Duration::from_millis(2500) * self.0
+        Duration::from_millis(1600) * self.0
+    }
+
+    /// How much longer than is usual a view may take, before its leader is suspended.
+    pub fn with_slow_view(self) -> Duration {
+        Duration::from_millis(600) * self.0
     }
 
     /// Before a silent server's turns are skipped.

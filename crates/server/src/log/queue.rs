@@ -12,9 +12,9 @@ use super::{Gossip, Log};
 use crate::halt::Halted;
 
 /// What a server keeps of one author's entries, and so the most that an author has in flight.
-const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_COST: usize = 4 << 20;
 /// What an author lets pile up while the log is stalled.
-const OUTBOX_BYTES: usize = 64 << 20;
+const OUTBOX_COST: usize = 64 << 20;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 
 /// The entries that this server would propose.
@@ -25,7 +25,7 @@ pub struct Mempool([Waiting; SERVERS]);
 struct Waiting {
     life: Life,
     entries: BTreeMap<u64, Entry>,
-    bytes: usize,
+    cost: usize,
 }
 
 impl Mempool {
@@ -35,14 +35,14 @@ impl Mempool {
         if waiting.life != entry.life {
             *waiting = Waiting { life: entry.life, ..Waiting::default() };
         }
-        waiting.bytes += entry.bytes();
+        waiting.cost += entry.cost();
         if let Some(twin) = waiting.entries.insert(entry.index, entry) {
-            waiting.bytes -= twin.bytes();
+            waiting.cost -= twin.cost();
         }
-        while waiting.bytes > WINDOW_BYTES
+        while waiting.cost > WINDOW_COST
             && let Some((_, last)) = waiting.entries.pop_last()
         {
-            waiting.bytes -= last.bytes();
+            waiting.cost -= last.cost();
         }
     }
 
@@ -54,30 +54,46 @@ impl Mempool {
                 && waiting.life == life
                 && *first.key() < next
             {
-                waiting.bytes -= first.remove().bytes();
+                waiting.cost -= first.remove().cost();
             }
         }
     }
 
-    /// The entries that follow `cursors`, up to `max_bytes`. Authors take turns, from `first` on.
-    pub fn select(&self, mut cursors: Cursors, first: ServerId, max_bytes: usize) -> Vec<Entry> {
-        let (mut selected, mut bytes) = (Vec::new(), 0);
+    /// Whether any entry follows `cursors`.
+    pub fn has_next(&self, cursors: &Cursors) -> bool {
+        ServerId::ALL.into_iter().any(|author| self.next(cursors, author).is_some())
+    }
+
+    fn next(&self, cursors: &Cursors, author: ServerId) -> Option<&Entry> {
+        let (waiting, cursor) = (&self.0[author.index()], cursors.of(author));
+        let index = if waiting.life == cursor.life { cursor.next } else { 0 };
+        waiting.entries.get(&index).filter(|entry| { *cursors }.advance(entry))
+    }
+
+    /// The entries that follow `cursors`, up to `max_cost` in all. An author's last may exceed its
+    /// `allowance`. The room is shared max-min fairly, except that the `leader`'s first entry comes first:
+    /// so the largest has a place in one block out of seven.
+    pub fn select(
+        &self,
+        mut cursors: Cursors,
+        leader: ServerId,
+        allowance: [usize; SERVERS],
+        max_cost: usize,
+    ) -> Vec<Entry> {
+        let (mut selected, mut spent) = (Vec::new(), [0; SERVERS]);
         loop {
-            let before = selected.len();
-            for author in ServerId::ALL.into_iter().cycle().skip(first.index()).take(SERVERS) {
-                let (waiting, cursor) = (&self.0[author.index()], cursors.of(author));
-                let index = if waiting.life == cursor.life { cursor.next } else { 0 };
-                if let Some(entry) = waiting.entries.get(&index)
-                    && bytes + entry.bytes() <= max_bytes
-                    && cursors.advance(entry)
-                {
-                    bytes += entry.bytes();
-                    selected.push(entry.clone());
-                }
-            }
-            if selected.len() == before {
-                return selected;
-            }
+            let room = max_cost - spent.iter().sum::<usize>();
+            let in_credit = ServerId::ALL.into_iter().filter(|it| spent[it.index()] < allowance[it.index()]);
+            let fitting =
+                in_credit.filter_map(|author| self.next(&cursors, author)).filter(|it| it.cost() <= room);
+            let rank = |entry: &&Entry| match spent[entry.author.index()] {
+                0 if entry.author == leader => 0,
+                so_far => so_far + entry.cost(),
+            };
+            let Some(entry) = fitting.min_by_key(rank) else { return selected };
+            cursors.advance(entry);
+            spent[entry.author.index()] += entry.cost();
+            selected.push(entry.clone());
         }
     }
 }
@@ -96,10 +112,10 @@ pub struct Outbox {
 impl Outbox {
     /// The entries that fit in the window and have not been sent.
     fn take_unsent(&mut self) -> Vec<Entry> {
-        let mut bytes = 0;
+        let mut cost = 0;
         let window = self.entries.iter().take_while(|entry| {
-            bytes += entry.bytes();
-            bytes <= WINDOW_BYTES
+            cost += entry.cost();
+            cost <= WINDOW_COST
         });
         let unsent: Vec<_> = window.skip(self.sent).cloned().collect();
         self.sent += unsent.len();
@@ -120,8 +136,8 @@ impl Log {
         if let Some(twin) = outbox.entries.iter().find(|entry| entry.payload == payload) {
             return Some(Ticket(twin.index));
         }
-        let waiting_bytes: usize = outbox.entries.iter().map(Entry::bytes).sum();
-        if payload.len() > super::MAX_PAYLOAD_BYTES || waiting_bytes > OUTBOX_BYTES {
+        let waiting_cost: usize = outbox.entries.iter().map(Entry::cost).sum();
+        if payload.len() > super::MAX_PAYLOAD_BYTES || waiting_cost > OUTBOX_COST {
             return None;
         }
         let index = outbox.next;

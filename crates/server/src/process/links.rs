@@ -1,7 +1,7 @@
 //! The real [`Transport`]: mutual TLS, pinned to the charter's keys.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -106,11 +106,19 @@ pub async fn serve_peers(socket: TcpListener, node: Node) {
                 (Some(peer), Some(&TELL)) => node.hear(peer, &bytes[1..]),
                 (Some(peer), Some(&ASK)) => {
                     let turn = turns[peer.index()].clone().acquire_owned().await;
-                    let answer = tokio::task::spawn_blocking(move || {
-                        let _turn = turn;
-                        node.answer(peer, &bytes[1..])
+                    let answering = tokio::task::spawn_blocking(move || {
+                        let (query, began) = (&bytes[1..], Instant::now());
+                        let answer = node.answer(peer, query);
+                        (node.core.peers.delay_of_answer(peer, query, &answer, began.elapsed()), answer)
                     });
-                    return answer.await.unwrap_or_default();
+                    // A task of its own, so that a peer does not get its turn back by hanging up.
+                    let paced = tokio::spawn(async move {
+                        let _turn = turn;
+                        let (delay, answer) = answering.await.unwrap_or_default();
+                        tokio::time::sleep(delay).await;
+                        answer
+                    });
+                    return paced.await.unwrap_or_default();
                 }
                 _ => {}
             }

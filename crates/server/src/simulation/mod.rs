@@ -8,7 +8,7 @@
 //! Sockets, fjall and the secure computation are not in it; tests on real processes cover those.
 
 mod checker;
-mod clients;
+pub mod clients;
 mod cutoffs;
 mod disk;
 mod faults;
@@ -27,7 +27,7 @@ use commonware_runtime::{Runner as _, deterministic};
 use gridlock_charter::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
 use jiff::civil::Time;
 
-use self::world::World;
+pub use self::world::World;
 use crate::fixtures;
 use crate::platform::Platform;
 

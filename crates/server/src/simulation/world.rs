@@ -22,7 +22,7 @@ use crate::fixtures::operator_key;
 use crate::halt::Halted;
 use crate::log::{self, Gossip};
 use crate::node::{Node, OpenError, Parts};
-use crate::peers::Transport;
+use crate::peers::{Query, Transport};
 use crate::platform::Platform;
 
 /// So small that every run takes many snapshots, and a short absence needs one.
@@ -46,6 +46,8 @@ pub struct Weather {
     pub cuts: BTreeSet<(ServerId, ServerId)>,
     /// What these send and receive takes seconds.
     pub slow: BTreeSet<ServerId>,
+    /// These show their blocks to nobody.
+    pub withholding: BTreeSet<ServerId>,
     pub loss_percent: u64,
 }
 
@@ -281,6 +283,11 @@ struct Wires {
 impl Transport for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
+        if world.weather.lock().withholding.contains(&from)
+            && matches!(decode(&message), Ok(Gossip::Block(_)))
+        {
+            return;
+        }
         if world.liars.contains(&from) {
             // A liar needs no witnesses. With them, its twins would expose each other and fall silent.
             if let Some(answer) = decode::<Gossip>(&message).unwrap().acknowledgement() {
@@ -310,7 +317,9 @@ impl Transport for Wires {
         let (world, place, from) = (self.world.upgrade(), self.place, self.me);
         async move {
             let world = world?;
-            if world.travel(from, to).await {
+            let is_withheld = world.weather.lock().withholding.contains(&to)
+                && matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { .. })));
+            if !is_withheld && world.travel(from, to).await {
                 // Both twins may ask anybody, or they would not hear from enough peers to vote.
                 let peer = world.receiver(place, from, to).or_else(|| Some(world.api(to)?.node))?;
                 let mut answer = Bytes::from(peer.answer(from, &query));

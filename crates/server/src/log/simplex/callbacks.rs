@@ -17,7 +17,7 @@ use commonware_utils::channel::ring;
 use gridlock_charter::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Output, Vote, ballot, block_id, finality};
+use super::{Output, Vote, ballot, block_id, finality, leader_of};
 use crate::log::Log;
 
 type Context = types::Context<Payload, PublicKey>;
@@ -48,8 +48,13 @@ impl Automaton for Callbacks {
     type Digest = Payload;
 
     async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
+        let view = context.view().get();
+        if leader_of(view) != self.0.me || self.0.leaders.lock().skips(view) {
+            // With no proposal to come, the library votes to skip the view.
+            return oneshot::channel().1;
+        }
         let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
-        self.answer(async move { Payload(log.propose(context.view().get(), parent).await.0) })
+        self.answer(async move { Payload(log.propose(view, parent).await.0) })
     }
 
     async fn verify(&mut self, context: Context, payload: Payload) -> oneshot::Receiver<bool> {

@@ -2,6 +2,7 @@
 //! It agrees on a chain of hashes, and calls back to have blocks made and checked.
 
 mod callbacks;
+mod elector;
 mod messages;
 
 use std::num::NonZeroUsize;
@@ -11,12 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
-use commonware_cryptography::Sha256;
 use commonware_cryptography::blake3::Digest as Payload;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_parallel::Sequential;
@@ -31,9 +30,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::callbacks::{Callbacks, Reports};
+use self::elector::InTurn;
+pub use self::elector::leader_of;
 pub use self::messages::Inboxes;
 use self::messages::{Incoming, Outgoing};
 use super::blocks::BlockId;
+use super::leaders::Leaders;
 use super::patience::Patience;
 use super::record::Ballot;
 use super::{Finality, Gossip, Log};
@@ -146,6 +148,7 @@ pub async fn vote<T>(
     let newest = log.finality.read().clone();
     newest.iter().for_each(|newest| log.close_views(newest));
     log.reopen_record();
+    *log.leaders.lock() = Leaders::new(patience.with_slow_view());
     let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
@@ -153,7 +156,7 @@ pub async fn vote<T>(
     };
     let config = simplex::Config {
         scheme: log.keys.scheme.clone(),
-        elector: RoundRobin::<Sha256>::default(),
+        elector: InTurn(log.clone()),
         blocker: Callbacks(log.clone()),
         automaton: Callbacks(log.clone()),
         relay: Callbacks(log.clone()),

@@ -1,0 +1,132 @@
+//! Leader reputation: a leader that has held up the log loses its turns for a while.
+//!
+//! Timeouts alone let two lying leaders hold up every round of turns for seconds. So each server times
+//! the views, and votes at once to skip those of a leader whose last view was slow. That needs no
+//! agreement to be safe, since a server may vote to skip any view. The servers come to agree all the
+//! same: a view that only some of them skip runs into its timeout, and is slow for all.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, SystemTime};
+
+use gridlock_charter::{SERVERS, ServerId, WITNESSES};
+
+/// For how long a leader's turns are skipped.
+pub const SUSPENSION: Duration = Duration::from_secs(600);
+/// Those who are left include an honest one. A further suspension ends the oldest.
+const MAX_SUSPENDED: usize = SERVERS - WITNESSES;
+/// Suspensions end only in views that are multiples of this, so nearly always in the same one for all.
+const RELEASE_EVERY_VIEWS: u64 = 256;
+/// How many of the latest views show what is usual.
+const VIEWS_REMEMBERED: usize = 16;
+
+/// What this server has seen of the leaders since the consensus library was started.
+pub struct Leaders {
+    /// A view is slow if it takes this much longer than is usual.
+    margin: Duration,
+    current: Option<View>,
+    /// How long the latest views took, but for those that we skipped.
+    durations: VecDeque<Duration>,
+    /// Who, and since when. The oldest comes first.
+    suspended: VecDeque<(ServerId, SystemTime)>,
+    /// The latest views that we skip.
+    skipped: BTreeSet<u64>,
+}
+
+struct View {
+    number: u64,
+    leader: ServerId,
+    began: SystemTime,
+}
+
+impl Leaders {
+    /// With nobody suspended.
+    pub fn new(margin: Duration) -> Self {
+        Self {
+            margin,
+            current: None,
+            durations: VecDeque::new(),
+            suspended: VecDeque::new(),
+            skipped: BTreeSet::new(),
+        }
+    }
+
+    /// Notes that the view before `view` is over, and decides whether to skip this one.
+    pub fn begin(&mut self, view: u64, leader: ServerId, now: SystemTime) {
+        if self.current.as_ref().is_some_and(|current| current.number >= view) {
+            return;
+        }
+        let since = |then| now.duration_since(then).unwrap_or_default();
+        let ended = self.current.replace(View { number: view, leader, began: now });
+        if let Some(ended) = ended {
+            if ended.number + 1 == view {
+                self.judge(&ended, since(ended.began), now);
+            }
+            if ended.number / RELEASE_EVERY_VIEWS < view / RELEASE_EVERY_VIEWS {
+                self.suspended.retain(|&(_, then)| since(then) < SUSPENSION);
+            }
+        }
+        if self.suspended.iter().any(|&(server, _)| server == leader) {
+            self.skipped.insert(view);
+        }
+        if self.skipped.len() > VIEWS_REMEMBERED {
+            self.skipped.pop_first();
+        }
+    }
+
+    /// Whether this server votes to skip `view`, which has begun, without waiting for its leader.
+    pub fn skips(&self, view: u64) -> bool {
+        self.skipped.contains(&view)
+    }
+
+    fn judge(&mut self, view: &View, took: Duration, now: SystemTime) {
+        if self.usual().is_some_and(|usual| took > usual + self.margin) {
+            tracing::debug!(server = view.leader.get(), ?took, "skipping the turns of a slow leader");
+            self.suspended.retain(|&(server, _)| server != view.leader);
+            self.suspended.push_back((view.leader, now));
+            if self.suspended.len() > MAX_SUSPENDED {
+                self.suspended.pop_front();
+            }
+        }
+        if !self.skips(view.number) {
+            self.durations.push_front(took);
+            self.durations.truncate(VIEWS_REMEMBERED);
+        }
+    }
+
+    /// The lower quartile, which liars cannot raise: a third of the leaders that are left are honest.
+    fn usual(&self) -> Option<Duration> {
+        let mut durations = Vec::from(self.durations.clone());
+        durations.sort_unstable();
+        durations.get(durations.len() / 4).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `views`, each as long as its leader likes unless it is skipped. Gives who led the last seven.
+    fn run(views: u64, ms_of: impl Fn(u64, u8) -> u64) -> Vec<u8> {
+        let (mut leaders, mut now) = (Leaders::new(Duration::from_millis(600)), SystemTime::UNIX_EPOCH);
+        let mut led = Vec::new();
+        for view in 0..views {
+            let leader = ServerId::ALL[view as usize % SERVERS];
+            leaders.begin(view, leader, now);
+            if !leaders.skips(view) {
+                now += Duration::from_millis(ms_of(view, leader.get()));
+                led.extend((view + 7 >= views).then_some(leader.get()));
+            }
+        }
+        led
+    }
+
+    #[test]
+    fn slow_leaders_lose_their_turns_for_a_while_and_three_always_keep_theirs() {
+        assert_eq!(run(70, |_, leader| if leader > 5 { 700 } else { 50 }), [1, 2, 3, 4, 5]);
+        assert_eq!(run(70, |_, _| 1000).len(), 7, "all are as slow");
+        assert_eq!(run(14, |view, _| if (1..7).contains(&view) { 700 } else { 50 }).first(), Some(&1));
+        assert!(run(700, |view, _| view * 1000).len() >= 3);
+        let slow_once = |view, _| if view == 10 { 900 } else { 250 };
+        assert_eq!([2100, 2800].map(|views| run(views, slow_once).len()), [6, 7]);
+    }
+}

@@ -1,0 +1,51 @@
+//! Who leads a view: each server in turn, unless [`Leaders`] says to skip it.
+//!
+//! The library has no call that skips a view. But it votes to skip one for which it is asked to propose
+//! and has no proposal, so we name ourselves as the leader and make none. No other server hears of that,
+//! and the safety of Simplex does not depend on who is taken for the leader.
+
+use std::sync::Arc;
+
+use commonware_consensus::simplex::elector::{Config, Dynamic, Elector, Input, Terms};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::types::{Participant, Round};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_utils::ordered::Set;
+use gridlock_charter::{SERVERS, ServerId};
+
+use crate::log::Log;
+
+#[derive(Clone)]
+pub(super) struct InTurn(pub Arc<Log>);
+
+impl Config<Scheme> for InTurn {
+    type Elector = Self;
+
+    fn build(self, _: &Set<PublicKey>) -> Self {
+        self
+    }
+}
+
+impl Elector<Scheme> for InTurn {
+    /// So that we are asked as each view begins, and no sooner.
+    type Mode = Dynamic;
+
+    fn terms(&self) -> Terms {
+        Terms::rotating()
+    }
+
+    fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
+        let (log, view) = (&self.0, round.view().get());
+        let mut leaders = log.leaders.lock();
+        leaders.begin(view, leader_of(view), log.platform.now());
+        let named = if leaders.skips(view) { log.me } else { leader_of(view) };
+        // The library numbers the servers in the order of their keys.
+        let key = &log.keys.servers[named.index()];
+        Participant::new(log.keys.servers.iter().filter(|other| *other < key).count() as u32)
+    }
+}
+
+/// Whose turn `view` is.
+pub fn leader_of(view: u64) -> ServerId {
+    ServerId::ALL[(view % SERVERS as u64) as usize]
+}

@@ -1,0 +1,181 @@
+//! What lying servers can make the log spend: the tests of `docs/resources/log.md`, in simulated time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridlock_charter::{Digest, SERVERS, ServerId, encode};
+
+use super::blocks::{AUTHOR_RATE, BlockId, LEADER_RATE};
+use super::entry::{Cursors, ENTRY_COST, Entry, Life};
+use super::queue::Mempool;
+use super::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
+use crate::allowance::Rate;
+use crate::ledger::Motion;
+use crate::simulation::{World, clients, simulate};
+use crate::{fixtures, peers};
+
+const HONEST: ServerId = ServerId::ALL[0];
+const LIAR: ServerId = ServerId::ALL[6];
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn start(world: &Arc<World>) -> Arc<Log> {
+    world.start_all();
+    clients::enrol(world, 0, 0..clients::FIRMS).await;
+    world.api(HONEST).unwrap().node.core.log.clone()
+}
+
+/// The longest that a save takes, of one book for each of `sequences` in turn.
+async fn slowest_save(world: &World, log: &Log, sequences: std::ops::Range<u64>) -> Duration {
+    let mut slowest = Duration::ZERO;
+    for sequence in sequences {
+        let book = fixtures::book(&world.charter, &fixtures::firm(1, 0).1, sequence, None, 4);
+        let began = log.platform.now();
+        clients::save(world, &ServerId::ALL, &book).await.unwrap();
+        slowest = slowest.max(log.platform.since(began));
+    }
+    slowest
+}
+
+fn entry(log: &Log, author: ServerId, life: u64, index: u64, payload: &Bytes) -> Entry {
+    let life = Life { number: life, nonce: [0; 16] };
+    Entry::new(&log.charter, &fixtures::operator_key(author), author, life, index, payload.clone())
+}
+
+/// Pushes a block for a view of the liar's, and asks whether it gets a vote within a second.
+async fn offer(log: &Log, view: u64, parent: BlockId, entries: &[Entry]) -> Option<bool> {
+    let bytes = Bytes::from(encode(&(view, parent, entries)));
+    let id = BlockId { view, digest: Digest::of_bytes(&bytes) };
+    log.hear(LIAR, Gossip::Block(bytes));
+    log.platform.within(SECOND, log.approve(id, parent)).await
+}
+
+fn most_within(rate: Rate, time: Duration) -> usize {
+    ((time + rate.burst).as_secs_f64() * rate.bytes_a_second as f64) as usize
+}
+
+/// Each copy of an old enrolment takes one signature to approve and several to apply.
+#[test]
+fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance() {
+    simulate(1, 0, async |world| {
+        let log = start(world).await;
+        world.crash(LIAR);
+        log.platform.sleep(4 * SECOND).await;
+        let old = fixtures::enrolment(&world.charter, vec![fixtures::firm(0, 0).0]);
+        let payload = Bytes::from(encode(&Motion::Enrol(old)));
+        let cursor = || log.position.read().cursors.of(LIAR);
+        let (began, mut applied) = (log.platform.now(), 0);
+        let flood = async {
+            loop {
+                let life = cursor().life.number + 1;
+                for index in 0..200 {
+                    let gossip = Gossip::Entry(entry(&log, LIAR, life, index, &payload));
+                    let logs = ServerId::ALL.into_iter().filter_map(|server| world.api(server));
+                    logs.for_each(|api| api.node.hear(LIAR, &encode(&gossip)));
+                }
+                let is_in = |it: super::entry::Cursor| it.life.number == life && it.next == 200;
+                log.position.when(|position| is_in(position.cursors.of(LIAR))).await;
+                applied += 200;
+            }
+        };
+        let slowest = tokio::select! {
+            biased;
+            slowest = slowest_save(world, &log, 1..15) => slowest,
+            () = flood => unreachable!(),
+        };
+        let allowed = (SERVERS - 1) * most_within(AUTHOR_RATE, log.platform.since(began)) / ENTRY_COST;
+        assert!((1..=allowed).contains(&applied), "{applied} entries of {allowed}");
+        assert!(slowest < 2 * SECOND, "{slowest:?}");
+    });
+}
+
+#[test]
+fn a_server_whose_ledger_is_behind_votes_for_empty_blocks_only() {
+    simulate(2, 0, async |world| {
+        let log = start(world).await;
+        let (tip, entries) = (log.position.read().tip, [entry(&log, LIAR, 2, 0, &Bytes::new())]);
+        assert_eq!(offer(&log, tip.view + 1000, tip, &entries).await, Some(true));
+
+        // It cannot obtain this block, so its ledger stays behind.
+        let block = BlockId { view: tip.view + 1000, digest: Digest([0; 32]) };
+        log.learn(Finality { block, certificate: Bytes::new() });
+        assert_eq!(offer(&log, block.view + 1, block, &entries).await, None);
+        assert_eq!(offer(&log, block.view + 1, block, &[]).await, Some(true));
+        log.hear(LIAR, Gossip::Entry(entries[0].clone()));
+        let empty = encode(&(block.view + 2, block, Vec::<Entry>::new()));
+        assert_eq!(log.propose(block.view + 2, block).await, Digest::of_bytes(&empty));
+    });
+}
+
+#[test]
+fn a_leader_gets_only_its_allowance_and_blocks_that_lose_are_erased() {
+    simulate(3, 0, async |world| {
+        let log = start(world).await;
+        let tip = log.position.read().tip;
+        let view = (tip.view + 14).next_multiple_of(7) + LIAR.index() as u64;
+        let small = entry(&log, LIAR, 2, 1, &Bytes::new());
+        assert_eq!(offer(&log, view, tip, &vec![small; 129]).await, Some(false));
+
+        let (began, mut approved) = (log.platform.now(), 0);
+        for index in 1..20 {
+            let large = entry(&log, LIAR, 2, index, &vec![0; MAX_PAYLOAD_BYTES].into());
+            approved += usize::from(offer(&log, view, tip, &[large]).await == Some(true));
+        }
+        let allowed = most_within(LEADER_RATE, log.platform.since(began)) / MAX_PAYLOAD_BYTES + 1;
+        assert!((1..=allowed).contains(&approved) && allowed < 19, "{approved} blocks of {allowed}");
+
+        let on_disk = || world.disks(HONEST)[0].lock().records.values().map(Bytes::len).sum::<usize>();
+        assert!(on_disk() > MAX_PAYLOAD_BYTES);
+        log.position.when(|position| position.tip.view >= view).await;
+        log.platform.sleep(SECOND / 2).await;
+        assert!(on_disk() < MAX_PAYLOAD_BYTES);
+    });
+}
+
+#[test]
+fn the_room_in_a_block_is_shared_fairly() {
+    simulate(4, 0, async |world| {
+        let log = start(world).await;
+        let (mut mempool, mut cursors) = (Mempool::default(), Cursors::default());
+        let [honest, large, liar, ..] = ServerId::ALL;
+        for (author, count, bytes) in [(honest, 3, 100_000), (large, 1, MAX_PAYLOAD_BYTES), (liar, 200, 0)] {
+            cursors.advance(&entry(&log, author, 1, 0, &Bytes::new()));
+            (1..=count)
+                .for_each(|index| mempool.insert(entry(&log, author, 1, index, &vec![0; bytes].into())));
+        }
+        let counts = |leader| {
+            let block = mempool.select(cursors, leader, [usize::MAX; SERVERS], 2 << 20);
+            [honest, large, liar].map(|author| block.iter().filter(|it| it.author == author).count())
+        };
+        assert_eq!([counts(liar), counts(large)], [[3, 0, 106], [2, 1, 16]]);
+    });
+}
+
+/// They vote, so they do not count as silent, and they propose blocks that they show to nobody.
+#[test]
+fn two_leaders_in_a_row_stall_the_log_only_once() {
+    simulate(5, 0, async |world| {
+        let log = start(world).await;
+        world.weather.lock().withholding.extend(&ServerId::ALL[5..]);
+        assert!(slowest_save(world, &log, 1..6).await > 2 * SECOND);
+        let slowest = slowest_save(world, &log, 6..40).await;
+        assert!(slowest < 2 * SECOND, "{slowest:?}");
+    });
+}
+
+#[test]
+fn a_peer_is_heard_and_answered_only_within_its_allowances() {
+    simulate(6, 0, async |world| {
+        let peers = start(world).await.peers.clone();
+        let block = encode(&Gossip::Block(vec![0; 1 << 20].into()));
+        let heard = |peer| (0..20).filter(|_| peers.read_gossip(peer, &block).is_some()).count();
+        assert_eq!([LIAR, LIAR, ServerId::ALL[1]].map(heard), [16, 0, 16]);
+
+        let delay = |query, work| {
+            peers.delay_of_answer(LIAR, &encode(&peers::Query::Log(query)), &vec![0; 8 << 20], work).as_secs()
+        };
+        let chunk = || Query::Chunk { view: 0, digest: Digest([0; 32]) };
+        assert_eq!([0, 0, 0, 0, 0, 5].map(|work| delay(chunk(), work * SECOND)), [0, 0, 0, 0, 1, 7]);
+        assert_eq!(delay(Query::Report, SECOND), 0);
+    });
+}
