@@ -69,6 +69,7 @@ pub enum NetError {
 pub struct Link {
     address: String,
     connector: TlsConnector,
+    max_answer_bytes: usize,
     state: tokio::sync::Mutex<State>,
 }
 
@@ -91,7 +92,17 @@ impl Link {
 
     /// To any `host:port`. Nothing happens until the first call.
     pub fn new(address: &str, config: Arc<rustls::ClientConfig>) -> Self {
-        Self { address: address.into(), connector: config.into(), state: State::New.into() }
+        Self {
+            address: address.into(),
+            connector: config.into(),
+            max_answer_bytes: MAX_ANSWER_BYTES,
+            state: State::New.into(),
+        }
+    }
+
+    /// The same link, but one that hangs up on an answer longer than `bytes`.
+    pub fn with_max_answer(self, bytes: usize) -> Self {
+        Self { max_answer_bytes: bytes, ..self }
     }
 
     /// Makes one request of the public API. It is built late, so that it can be signed for the
@@ -161,11 +172,11 @@ impl Link {
         let (requests, queue) = mpsc::channel(16);
         let calls = Arc::new(Calls::default());
         let task = tokio::spawn({
-            let calls = calls.clone();
+            let (calls, max_answer_bytes) = (calls.clone(), self.max_answer_bytes);
             async move {
                 let unpaced = Pace::new(None);
                 tokio::select! {
-                    ended = calls.read_answers(from, &unpaced) => ended,
+                    ended = calls.read_answers(from, &unpaced, max_answer_bytes) => ended,
                     ended = frame::write_all(to, &unpaced, queue) => ended,
                 }
             }
@@ -213,10 +224,15 @@ impl Calls {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn read_answers(&self, mut from: impl AsyncRead + Unpin, pace: &Pace) -> io::Result<()> {
+    async fn read_answers(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        pace: &Pace,
+        max_bytes: usize,
+    ) -> io::Result<()> {
         loop {
             let head = frame::read_head(from.read_u8().await?, &mut from).await?;
-            if head.bytes > MAX_ANSWER_BYTES {
+            if head.bytes > max_bytes {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             self.heard.fetch_add(1, Relaxed);

@@ -48,8 +48,10 @@ pub struct ListenerLimits {
     pub memory_bytes_an_address: usize,
     /// Open connections.
     pub connections: usize,
-    /// One address's share of those, or likewise one server's.
+    /// One address's share of those.
     pub connections_an_address: usize,
+    /// One server's, once it has proved its key.
+    pub connections_a_server: usize,
     /// Unanswered calls on one connection. Further ones wait in the socket.
     pub calls_a_connection: usize,
     /// The same at first. It grows by one with each call that an authenticated party pays for, and shrinks
@@ -73,6 +75,7 @@ impl Default for ListenerLimits {
             memory_bytes_an_address: 640 << 20,
             connections: 16_384,
             connections_an_address: 8_192,
+            connections_a_server: 32,
             calls_a_connection: 4_096,
             first_calls_a_connection: 4_096,
             bytes_a_second: None,
@@ -190,6 +193,7 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
         charter,
         limits,
         memory: Budget::new(limits.memory_bytes, limits.memory_bytes_an_address, limits.grace),
+        of_servers: ServerId::ALL.map(|_| Semaphore::new(limits.connections_a_server)),
         inbound: Pace::new(limits.bytes_a_second),
         outbound: Pace::new(limits.bytes_a_second),
         unpaid: Pace::new(limits.bytes_a_second),
@@ -215,6 +219,8 @@ struct Listener<Handler> {
     acceptor: TlsAcceptor,
     limits: ListenerLimits,
     memory: Arc<Budget>,
+    /// The connections that are left to each server.
+    of_servers: [Semaphore; ServerId::COUNT],
     inbound: Pace,
     outbound: Pace,
     unpaid: Pace,
@@ -265,6 +271,8 @@ where
         let (_, tls) = stream.get_ref();
         let caller = Caller { server: tls::peer(&self.charter, tls), session: tls::session(tls)?, address };
         let Some(charge) = charge.pass_to(caller.spender()) else { return Ok(()) };
+        let of_a_server = caller.server.map(|server| self.of_servers[server.index()].try_acquire());
+        let Ok(_of_a_server) = of_a_server.transpose() else { return Ok(()) };
         charge.renew(HEAD_START);
         let (from, to) = tokio::io::split(stream);
         let (replies, queue) = mpsc::channel(self.limits.calls_a_connection);

@@ -85,6 +85,17 @@ async fn a_thousand_calls_are_in_flight_on_one_connection() {
 }
 
 #[tokio::test]
+async fn a_server_has_only_so_many_connections_and_an_answer_only_so_many_bytes() {
+    let limits = ListenerLimits { connections_a_server: 1, ..Default::default() };
+    let charter = start(Audience::Peers, limits, echo).await;
+    let [first, second, other] = [4, 4, 5].map(|number| Link::to_peer(&charter, FIRST, &key(number)));
+    assert!(first.call(PATIENCE, vec![1]).await.is_ok() && second.call(PATIENCE, vec![1]).await.is_err());
+    let other = other.with_max_answer(4);
+    assert!(other.call(PATIENCE, vec![1; 4]).await.is_ok());
+    assert_eq!(other.call(PATIENCE, vec![1; 5]).await, Err(NetError::Lost));
+}
+
+#[tokio::test]
 async fn only_the_charters_keys_pass() {
     let whoami = |caller: Caller, _| async move { encode(&caller.server) };
     let charter = start(Audience::Peers, Default::default(), whoami).await;

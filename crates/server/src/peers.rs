@@ -20,11 +20,12 @@ use crate::platform::Platform;
 const SILENCE: Duration = Duration::from_secs(4);
 /// The longest report or piece of a snapshot, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
+const MAX_LOG_QUERY_BYTES: usize = 64;
 /// What is taken from one peer, in messages and queries. The rest is dropped unread.
 const MESSAGE_RATE: Rate = Rate { bytes_a_second: 16 << 20, burst: Duration::from_secs(1) };
 /// What a message costs on top of its bytes.
 const MESSAGE_COST: usize = 2 << 10;
-/// What one peer is sent in answers. The time taken to make them counts too, at the same rate.
+/// What one peer is sent of blocks and snapshots. The time taken to read them counts too, at the same rate.
 const ANSWER_RATE: Rate = Rate { bytes_a_second: 8 << 20, burst: Duration::from_secs(4) };
 
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
@@ -51,6 +52,14 @@ pub enum Query {
 }
 
 impl Query {
+    /// What an encoded query asks about the log, if it does.
+    pub fn about_the_log(query: &[u8]) -> Option<log::Query> {
+        match (query.len() <= MAX_LOG_QUERY_BYTES).then(|| decode(query))? {
+            Ok(Self::Log(query)) => Some(query),
+            _ => None,
+        }
+    }
+
     /// Refuses unread what no honest peer would send, since decoding it could take all our memory.
     fn read_answer<T: DeserializeOwned>(&self, answer: &[u8]) -> Option<T> {
         let is_in_proportion = match self {
@@ -104,10 +113,10 @@ impl Peers {
         self.for_messages.try_charge(from, bytes.len() + MESSAGE_COST).then(|| decode(bytes).ok())?
     }
 
-    /// Charges a peer for an answer that took `work` to make, and gives how long to hold it back. A report
-    /// is small and never held back, since a peer that is catching up must not seem to have lost us.
+    /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
+    /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
-        if query == encode(&Query::Log(log::Query::Report)) {
+        if matches!(Query::about_the_log(query), None | Some(log::Query::Report)) {
             return Duration::ZERO;
         }
         self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))

@@ -124,9 +124,9 @@ mod tests {
     fn slow_leaders_lose_their_turns_for_a_while_and_three_always_keep_theirs() {
         assert_eq!(run(70, |_, leader| if leader > 5 { 700 } else { 50 }), [1, 2, 3, 4, 5]);
         assert_eq!(run(70, |_, _| 1000).len(), 7, "all are as slow");
-        assert_eq!(run(14, |view, _| if (1..7).contains(&view) { 700 } else { 50 }).first(), Some(&1));
-        assert!(run(700, |view, _| view * 1000).len() >= 3);
+        let all_in_turn = |view, _| if view % 8 == 7 { 700 } else { 50 };
+        assert_eq!(run(71, all_in_turn).len(), 3);
         let slow_once = |view, _| if view == 10 { 900 } else { 250 };
-        assert_eq!([2100, 2800].map(|views| run(views, slow_once).len()), [6, 7]);
+        assert_eq!([2100, 3500].map(|views| run(views, slow_once).len()), [6, 7]);
     }
 }

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
-use crate::peers::Transport;
+use crate::peers::{Query, Transport};
 
 /// The first byte of a call says whether it wants an answer.
 pub const TELL: u8 = 0;
@@ -27,8 +27,13 @@ const TELL_PATIENCE: Duration = Duration::from_secs(4);
 const ASK_PATIENCE: Duration = Duration::from_secs(3600);
 /// Queries of one peer that are worked on at once.
 const QUERIES_A_PEER: usize = 12;
+/// The longest answer about the log: blocks up to their limit and one more, with room to spare.
+const MAX_LOG_ANSWER_BYTES: usize = 8 << 20;
+/// A message gets an empty answer, or a refusal.
+const MAX_ACKNOWLEDGEMENT_BYTES: usize = 4;
 
-/// Two connections to each peer, so that votes do not queue behind a repair.
+/// Three connections to each peer, so that votes and blocks do not queue behind a repair, and only books
+/// may be long.
 pub struct Links {
     peers: [Arc<PeerLinks>; SERVERS],
     runtime: Handle,
@@ -36,9 +41,20 @@ pub struct Links {
 
 struct PeerLinks {
     gossip: Link,
-    queries: parking_lot::Mutex<Arc<Link>>,
-    redial: Box<dyn Fn() -> Link + Send + Sync>,
+    about_the_log: Redialled,
+    about_books: Redialled,
     room: Arc<Semaphore>,
+}
+
+struct Redialled {
+    current: parking_lot::Mutex<Arc<Link>>,
+    dial: Box<dyn Fn() -> Link + Send + Sync>,
+}
+
+impl Redialled {
+    fn new(dial: impl Fn() -> Link + Send + Sync + 'static) -> Self {
+        Self { current: Arc::new(dial()).into(), dial: Box::new(dial) }
+    }
 }
 
 impl Links {
@@ -46,9 +62,13 @@ impl Links {
     pub fn new(charter: &Arc<Charter>, key: &SecretKey) -> Self {
         let peers = ServerId::ALL.map(|peer| {
             let (charter, key) = (charter.clone(), key.clone());
-            let redial = Box::new(move || Link::to_peer(&charter, peer, &key));
-            let room = Arc::new(Semaphore::new(UNSENT_BYTES));
-            Arc::new(PeerLinks { gossip: redial(), queries: Arc::new(redial()).into(), redial, room })
+            let dial = move || Link::to_peer(&charter, peer, &key);
+            Arc::new(PeerLinks {
+                gossip: dial().with_max_answer(MAX_ACKNOWLEDGEMENT_BYTES),
+                about_books: Redialled::new(dial.clone()),
+                about_the_log: Redialled::new(move || dial().with_max_answer(MAX_LOG_ANSWER_BYTES)),
+                room: Arc::new(Semaphore::new(UNSENT_BYTES)),
+            })
         });
         Self { peers, runtime: Handle::current() }
     }
@@ -69,8 +89,10 @@ impl Transport for Links {
     fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {
         let peer = self.peers[to.index()].clone();
         async move {
-            let link = peer.queries.lock().clone();
-            let mut unanswered = Unanswered(Some((&peer, &link)));
+            let route =
+                if Query::about_the_log(&query).is_some() { &peer.about_the_log } else { &peer.about_books };
+            let link = route.current.lock().clone();
+            let mut unanswered = Unanswered(Some((route, &link)));
             let answer = link.call(ASK_PATIENCE, [&[ASK], &query[..]].concat()).await;
             unanswered.0 = None;
             answer.ok().map(Bytes::from)
@@ -81,14 +103,14 @@ impl Transport for Links {
 
 /// When a query is given up, later ones take a new connection. The other machine may have vanished
 /// without a word, which TCP takes minutes to notice.
-struct Unanswered<'a>(Option<(&'a PeerLinks, &'a Arc<Link>)>);
+struct Unanswered<'a>(Option<(&'a Redialled, &'a Arc<Link>)>);
 
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
-        if let Some((peer, link)) = self.0 {
-            let mut current = peer.queries.lock();
+        if let Some((route, link)) = self.0 {
+            let mut current = route.current.lock();
             if Arc::ptr_eq(&current, link) {
-                *current = Arc::new((peer.redial)());
+                *current = Arc::new((route.dial)());
             }
         }
     }
