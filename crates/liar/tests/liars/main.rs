@@ -97,6 +97,7 @@ alone! {
     false_receipts: "false-receipts",
     equivocators: "equivocator",
     censors: "censor",
+    hogs_who_stall: "hog,staller",
     // With lies that leave only the honest five to finish, so that an attack on those must be withstood.
     jammers: "jammer,framer",
     censors_who_drip: "censor,dripper,framer",

@@ -53,6 +53,10 @@ pub enum Lie {
     Replayer,
     /// Fills the log with junk, and floods its peers with false certificates.
     Flooder,
+    /// Fills the log with phantom books of every firm, and asks its peers for blocks without pause.
+    Hog,
+    /// Votes, and so keeps its turns as a leader, but shows its blocks to nobody.
+    Staller,
     /// Opens connections to the others' run ports as fast as it can, and says nothing on them.
     Jammer,
     /// Asks every peer for every book as if it had lost them, and prints the answers.
@@ -61,7 +65,7 @@ pub enum Lie {
 
 impl Lie {
     /// Each lie, and its name.
-    pub const ALL: [(Self, &str); 14] = [
+    pub const ALL: [(Self, &str); 16] = [
         (Self::WrongShares, "wrong-shares"),
         (Self::TwoFaced, "two-faced"),
         (Self::Forger, "forger"),
@@ -74,6 +78,8 @@ impl Lie {
         (Self::Poisoner, "poisoner"),
         (Self::Replayer, "replayer"),
         (Self::Flooder, "flooder"),
+        (Self::Hog, "hog"),
+        (Self::Staller, "staller"),
         (Self::Jammer, "jammer"),
         (Self::Snoop, "snoop"),
     ];

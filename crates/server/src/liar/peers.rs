@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_charter::{ServerId, decode, encode};
+use gridlock_charter::{BookId, ServerId, decode, encode};
 use gridlock_net::Caller;
 use gridlock_runner::tap::{self, Source};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::{Lie, as_a, flip_a_bit, honest, runs, tapped, victim};
 use crate::books::repair::BookCopy;
-use crate::ledger::Motion;
+use crate::ledger::{Firm, Motion, Summary};
 use crate::log::lies::Twins;
 use crate::log::{self, Gossip};
 use crate::node::Node;
@@ -40,7 +40,7 @@ pub fn transport(links: Arc<dyn Transport>) -> Arc<dyn Transport> {
 
 impl Transport for LyingTransport {
     fn tell(&self, to: ServerId, mut message: Bytes) {
-        if as_a(Lie::Censor).is_some_and(|node| to == victim(node))
+        if (as_a(Lie::Staller).is_some() || as_a(Lie::Censor).is_some_and(|node| to == victim(node)))
             && matches!(decode(&message), Ok(Gossip::Block(_)))
         {
             return;
@@ -118,6 +118,7 @@ async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
         // Reports are never late, so that it counts as reachable and is asked for more.
         Query::Log(log::Query::Report) => return false_report(peer, answer),
         Query::Books { .. } if as_a(Lie::FalseReceipts).is_some() => return encode(&Vec::<()>::new()),
+        Query::Log(log::Query::Blocks { .. }) if as_a(Lie::Staller).is_some() => return Vec::new(),
         Query::Books { .. } => 3000,
         Query::Log(log::Query::Blocks { .. }) => 5000,
         Query::Log(log::Query::Chunk { .. }) => 10_000,
@@ -149,6 +150,10 @@ pub fn start() {
         tokio::spawn(flood_the_log(node));
         tokio::spawn(flood_the_peers(node));
     }
+    if let Some(node) = as_a(Lie::Hog) {
+        tokio::spawn(vouch_for_phantoms(node));
+        honest(node).iter().for_each(|peer| drop(tokio::spawn(pull_blocks(node, peer))));
+    }
     as_a(Lie::Snoop).map(|node| tokio::spawn(snoop(node)));
 }
 
@@ -156,7 +161,7 @@ async fn snoop(node: &Node) {
     let core = &node.core;
     loop {
         sleep(Duration::from_secs(2)).await;
-        let books = |firm: &crate::ledger::Firm| firm.books.last().map(|book| book.summary.key());
+        let books = |firm: &Firm| firm.books.last().map(|book| book.summary.key());
         let keys = core.replica.ledger.read().firms().values().filter_map(books).take(100).collect();
         let query = Query::Books { keys, contents: false };
         for peer in honest(node).iter() {
@@ -175,6 +180,36 @@ async fn flood_the_log(node: &Node) {
             Some(ticket) => log.applied(ticket).await,
             None => sleep(Duration::from_millis(10)).await,
         }
+    }
+}
+
+/// It takes a real book for its pattern, so that the phantoms pass for books that could be admitted.
+async fn vouch_for_phantoms(node: &Node) {
+    let core = &node.core;
+    let pattern =
+        core.replica.ledger.until(|ledger| Some(ledger.firms().values().next()?.books.first()?.summary));
+    let pattern = pattern.await;
+    loop {
+        let phantom = |(&firm, page): (_, &Firm)| Summary {
+            firm,
+            id: BookId(core.platform.random()),
+            sequence: page.sequence + 1,
+            ..pattern
+        };
+        let phantoms: Vec<_> = core.replica.ledger.read().firms().iter().map(phantom).collect();
+        let tickets = phantoms.chunks(16_384).filter_map(|books| core.submit(&Motion::Stored(books.into())));
+        match tickets.max() {
+            Some(last) => core.log.applied(last).await,
+            None => sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+async fn pull_blocks(node: &Node, peer: ServerId) {
+    loop {
+        let query = Query::Log(node.core.log.query_for_all_blocks());
+        node.core.peers.ask::<Vec<Bytes>>(peer, &query, Duration::from_secs(10)).await;
+        sleep(Duration::from_millis(1)).await;
     }
 }
 

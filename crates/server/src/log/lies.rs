@@ -15,7 +15,7 @@ use super::blocks::BlockId;
 use super::entry::{Entry, Life};
 use super::simplex::{Channel, Finalization, Vote};
 use super::snapshot::Manifest;
-use super::{Gossip, Log};
+use super::{Gossip, Log, Query};
 
 /// How far ahead of the truth a false certificate or snapshot claims to be.
 const VIEWS_AHEAD: u64 = 1000;
@@ -60,6 +60,11 @@ impl Twins {
 }
 
 impl Log {
+    /// The query with the longest answer.
+    pub fn query_for_all_blocks(&self) -> Query {
+        Query::Blocks { newest: self.position.read().tip, above_view: 0 }
+    }
+
     /// A certificate for a view far ahead, which takes a full verification to refute.
     pub fn false_certificate(&self) -> Option<Gossip> {
         Some(Gossip::Consensus(
