@@ -186,8 +186,10 @@ async fn flood_the_log(node: &Node) {
 /// It takes a real book for its pattern, so that the phantoms pass for books that could be admitted.
 async fn vouch_for_phantoms(node: &Node) {
     let core = &node.core;
-    let pattern =
-        core.replica.ledger.until(|ledger| Some(ledger.firms().values().next()?.books.first()?.summary));
+    let pattern = core
+        .replica
+        .ledger
+        .until(|ledger| ledger.firms().values().find_map(|firm| Some(firm.books.first()?.summary)));
     let pattern = pattern.await;
     loop {
         let phantom = |(&firm, page): (_, &Firm)| Summary {
@@ -197,7 +199,9 @@ async fn vouch_for_phantoms(node: &Node) {
             ..pattern
         };
         let phantoms: Vec<_> = core.replica.ledger.read().firms().iter().map(phantom).collect();
-        let tickets = phantoms.chunks(16_384).filter_map(|books| core.submit(&Motion::Stored(books.into())));
+        let tickets = phantoms
+            .chunks(16_384)
+            .filter_map(|books| core.submit(&Motion::Stored(books.into(), core.platform.unix_ms())));
         match tickets.max() {
             Some(last) => core.log.applied(last).await,
             None => sleep(Duration::from_millis(10)).await,

@@ -27,7 +27,7 @@ pub const AUTHOR_RATE: Rate = Rate { bytes_a_second: 384 << 10, burst: Duration:
 pub const LEADER_RATE: Rate =
     Rate { bytes_a_second: (SERVERS + 1) * AUTHOR_RATE.bytes_a_second, burst: Duration::from_secs(6) };
 /// A server whose ledger is more views than this behind the log neither proposes entries nor votes for any.
-const MAX_UNAPPLIED_VIEWS: u64 = 4;
+const MAX_UNAPPLIED_VIEWS: u64 = 12;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
 /// Or here.

@@ -10,9 +10,12 @@ use std::time::{Duration, SystemTime};
 
 use gridlock_charter::{SERVERS, ServerId, WITNESSES};
 
+use super::patience::Patience;
+
 /// For how long a leader's turns are skipped.
-pub const SUSPENSION: Duration = Duration::from_secs(600);
-/// Those who are left include an honest one. A further suspension ends the oldest.
+const SUSPENSION: Duration = Duration::from_secs(600);
+/// Those who are left include an honest one. A further suspension ends the oldest, but if possible
+/// not that of a leader who let a view time out: else honest servers' hiccups would free the liars.
 const MAX_SUSPENDED: usize = SERVERS - WITNESSES;
 /// Suspensions end only in views that are multiples of this, so nearly always in the same one for all.
 const RELEASE_EVERY_VIEWS: u64 = 256;
@@ -23,13 +26,21 @@ const VIEWS_REMEMBERED: usize = 16;
 pub struct Leaders {
     /// A view is slow if it takes this much longer than is usual.
     margin: Duration,
+    /// The shortest of the library's timeouts.
+    timeout: Duration,
     current: Option<View>,
     /// How long the latest views took, but for those that we skipped.
     durations: VecDeque<Duration>,
-    /// Who, and since when. The oldest comes first.
-    suspended: VecDeque<(ServerId, SystemTime)>,
+    /// The oldest comes first.
+    suspended: Vec<Suspension>,
     /// The latest views that we skip.
     skipped: BTreeSet<u64>,
+}
+
+struct Suspension {
+    leader: ServerId,
+    since: SystemTime,
+    timed_out: bool,
 }
 
 struct View {
@@ -40,12 +51,13 @@ struct View {
 
 impl Leaders {
     /// With nobody suspended.
-    pub fn new(margin: Duration) -> Self {
+    pub fn new(patience: Patience) -> Self {
         Self {
-            margin,
+            margin: patience.with_slow_view(),
+            timeout: patience.with_leader(),
             current: None,
             durations: VecDeque::new(),
-            suspended: VecDeque::new(),
+            suspended: Vec::new(),
             skipped: BTreeSet::new(),
         }
     }
@@ -62,10 +74,10 @@ impl Leaders {
                 self.judge(&ended, since(ended.began), now);
             }
             if ended.number / RELEASE_EVERY_VIEWS < view / RELEASE_EVERY_VIEWS {
-                self.suspended.retain(|&(_, then)| since(then) < SUSPENSION);
+                self.suspended.retain(|it| since(it.since) < SUSPENSION);
             }
         }
-        if self.suspended.iter().any(|&(server, _)| server == leader) {
+        if self.suspended.iter().any(|it| it.leader == leader) {
             self.skipped.insert(view);
         }
         if self.skipped.len() > VIEWS_REMEMBERED {
@@ -81,11 +93,15 @@ impl Leaders {
     fn judge(&mut self, view: &View, took: Duration, now: SystemTime) {
         if self.usual().is_some_and(|usual| took > usual + self.margin) {
             tracing::debug!(server = view.leader.get(), ?took, "skipping the turns of a slow leader");
-            self.suspended.retain(|&(server, _)| server != view.leader);
-            self.suspended.push_back((view.leader, now));
-            if self.suspended.len() > MAX_SUSPENDED {
-                self.suspended.pop_front();
+            self.suspended.retain(|it| it.leader != view.leader);
+            if self.suspended.len() == MAX_SUSPENDED {
+                self.suspended.remove(self.suspended.iter().position(|it| !it.timed_out).unwrap_or(0));
             }
+            self.suspended.push(Suspension {
+                leader: view.leader,
+                since: now,
+                timed_out: took >= self.timeout,
+            });
         }
         if !self.skips(view.number) {
             self.durations.push_front(took);
@@ -107,7 +123,7 @@ mod tests {
 
     /// Runs `views`, each as long as its leader likes unless it is skipped. Gives who led the last seven.
     fn run(views: u64, ms_of: impl Fn(u64, u8) -> u64) -> Vec<u8> {
-        let (mut leaders, mut now) = (Leaders::new(Duration::from_millis(600)), SystemTime::UNIX_EPOCH);
+        let (mut leaders, mut now) = (Leaders::new(Patience::LEAST), SystemTime::UNIX_EPOCH);
         let mut led = Vec::new();
         for view in 0..views {
             let leader = ServerId::ALL[view as usize % SERVERS];
@@ -126,6 +142,8 @@ mod tests {
         assert_eq!(run(70, |_, _| 1000).len(), 7, "all are as slow");
         let all_in_turn = |view, _| if view % 8 == 7 { 700 } else { 50 };
         assert_eq!(run(71, all_in_turn).len(), 3);
+        let hiccups = |view, leader| if view > 0 && leader == 7 { 1600 } else { all_in_turn(view, leader) };
+        assert!((20..100).all(|views| !run(views, hiccups).contains(&7)));
         let slow_once = |view, _| if view == 10 { 900 } else { 250 };
         assert_eq!([2100, 3500].map(|views| run(views, slow_once).len()), [6, 7]);
     }
