@@ -47,3 +47,5 @@ enough peers, restarts the engine with twice the timeouts, and goes back after e
 
 A readmission makes the ledger look at every firm, and a lying leader could have put 15,000 of its own in one block. A block
 now has at most 256 entries, and one readmission for each server.
+
+That was not enough. [Bounding the log](bounding-the-log.md) replaces both rules by a cost for each entry, and shortens the idle wait to 250 ms.

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use gridlock_charter::{Charter, Schedule, ServerId, encode};
 
 use super::entry::{Cursor, Entry, Life};
+use super::leaders::Leaders;
+use super::patience::Patience;
 use super::{Gossip, Log};
 use crate::fixtures::{self, operator_key};
 use crate::simulation::simulate;
@@ -65,6 +67,10 @@ fn a_leader_cannot_speak_for_another_server() {
         let leader = log(liar);
         let cursors = |author| honest.map(|server| log(server).position.read().cursors.of(author));
         let propose = |entries: [Entry; 2]| {
+            // Its last forgery has cost it its turns, and each one must be put to the vote.
+            for server in honest.into_iter().chain([liar]) {
+                *log(server).leaders.lock() = Leaders::new(Patience::LEAST);
+            }
             leader.mempool.update(|mempool| {
                 *mempool = Default::default();
                 entries.into_iter().for_each(|entry| mempool.insert(entry));

@@ -1,0 +1,45 @@
+# Bounding the log
+
+A review showed that one liar could make every ledger fall behind the log without limit. It filled each block with 255 copies of an old enrolment, which take
+one signature check to approve and four to apply. The mempool's window should have held it to 4 MiB, but began afresh with each incarnation. After four minutes
+237 blocks were waiting and a save took 27 to 30 s, while the status said `Serving`. We had counted bytes and entries *in a block*, and nothing limited the blocks in a second.
+
+Going through every entry and message for the same mistake found more. [The table](../docs/resources/log.md) has the bounds.
+
+| Found by reading | What a liar got |
+|---|---|
+| A leader that votes but withholds its block | 2.5 s in every round of turns, and two in a row 5 s. The library skips only leaders that are silent. |
+| A leader that shows one server another block | 2 MiB on that disk each turn, which did not count toward the snapshot that erases it |
+| Queries for blocks and snapshots | 4 MiB for 50 bytes, twelve at once, without pause |
+| Gossip | a signature check for each entry, at any rate |
+| Requests for certificates | their answers share a queue with our votes, which are dropped when it is full |
+| Answers | 512 MiB in reply to anything, read before it was refused |
+| Connections | 2,048 for each peer, each a task on the threads that vote |
+
+## What to limit
+
+| Option | |
+|---|---|
+| Make each void entry cheap to apply | Needed anew for each kind of entry, and phantom books are not void. |
+| Back pressure alone | Bounds the backlog. But the liar still has all of the ledger's thread, and much of the links that a run needs. |
+| A share of each block | Blocks come as fast as the network allows, so a share of one is no rate. |
+| One bucket for each author, charged as entries are applied | A server that catches up would charge an hour in a second, and a lying leader ignores the bucket. |
+| **A bucket for each author at each leader, and one for each leader at each voter**, with back pressure behind them | Local, so it needs no agreement and no common clock. |
+
+The cost does not ask what an entry says: 16 KiB stands for the worst that a short one can do. Honest servers batch, so they pay it seldom, and when they are held back
+their batches grow. An honest author needs about 0.35 MB/s for 400,000 books in a minute, and gets 384 KiB/s from each of three to seven leaders. The cost replaces the limit of
+256 entries and the rule of one readmission in a block.
+
+## Leaders that stall
+
+| Option | |
+|---|---|
+| Timeouts so short that two fit in 2 s | Under 0.9 s for a view. Honest views took 0.75 to 0.88 s during a snapshot on a busy machine. |
+| Drop a slow leader's messages, so that the library takes it for silent | Loses its votes, which are needed if it is honest and two others are down. |
+| A schedule of leaders agreed in the log, as in Carousel | The library asks for a view's leader before the blocks before it are final. |
+| **Each server votes at once to skip a leader whose last view was slow** | Always safe. If the servers disagree, the view times out, and then all agree. |
+
+The view's timeout also fell from 2.5 s to 1.6 s, so that one stall alone stays under 2 s, and the idle wait from 400 ms to 250 ms, so that it cannot pass for a stall.
+
+Our first rule ended the oldest suspension when a fifth was due. Under load, honest leaders were suspended for the pause of a snapshot, so they would have pushed the
+liars out of the list. Now one whose view timed out is the last to be released.
