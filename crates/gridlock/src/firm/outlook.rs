@@ -15,6 +15,7 @@ pub struct Outlook {
     pub servers_up: usize,
     pub open_run: Option<RunId>,
     pub published: Option<RunId>,
+    /// The open run's, which is in the past while its close is late.
     pub next_cutoff: Option<Timestamp>,
     pub running: Option<Running>,
 }
@@ -42,11 +43,9 @@ impl Outlook {
             servers_up: statuses.iter().filter(|status| status.health == Health::Serving).count(),
             open_run: median.open_run,
             published: median.published,
-            next_cutoff: firm
-                .charter()
-                .terms()
-                .schedule
-                .cutoff_after(Timestamp::now())
+            next_cutoff: median
+                .next_cutoff
+                .or_else(|| firm.charter().terms().schedule.cutoff_after(Timestamp::now()))
                 .map(|cutoff| cutoff.at),
             running: running.map(|run| Running { run: run.run, progress: run.progress }),
         }

@@ -123,6 +123,9 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
     };
     let mut text =
         format!("{} of 7 servers answer. Run {} closes {closes}.\n", outlook.servers_up, account.open_run);
+    if outlook.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
+        text += "That cutoff has passed: a book sent now is for the next run.\n";
+    }
     if let Some(running) = &outlook.running {
         writeln!(text, "Run {} is being cleared: {:.0}%.", running.run, 100.0 * running.progress)?;
     }

@@ -170,15 +170,16 @@ fn clocks_that_are_wrong_one_after_another_neither_close_a_run_nor_move_a_cutoff
 fn clocks_that_were_wrong_while_the_log_was_stalled_do_not_close_a_run() {
     simulate(30, 0, async |world| {
         start(world).await;
-        let pairs = ServerId::ALL.into_iter().flat_map(|from| ServerId::ALL.map(|to| (from, to)));
-        world.weather.lock().cuts = pairs.collect();
+        // No vote leaves a server, but entries still reach every leader.
+        let delay_syncs = |ms| world.honest().for_each(|server| world.disks(server)[0].lock().delay_ms = ms);
+        delay_syncs(20_000);
         for server in ServerId::ALL {
             world.dice.pause(1_000..1_100).await;
             set_clocks(world, &[server], YEAR);
             world.dice.pause(1_000..1_100).await;
             set_clocks(world, &[server], -HOUR);
         }
-        world.weather.lock().cuts.clear();
+        delay_syncs(0);
         assert_eq!(save(world, 2).await, 1);
         world.dice.pause(3_000..3_100).await;
         assert!(calendars(world).all(|calendar| calendar == (1, Some(time(0)))));

@@ -79,7 +79,8 @@ function cutoffView({ servers_up, open_run, next_cutoff, running }) {
   const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
   return [
     el("p", { className: "figure" }, at ? at.toLocaleString("en-GB", format) : "On request"),
-    quiet(at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),
+    quiet(at && at <= Date.now() ? `Run ${open_run} is about to close. A book sent now is for the next.`
+      : at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),
     quiet(`${servers_up} of 7 servers answer.`, servers_up < 5 && " Saving and clearing wait for five."),
     running && [quiet(`Run ${running.run} is being cleared.`), el("progress", { value: running.progress })],
   ];
