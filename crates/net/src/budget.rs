@@ -17,6 +17,9 @@ use tokio::{sync::Notify, time::Instant};
 pub const SMALL: usize = 256 << 10;
 /// Each push-out frees one part in this many of a share besides, since it has to sort that share's charges.
 const PARTS_OF_A_SHARE: usize = 32;
+/// A charge that has been renewed ages this many times more slowly. It takes a stranger about that much more
+/// work to finish a handshake than to open a socket.
+const SLOWER_ONCE_RENEWED: f64 = 8.0;
 /// After a large charge has found nothing to push out, none looks again for this long.
 const SEARCH_GAP: Duration = Duration::from_millis(10);
 
@@ -64,8 +67,9 @@ struct Share {
 
 struct Held {
     amount: usize,
-    /// From when its age counts. That may lie ahead.
+    /// From when its age counts.
     since: Instant,
+    is_renewed: bool,
     pushed_out: Arc<Notify>,
 }
 
@@ -87,7 +91,8 @@ impl Budget {
         let (mut used, pushed_out) = (self.used(), Arc::new(Notify::new()));
         used.charges_opened += 1;
         let id = used.charges_opened;
-        let held = Held { amount: 0, since: Instant::now(), pushed_out: pushed_out.clone() };
+        let held =
+            Held { amount: 0, since: Instant::now(), is_renewed: false, pushed_out: pushed_out.clone() };
         used.by_spender.entry(spender).or_default().charges.insert(id, held);
         Charge { budget: self.clone(), spender, id, pushed_out }
     }
@@ -117,7 +122,9 @@ impl Used {
     /// False if none may be ended.
     fn push_out(&mut self, spender: Spender, wanted: usize, may_end: impl Fn(u64, &Held) -> bool) -> bool {
         let now = Instant::now();
-        let age_s = |held: &Held| (now - held.since).as_secs_f64() - (held.since - now).as_secs_f64();
+        let age_s = |held: &Held| {
+            (now - held.since).as_secs_f64() / if held.is_renewed { SLOWER_ONCE_RENEWED } else { 1.0 }
+        };
         let charges = self.by_spender[&spender].charges.iter();
         let mut candidates: Vec<_> = charges
             .filter(|&(&id, held)| held.amount > 0 && may_end(id, held))
@@ -172,10 +179,11 @@ impl Charge {
         used.held(self).map(|held| held.amount = amount).is_some()
     }
 
-    /// Counts its age afresh, from `head_start` after now.
-    pub fn renew(&self, head_start: Duration) {
+    /// Counts its age afresh, as when a connection has finished its handshake or a call that was paid for.
+    pub fn renew(&self) {
         if let Some(held) = self.budget.used().held(self) {
-            held.since = held.since.max(Instant::now() + head_start);
+            held.since = Instant::now();
+            held.is_renewed = true;
         }
     }
 

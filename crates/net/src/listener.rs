@@ -34,8 +34,6 @@ const UNPAID_CALL_BYTES: usize = 16 << 10;
 /// For each [`UNPAID_CALL_BYTES`], such a call keeps its place for this long at most. A caller that asks for
 /// a status now and then must not be held up for long by a flood from others.
 const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
-/// A connection counts as this much younger once its handshake is done, and after each call that is paid for.
-const HEAD_START: Duration = Duration::from_secs(2);
 
 /// What a listener will spend.
 #[derive(Clone, Copy, Debug)]
@@ -273,7 +271,7 @@ where
         let Some(charge) = charge.pass_to(caller.spender()) else { return Ok(()) };
         let of_a_server = caller.server.map(|server| self.of_servers[server.index()].try_acquire());
         let Ok(_of_a_server) = of_a_server.transpose() else { return Ok(()) };
-        charge.renew(HEAD_START);
+        charge.renew();
         let (from, to) = tokio::io::split(stream);
         let (replies, queue) = mpsc::channel(self.limits.calls_a_connection);
         let places = self.limits.first_calls_a_connection.min(self.limits.calls_a_connection);
@@ -356,7 +354,7 @@ where
         }
         drop(charge);
         if is_paid {
-            connection.charge.renew(HEAD_START);
+            connection.charge.renew();
         } else {
             let cost = UNPAID_CALL_BYTES + head.bytes.min(SMALL);
             tokio::select! {
