@@ -9,7 +9,7 @@ use gridlock_charter::ServerId;
 use gridlock_liar::{PLOT_FILE, TAP_FOLDER};
 use gridlock_runner::tap::{self, Leak};
 use gridlock_server::ServerDir;
-use gridlock_server::liar::{Drag, Lie, Plot};
+use gridlock_server::liar::{Abuse, Drag, Lie, Plot};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -34,6 +34,18 @@ struct Args {
     /// But only before those to this server.
     #[arg(long, requires = "delay_ms", value_parser = clap::value_parser!(u8).range(1..=7))]
     delay_only_to: Option<u8>,
+    /// Fill the log with entries that cost more to apply than to agree on.
+    #[arg(long)]
+    costly_entries: bool,
+    /// And begin a new incarnation as often as the log allows.
+    #[arg(long, requires = "costly_entries")]
+    reincarnates: bool,
+    /// As a leader, hold each block back for so long.
+    #[arg(long)]
+    block_delay_ms: Option<u64>,
+    /// Ask the peers for books, blocks and files without end.
+    #[arg(long)]
+    pulls: bool,
     /// The number of the other liar.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
     accomplice: Option<u8>,
@@ -58,6 +70,10 @@ fn main() -> anyhow::Result<()> {
         lies,
         delay_ms,
         delay_only_to,
+        costly_entries,
+        reincarnates,
+        block_delay_ms,
+        pulls,
         accomplice,
         tap,
         leak,
@@ -84,6 +100,8 @@ fn main() -> anyhow::Result<()> {
     let server = |number: u8| ServerId::ALL[usize::from(number) - 1];
     let drag =
         delay_ms.map(|ms| Drag { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
-    Plot { lies, drag, accomplice: accomplice.map(server), balks_at_checkpoint }.hatch();
+    let abuse =
+        Abuse { costly_entries, reincarnates, block_delay: block_delay_ms.map(Duration::from_millis), pulls };
+    Plot { lies, abuse, drag, accomplice: accomplice.map(server), balks_at_checkpoint }.hatch();
     match gridlock_server::run(&ServerDir::new(dir))? {}
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     io,
+    net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -15,7 +16,7 @@ use gridlock_charter::{
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream, lookup_host},
     sync::{mpsc, oneshot},
     task::AbortHandle,
     time::{Instant, timeout, timeout_at},
@@ -68,6 +69,7 @@ pub enum NetError {
 /// A way to call one server. Any number of tasks can share it, and a call may be dropped at any time.
 pub struct Link {
     address: String,
+    source: Option<IpAddr>,
     connector: TlsConnector,
     max_answer_bytes: usize,
     state: tokio::sync::Mutex<State>,
@@ -94,6 +96,7 @@ impl Link {
     pub fn new(address: &str, config: Arc<rustls::ClientConfig>) -> Self {
         Self {
             address: address.into(),
+            source: None,
             connector: config.into(),
             max_answer_bytes: MAX_ANSWER_BYTES,
             state: State::New.into(),
@@ -103,6 +106,11 @@ impl Link {
     /// The same link, but one that hangs up on an answer longer than `bytes`.
     pub fn with_max_answer(self, bytes: usize) -> Self {
         Self { max_answer_bytes: bytes, ..self }
+    }
+
+    /// The same link, but one that calls from this address of the machine, and not from the system's choice.
+    pub fn with_source(self, source: Option<IpAddr>) -> Self {
+        Self { source, ..self }
     }
 
     /// Makes one request of the public API. It is built late, so that it can be signed for the
@@ -163,8 +171,16 @@ impl Link {
         dialled
     }
 
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let Some(source) = self.source else { return TcpStream::connect(&self.address).await };
+        let address = lookup_host(&self.address).await?.find(|address| address.is_ipv4() == source.is_ipv4());
+        let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.bind((source, 0).into())?;
+        socket.connect(address.ok_or(io::ErrorKind::AddrNotAvailable)?).await
+    }
+
     async fn dial(&self) -> io::Result<Connection> {
-        let stream = TcpStream::connect(&self.address).await?;
+        let stream = self.connect().await?;
         stream.set_nodelay(true)?;
         let stream = self.connector.connect(tls::server_name(), stream).await?;
         let session = tls::session(stream.get_ref().1)?;

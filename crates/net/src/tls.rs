@@ -83,7 +83,7 @@ pub fn peer(charter: &Charter, connection: &CommonState) -> Option<ServerId> {
 }
 
 /// What both ends of a finished handshake, and nobody else, can call this connection.
-pub(crate) fn session<Side>(connection: &ConnectionCommon<Side>) -> std::io::Result<Session> {
+pub fn session<Side>(connection: &ConnectionCommon<Side>) -> std::io::Result<Session> {
     let binding = connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
     binding.map(Session).map_err(std::io::Error::other)
 }

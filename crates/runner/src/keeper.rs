@@ -98,7 +98,7 @@ impl Holding {
         }
     }
 
-    fn files(&self, store: &Store) -> io::Result<Vec<Wanted>> {
+    pub(crate) fn files(&self, store: &Store) -> io::Result<Vec<Wanted>> {
         let of_result = |outcome: &Outcome| {
             store.read_value(outcome.manifest).map(|it: results::Manifest| it.files(outcome.publication.run))
         };

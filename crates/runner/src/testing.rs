@@ -19,7 +19,7 @@ use gridlock_sharing::{Pair, Seed, ServerId};
 use crate::{
     Runner, Servers,
     context::Context,
-    links::{Links, Meter, Plan, Port, Wanted, Wire},
+    links::{Hello, Links, Meter, Plan, Port, Wanted, Wire},
     segments::committee_of,
     tap::{self, Sight},
 };
@@ -37,6 +37,30 @@ impl Runner {
     /// Makes this server a bad source of checkpoints, results and seeds.
     pub fn serve_as(&self, source: FalseSource) {
         *self.cx.false_source.lock() = source;
+    }
+
+    /// Makes this server ask `peer` for every blob that the log refers to, over and over.
+    pub fn pull_from(&self, peer: ServerId) {
+        let cx = self.cx.clone();
+        thread::spawn(move || {
+            while cx.pause() {
+                let holdings = cx.host.state().map(|state| state.holdings()).unwrap_or_default();
+                for file in holdings.iter().flat_map(|holding| holding.files(&cx.store).unwrap_or_default()) {
+                    pull(&cx, peer, file).ok();
+                }
+            }
+        });
+    }
+}
+
+/// Reads until the peer hangs up.
+fn pull(cx: &Context, peer: ServerId, file: Wanted) -> io::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let mut wire = cx.port.dial(peer, deadline)?;
+    wire.send(&Hello::Fetch(file), deadline)?;
+    let mut piece = vec![0; 1 << 20];
+    loop {
+        wire.recv_bytes(&mut piece, deadline)?;
     }
 }
 

@@ -132,6 +132,8 @@ impl Node {
         let mut tasks = self.core.log.tasks(runtime);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
+        #[cfg(feature = "liar")]
+        let tasks = crate::liar::tasks(tasks);
         let running =
             tasks.into_iter().map(|(name, task)| self.core.platform.spawn(task).map(move |()| name));
         tokio::select! {

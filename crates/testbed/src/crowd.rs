@@ -1,5 +1,6 @@
 //! Many firms at once, each with its own key, sealing its own book and reading its own statement.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use gridlock_book::{Book, BookError};
@@ -10,6 +11,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Books, FirmSetoffs};
+
+/// See [`Pace::own_addresses`].
+const FIRST_OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
 
 /// Some or all of an economy's firms.
 pub struct Crowd<'a> {
@@ -45,11 +49,13 @@ pub struct Pace {
     pub rate: Option<f64>,
     /// Whether each makes its own connections, as real firms do.
     pub own_connections: bool,
+    /// Whether it also makes them from a loopback address of its own. Only Linux has so many.
+    pub own_addresses: bool,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { at_once: 2048, rate: None, own_connections: false }
+        Self { at_once: 2048, rate: None, own_connections: false, own_addresses: false }
     }
 }
 
@@ -173,7 +179,14 @@ impl<'a> Crowd<'a> {
             std::iter::from_fn(|| visits.try_join_next()).for_each(&mut report);
 
             let due = scheduled.unwrap_or_else(Instant::now);
-            let client = if self.pace.own_connections { client.on_new_connections() } else { client.clone() };
+            let client = if self.pace.own_addresses {
+                let address = Ipv4Addr::from_bits(FIRST_OWN_ADDRESS.to_bits() + firm as u32);
+                client.on_new_connections_from(address.into())
+            } else if self.pace.own_connections {
+                client.on_new_connections()
+            } else {
+                client.clone()
+            };
             let action = act(client, self.actor(firm), book);
             visits.spawn(async move {
                 let outcome = action.await;

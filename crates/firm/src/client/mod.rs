@@ -5,6 +5,7 @@ mod poll;
 
 use std::{
     collections::{BTreeMap, HashSet},
+    net::IpAddr,
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -92,8 +93,14 @@ impl Client {
 
     /// A client with other options.
     pub fn with_options(charter: Charter, options: Options) -> Self {
+        Self::with_source(charter, options, None)
+    }
+
+    fn with_source(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
         let links = ServerId::ALL.map(|server| {
-            (0..options.connections.max(1)).map(|_| Arc::new(Link::to_api(&charter, server))).collect()
+            (0..options.connections.max(1))
+                .map(|_| Arc::new(Link::to_api(&charter, server).with_source(source)))
+                .collect()
         });
         let shared = Shared {
             charter,
@@ -133,6 +140,11 @@ impl Client {
     /// A client with the same patience and connections of its own.
     pub fn on_new_connections(&self) -> Self {
         Self::with_options(self.charter().clone(), Options { connections: 1, ..self.options })
+    }
+
+    /// The same, but calling from this address of the machine.
+    pub fn on_new_connections_from(&self, source: IpAddr) -> Self {
+        Self::with_source(self.charter().clone(), Options { connections: 1, ..self.options }, Some(source))
     }
 
     /// The cooperative.

@@ -210,7 +210,12 @@ fn crowd<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> Crowd<'a> {
             accounts_for: args.after_run.map(RunId),
             with_annex: !args.no_annex,
         },
-        pace: Pace { at_once: args.at_once.get(), rate: args.rate, own_connections: args.own_connections },
+        pace: Pace {
+            at_once: args.at_once.get(),
+            rate: args.rate,
+            own_connections: args.own_connections,
+            own_addresses: false,
+        },
     }
 }
 

@@ -4,6 +4,7 @@
 //! the `transport` to its peers, the `peer_port` on which they reach it, the `api` for firms, and
 //! what it does unasked from its `start`. Without a [`Plot`], all five leave everything as it is.
 
+mod abuse;
 mod firms;
 mod peers;
 mod runs;
@@ -16,6 +17,8 @@ use std::time::Duration;
 use gridlock_charter::ServerId;
 use gridlock_runner::{Runner, Servers};
 
+pub use self::abuse::Abuse;
+pub(crate) use self::abuse::tasks;
 pub(crate) use self::firms::api;
 pub(crate) use self::peers::{peer_port, transport};
 pub(crate) use self::runs::host;
@@ -110,6 +113,8 @@ pub struct Drag {
 pub struct Plot {
     /// How it lies.
     pub lies: Vec<Lie>,
+    /// How it makes the others spend.
+    pub abuse: Abuse,
     /// How it slows the circuit down, besides.
     pub drag: Option<Drag>,
     /// The other liar. It is never accused or censored, and both pick on the same victim.
@@ -158,4 +163,5 @@ pub(crate) fn start(node: &Node, runner: &Runner) {
     let node = NODE.get_or_init(|| node.clone());
     runs::start(node, runner);
     peers::start();
+    abuse::start(node, runner);
 }

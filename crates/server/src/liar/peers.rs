@@ -13,7 +13,7 @@ use gridlock_runner::tap::{self, Source};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Lie, as_a, flip_a_bit, honest, runs, tapped, victim};
+use super::{Lie, abuse, as_a, flip_a_bit, honest, runs, tapped, victim};
 use crate::books::repair::BookCopy;
 use crate::ledger::{Firm, Motion, Summary};
 use crate::log::lies::Twins;
@@ -43,6 +43,13 @@ impl Transport for LyingTransport {
         if (as_a(Lie::Staller).is_some() || as_a(Lie::Censor).is_some_and(|node| to == victim(node)))
             && matches!(decode(&message), Ok(Gossip::Block(_)))
         {
+            return;
+        }
+        if let Some(delay) = abuse::block_delay()
+            && matches!(decode(&message), Ok(Gossip::Block(_)))
+        {
+            let links = self.links.clone();
+            tokio::spawn(sleep(delay).map(move |()| links.tell(to, message)));
             return;
         }
         if let Some(node) = as_a(Lie::Equivocator)
@@ -107,8 +114,10 @@ fn cares_to_hear(from: ServerId, message: &[u8]) -> bool {
         remember_and_recall(message);
     }
     let Ok(Gossip::Entry(entry)) = decode(message) else { return true };
-    if let Ok(Motion::Run(vote)) = decode(&entry.payload) {
-        runs::overhear(&vote);
+    match decode(&entry.payload) {
+        Ok(Motion::Run(vote)) => runs::overhear(&vote),
+        Ok(Motion::Enrol(batch)) => abuse::overhear(batch),
+        _ => {}
     }
     as_a(Lie::Censor).is_none_or(|node| !honest(node).contains(from))
 }
@@ -123,6 +132,9 @@ async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
         Query::Log(log::Query::Blocks { .. }) => 5000,
         Query::Log(log::Query::Chunk { .. }) => 10_000,
     };
+    if let (Query::Log(log::Query::Blocks { .. }), Some(delay)) = (&query, abuse::block_delay()) {
+        sleep(delay).await;
+    }
     if as_a(Lie::Poisoner).is_some() {
         // Enough to spoil most items of a long answer, and few enough that it often still decodes.
         (0..=answer.len() / 1000).for_each(|_| flip_a_bit(&mut answer));

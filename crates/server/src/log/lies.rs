@@ -65,6 +65,18 @@ impl Log {
         Query::Blocks { newest: self.position.read().tip, above_view: 0 }
     }
 
+    /// The number of this server's incarnation, as far as the log has been applied.
+    pub fn incarnation(&self) -> u64 {
+        self.position.read().cursors.of(self.me).life.number
+    }
+
+    /// The entries of an incarnation that says all of `payloads` at once, whatever the window.
+    pub fn whole_incarnation(&self, number: u64, payloads: impl Iterator<Item = Bytes>) -> Vec<Gossip> {
+        let life = Life { number, nonce: [0; 16] };
+        let entry = |(index, payload)| Entry::new(&self.charter, &self.key, self.me, life, index, payload);
+        (0..).zip([Bytes::new()].into_iter().chain(payloads)).map(entry).map(Gossip::Entry).collect()
+    }
+
     /// A certificate for a view far ahead, which takes a full verification to refute.
     pub fn false_certificate(&self) -> Option<Gossip> {
         Some(Gossip::Consensus(
