@@ -10,6 +10,7 @@ use gridlock_charter::{Charter, Cutoff, CutoffRule, Schedule, ScheduleMode, Serv
 use gridlock_promises::check::{Verdict, check};
 use gridlock_promises::faults::{self, Episode};
 use gridlock_promises::history::{self, Event, What};
+use gridlock_promises::nights;
 use gridlock_promises::record::{Load, Recording};
 use gridlock_testbed::cluster::{Cluster, Founding, Hosts, read_operators};
 use jiff::Timestamp;
@@ -30,6 +31,22 @@ enum Command {
         snapshots: bool,
         #[command(flatten)]
         load: Load,
+    },
+    /// Play many nights by the clock through the command line, with each firm's accounts, and check them.
+    Nights {
+        /// A new folder. It is removed if all is well.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The gridlock binary, of any version. By default, the one beside this one.
+        #[arg(long)]
+        gridlock: Option<PathBuf>,
+        #[command(flatten)]
+        plan: nights::Plan,
+    },
+    /// Check a history that `nights` has left.
+    CheckNights {
+        /// Its file.
+        history: PathBuf,
     },
     /// Found a cooperative for `record`, with all its keys in one folder. It starts nothing.
     Found {
@@ -85,6 +102,16 @@ async fn main() -> anyhow::Result<ExitCode> {
             let family = if snapshots { faults::snapshot_episodes } else { faults::episodes };
             return schedule(&gridlock, &dir, &load, &family(load.seed, load.nights)).await;
         }
+        Command::Nights { dir, gridlock, plan } => {
+            let gridlock = gridlock.unwrap_or(std::env::current_exe()?.with_file_name("gridlock"));
+            anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
+            let verdict = nights::play(&gridlock, &dir, &plan)?;
+            if verdict.violations.is_empty() {
+                std::fs::remove_dir_all(dir)?;
+            }
+            verdict
+        }
+        Command::CheckNights { history } => nights::check(&nights::history::read(&history)?)?,
         Command::Found { dir, hosts, first_port, cutoff_in_s } => {
             let names = hosts.try_into().ok().context("--hosts takes exactly seven names")?;
             return found(&dir, Hosts { names, first_port }, cutoff_in_s).map(|()| ExitCode::SUCCESS);

@@ -54,6 +54,16 @@ pub enum Promise {
     OwnSliceOnly,
     /// An honest server never gives an answer that fails verification, or refuses a good request for good.
     HonestAnswers,
+    /// A firm that books all that it is shown has booked every setoff, once.
+    AllShown,
+    /// A statement's open amounts and remainders are true.
+    TrueStatement,
+    /// A statement bears the date of its run, whoever reads it and whenever.
+    TrueDate,
+    /// A firm that tells the truth and answers what it is asked gets its book saved.
+    NeverBlocked,
+    /// While all clocks are right, the next cutoff is the charter's.
+    RightCalendar,
 }
 
 /// One broken promise.
@@ -83,7 +93,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
+    pub(crate) fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
         if !holds {
             self.violations.push(Violation { promise, evidence: evidence() });
         }
@@ -96,12 +106,13 @@ impl fmt::Display for Verdict {
         let Self { violations, answers, saved, runs, cleared_cents, optimum_cents } = self;
         write!(f, "{} violations in {answers} answers, {saved} saved books and ", violations.len())?;
         write!(f, "{runs} runs that cleared {cleared_cents} of {optimum_cents} cents")?;
-        let shown = violations
-            .chunk_by(|a, b| a.promise == b.promise)
-            .flat_map(|same| same.iter().take(SHOWN_A_PROMISE));
-        shown
-            .into_iter()
-            .try_for_each(|violation| write!(f, "\n  {:?}: {}", violation.promise, violation.evidence))
+        for same in violations.chunk_by(|a, b| a.promise == b.promise) {
+            write!(f, "\n  {:?}: {}", same[0].promise, same.len())?;
+            for violation in same.iter().take(SHOWN_A_PROMISE) {
+                write!(f, "\n    {}", violation.evidence)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -6,7 +6,7 @@ use std::{fs, io};
 use fastrand::Rng;
 
 /// Copies a folder, as a backup would.
-pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
+pub(crate) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;

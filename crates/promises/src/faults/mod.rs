@@ -3,7 +3,7 @@
 //! A seed fixes the faults, their victims and the invoices. It cannot fix how real processes interleave,
 //! so a failure is kept as its history and the servers' logs.
 
-mod disk;
+pub(crate) mod disk;
 mod network;
 mod night;
 mod schedule;

@@ -57,6 +57,14 @@ pub struct Hosts {
     pub first_port: u16,
 }
 
+impl Hosts {
+    /// This machine, on ports that are free.
+    pub fn loopback() -> io::Result<Self> {
+        let first_port = ports::free_block(SERVERS as u16 * PORTS_A_SERVER)?;
+        Ok(Self { names: ServerId::ALL.map(|_| "127.0.0.1".into()), first_port })
+    }
+}
+
 /// A folder with `charter.toml` and `server-1` to `server-7`. Whoever has it holds all seven keys,
 /// so it is for tests and demonstrations only.
 pub struct Cluster {
@@ -69,11 +77,8 @@ pub struct Cluster {
 impl Cluster {
     /// Makes keys, a charter and seven servers' folders in `dir`. It starts nothing.
     pub fn found(dir: &Path, founding: &Founding) -> Result<(), ClusterError> {
-        let loopback = || {
-            let first_port = ports::free_block(SERVERS as u16 * PORTS_A_SERVER)?;
-            io::Result::Ok(Hosts { names: ServerId::ALL.map(|_| "127.0.0.1".into()), first_port })
-        };
-        let hosts = attempt("find free ports for", dir, founding.hosts.clone().map_or_else(loopback, Ok))?;
+        let hosts = founding.hosts.clone().map_or_else(Hosts::loopback, Ok);
+        let hosts = attempt("find free ports for", dir, hosts)?;
         attempt("create", dir, fs::create_dir_all(dir))?;
         let operators = ServerId::ALL.into_iter().map(|server| init_server(dir, server, &hosts, founding));
 

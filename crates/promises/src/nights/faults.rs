@@ -1,0 +1,180 @@
+//! What goes wrong with the servers on a day of a long history.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use fastrand::Rng;
+use jiff::SignedDuration;
+use rustix::process::Signal;
+
+use super::cooperative::{Cooperative, SERVERS};
+use super::history::What;
+
+const HOUR_S: i64 = 3_600;
+const YEAR_S: i64 = 365 * 24 * HOUR_S;
+/// Long enough for a server to read its clock and tell the log.
+const BRIEFLY: Duration = Duration::from_millis(2_500);
+
+/// One day's fault. All is mended by the next morning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// Nothing.
+    None,
+    /// Two are killed in the morning, and stay down until the run is published.
+    TwoDown,
+    /// Two are killed during the run.
+    KillTwo,
+    /// All seven are killed during the run, and started again.
+    KillAll,
+    /// One is frozen for a while during the run.
+    Pause,
+    /// Two lose their disks between the sending and the cutoff.
+    LoseDisks,
+    /// Two are down and a third's clock is an hour slow, so that the close is late.
+    LateClose,
+    /// Three are down over the cutoff.
+    Outage,
+    /// One clock is briefly a year ahead, a day ahead or a year behind.
+    OneClock,
+    /// Three clocks are briefly a year ahead, one after another.
+    ThreeClocks,
+    /// Five clocks are, one after another.
+    FiveClocks,
+    /// Five operators move the cutoff a year ahead, and then put it right.
+    Rescheduled,
+}
+
+impl Fault {
+    /// One for each night. Several wrong clocks come last, since a moved calendar ends the history.
+    pub(super) fn draw(rng: &mut Rng, nights: u32) -> Vec<Self> {
+        use Fault::*;
+        let mut kinds = [TwoDown, KillTwo, KillAll, Pause, LoseDisks, LateClose, Outage, OneClock];
+        rng.shuffle(&mut kinds);
+        let mut faults = vec![None; nights.saturating_sub(4) as usize];
+        faults.iter_mut().step_by(3).zip(kinds.iter().cycle()).for_each(|(night, &kind)| *night = kind);
+        rng.shuffle(&mut faults);
+        faults.extend([ThreeClocks, None, FiveClocks, Rescheduled]);
+        faults.truncate(nights as usize);
+        faults
+    }
+}
+
+/// A fault, and the order in which it takes the servers.
+pub(super) struct Episode<'a> {
+    cooperative: &'a Cooperative,
+    fault: Fault,
+    victims: [usize; 7],
+    clock_error_s: i64,
+}
+
+impl<'a> Episode<'a> {
+    pub fn new(cooperative: &'a Cooperative, fault: Fault, rng: &mut Rng) -> Self {
+        let mut victims = SERVERS;
+        rng.shuffle(&mut victims);
+        let clock_error_s = match fault {
+            Fault::OneClock => [YEAR_S, 24 * HOUR_S, -YEAR_S][rng.usize(..3)],
+            _ => YEAR_S,
+        };
+        if fault != Fault::None {
+            cooperative.record(What::Note(format!("{fault:?}, taking servers in the order {victims:?}")));
+        }
+        Self { cooperative, fault, victims, clock_error_s }
+    }
+
+    /// How long after the cutoff the evening's books are sent.
+    pub fn evening_s(&self) -> i64 {
+        if matches!(self.fault, Fault::LateClose | Fault::Outage) { HOUR_S / 2 } else { 1 }
+    }
+
+    pub fn in_the_morning(&self) {
+        if self.fault == Fault::TwoDown {
+            self.kill(2);
+        }
+    }
+
+    pub fn in_the_afternoon(&self) -> anyhow::Result<()> {
+        let wrong_clocks = match self.fault {
+            Fault::OneClock => 1,
+            Fault::ThreeClocks => 3,
+            Fault::FiveClocks => 5,
+            _ => 0,
+        };
+        for &server in &self.victims[..wrong_clocks] {
+            self.cooperative.clock.set_error(server, self.clock_error_s)?;
+            sleep(BRIEFLY);
+            self.cooperative.clock.set_error(server, 0)?;
+            sleep(BRIEFLY / 2);
+        }
+        if self.fault == Fault::Rescheduled {
+            let mistake = self.cooperative.clock.now() + SignedDuration::from_secs(YEAR_S);
+            self.cooperative.decide(&format!("reschedule --after {mistake}"))?;
+            self.cooperative.until(SERVERS.len(), "have moved the cutoff", |status| {
+                status["next_cutoff"]["at"].as_str().and_then(|at| at.parse().ok()) > Some(mistake)
+            })?;
+            self.cooperative.decide("reschedule")?;
+            sleep(BRIEFLY);
+        }
+        if self.fault == Fault::LoseDisks {
+            for &server in &self.victims[..2] {
+                self.cooperative.lose_disk(server)?;
+                self.cooperative.start(server)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn before_the_cutoff(&self) -> anyhow::Result<()> {
+        match self.fault {
+            Fault::LateClose => {
+                self.kill(2);
+                self.cooperative.clock.set_error(self.victims[2], -HOUR_S)?;
+            }
+            Fault::Outage => self.kill(3),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Runs beside the evening's sending.
+    pub fn after_the_cutoff(&self, run: u32) -> anyhow::Result<()> {
+        let cooperative = self.cooperative;
+        if matches!(self.fault, Fault::KillTwo | Fault::KillAll | Fault::Pause) {
+            cooperative.until(1, "have begun the run", |status| {
+                status["run"]["run"] == run && status["run"]["progress"].as_f64() > Some(0.0)
+            })?;
+        }
+        match self.fault {
+            Fault::KillTwo => self.kill(2),
+            Fault::KillAll => {
+                self.kill(7);
+                self.start_all()?;
+            }
+            Fault::Pause => {
+                cooperative.signal(self.victims[0], Signal::STOP)?;
+                sleep(BRIEFLY);
+                cooperative.signal(self.victims[0], Signal::CONT)?;
+            }
+            Fault::LateClose => {
+                sleep(BRIEFLY);
+                cooperative.clock.set_error(self.victims[2], 0)?;
+            }
+            Fault::Outage => {
+                sleep(BRIEFLY);
+                let statuses = cooperative.statuses()?;
+                let published = statuses.iter().filter_map(|(_, status)| status["published"].as_u64()).max();
+                cooperative.record(What::Outage { published: published.unwrap_or(0) as u32 });
+                self.start_all()?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn start_all(&self) -> anyhow::Result<()> {
+        SERVERS.into_iter().try_for_each(|server| self.cooperative.start(server))
+    }
+
+    fn kill(&self, count: usize) {
+        self.victims[..count].iter().for_each(|&server| self.cooperative.kill(server));
+    }
+}

@@ -1,0 +1,298 @@
+//! One firm's accounts, and a bookkeeper who does what `docs/bookkeeper.md` says.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs;
+
+use anyhow::{Context, bail};
+use jiff::civil::Date;
+use serde_json::{Value, from_value};
+
+use super::cooperative::{CHARTER, Cooperative};
+use super::history::{Change, FirmIndex, Invoice, Line, Statement, What};
+use crate::faults::disk;
+
+/// How often a command is tried. The guide says that trying again never does harm.
+const ATTEMPTS: usize = 4;
+/// The answer of a firm that has looked again, and found its amounts and its run to be right.
+const AS_STATED: &str = "--as-stated";
+const FIRST_ID: usize = 800_000_000;
+
+/// How a bookkeeper works on one day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Habit {
+    /// Does not use Gridlock. The accounts go on.
+    Away,
+    /// Books every statement, exports and sends.
+    Careful,
+    /// Does the same on a new computer, from a copy of the key.
+    Recovers,
+    /// Exports and sends without booking, and says so.
+    Behind,
+    /// Sends the last export again, and says what was booked in it.
+    Stale,
+    /// Books, but is unsure and names an earlier run.
+    Understates(u32),
+    /// Does not book, but names the latest run.
+    Overstates,
+}
+
+impl Habit {
+    pub fn books(self) -> bool {
+        matches!(self, Self::Careful | Self::Recovers | Self::Understates(_))
+    }
+}
+
+/// An invoice in a firm's accounts.
+#[derive(Clone, Copy)]
+struct Item {
+    open_cents: i64,
+    issued: Date,
+    was_raised: bool,
+}
+
+pub(super) struct Firm {
+    index: FirmIndex,
+    accounts: BTreeMap<Invoice, Item>,
+    /// The setoffs that have been booked, by invoice and run.
+    payments: BTreeMap<(Invoice, u32), i64>,
+    booked_through: u32,
+    /// What had been booked when the file was last written.
+    exported_through: Option<u32>,
+}
+
+impl Firm {
+    /// Makes the firm's folder, and gives its row for the operators.
+    pub fn join(cooperative: &Cooperative, index: FirmIndex) -> anyhow::Result<(Self, String)> {
+        let firm = Self {
+            index,
+            accounts: BTreeMap::new(),
+            payments: BTreeMap::new(),
+            booked_through: 0,
+            exported_through: None,
+        };
+        let printed = cooperative.call(&firm.init_command())?;
+        fs::copy(cooperative.dir.join(firm.folder()).join("firm.key"), cooperative.dir.join(firm.backup()))?;
+        firm.copy_folder(cooperative)?;
+        Ok((firm, format!("{},{}\n", id(index), printed["key"].as_str().context("no key")?)))
+    }
+
+    pub fn open_cents(&self, invoice: Invoice) -> i64 {
+        self.accounts.get(&invoice).map_or(0, |item| item.open_cents)
+    }
+
+    pub fn enter(&mut self, invoice: Invoice, change: Change, cents: i64, today: Date) {
+        let item =
+            self.accounts.entry(invoice).or_insert(Item { open_cents: 0, issued: today, was_raised: false });
+        item.open_cents += cents;
+        item.was_raised |= matches!(change, Change::Raised | Change::Reused);
+        if change == Change::Reused {
+            item.issued = today;
+        }
+    }
+
+    /// The morning's first half: whatever of recovering and booking the habit includes.
+    pub fn catch_up(
+        &mut self,
+        cooperative: &Cooperative,
+        habit: Habit,
+        published: u32,
+    ) -> anyhow::Result<()> {
+        if habit == Habit::Recovers {
+            cooperative.record(What::Note(format!("firm {} loses its folder", self.index)));
+            fs::remove_dir_all(cooperative.dir.join(self.folder()))?;
+            cooperative.call(&format!("{} --key {}", self.init_command(), self.backup()))?;
+            insist(cooperative, &self.folder(), "recover")?;
+        }
+        if !habit.books() {
+            return Ok(());
+        }
+        let mut payments = Vec::new();
+        let unbooked =
+            listed_runs(cooperative, &self.folder())?.into_iter().filter(|&run| run > self.booked_through);
+        for run in unbooked.collect::<Vec<_>>() {
+            let statement = self.statement(cooperative, &self.folder(), run)?;
+            let set_off = statement.lines.iter().filter(|line| line.setoff_cents != 0);
+            for line in set_off {
+                // A sum of erased statements is booked less what was booked from those runs already.
+                let runs = (line.invoice, statement.summed_from.unwrap_or(run))..=(line.invoice, run);
+                let cents =
+                    line.setoff_cents - self.payments.range(runs).map(|(_, cents)| cents).sum::<i64>();
+                self.payments.insert((line.invoice, run), cents);
+                payments.push((line.invoice, cents));
+            }
+            cooperative.record(What::Read { firm: self.index, statement });
+            self.booked_through = run;
+        }
+        for (invoice, cents) in &payments {
+            self.accounts.entry(*invoice).and_modify(|item| item.open_cents -= cents);
+        }
+        cooperative.record(What::Booked { firm: self.index, through: published, payments });
+        Ok(())
+    }
+
+    /// The second half: exporting and sending.
+    pub fn send(&mut self, cooperative: &Cooperative, habit: Habit, published: u32) -> anyhow::Result<()> {
+        let truth = match (habit, self.exported_through) {
+            (Habit::Away, _) => return Ok(()),
+            (Habit::Stale, Some(run)) => run,
+            _ => self.export(cooperative, |_| true)?,
+        };
+        let said = match habit {
+            Habit::Understates(runs) => truth.saturating_sub(runs),
+            Habit::Overstates => published,
+            _ => truth,
+        };
+        if said != truth {
+            let Some(question) = self.send_file(cooperative, said, "")? else { return Ok(()) };
+            cooperative.record(What::Asked { firm: self.index, question });
+        }
+        let mut error = String::new();
+        let mut answer = "";
+        for _ in 0..ATTEMPTS {
+            let Some(complaint) = self.send_file(cooperative, truth, answer)? else { return Ok(()) };
+            if complaint.contains(AS_STATED) {
+                cooperative.record(What::Asked { firm: self.index, question: complaint.clone() });
+                answer = AS_STATED;
+            }
+            error = complaint;
+        }
+        cooperative.record(What::Blocked { firm: self.index, error });
+        // The promise is broken. Leaving out the likely cause lets the history test the others.
+        let truth = self.export(cooperative, |item| !item.was_raised)?;
+        self.send_file(cooperative, truth, answer).map(drop)
+    }
+
+    /// Fetches the firm's statement into the copy of its folder, and gives its lines.
+    pub fn observe(&self, cooperative: &Cooperative, run: u32) -> anyhow::Result<Vec<Line>> {
+        if !listed_runs(cooperative, &self.copy())?.contains(&run) {
+            return Ok(Vec::new());
+        }
+        let statement = self.statement(cooperative, &self.copy(), run)?;
+        cooperative.record(What::Observed { firm: self.index, statement: statement.clone() });
+        Ok(statement.lines)
+    }
+
+    pub fn verify(&self, cooperative: &Cooperative) -> anyhow::Result<()> {
+        insist(cooperative, &self.folder(), "verify").map(drop)
+    }
+
+    fn export(&mut self, cooperative: &Cooperative, keep: impl Fn(&Item) -> bool) -> anyhow::Result<u32> {
+        let mut csv = String::from("side,counterparty,number,amount,issued\n");
+        let mut rows = Vec::new();
+        for (&invoice, item) in self.accounts.iter().filter(|(_, item)| item.open_cents > 0 && keep(item)) {
+            let (side, other) = if invoice.debtor == self.index {
+                ("payable", invoice.creditor)
+            } else {
+                ("receivable", invoice.debtor)
+            };
+            let amount = format!("{}.{:02}", item.open_cents / 100, item.open_cents % 100);
+            writeln!(csv, "{side},{},{},{amount},{}", id(other), invoice.number, item.issued)?;
+            rows.push((invoice, item.open_cents));
+        }
+        fs::write(cooperative.dir.join(self.file()), csv)?;
+        cooperative.record(What::Exported { firm: self.index, booked_through: self.booked_through, rows });
+        self.exported_through = Some(self.booked_through);
+        Ok(self.booked_through)
+    }
+
+    /// Sends the last export once, and gives the complaint if it was not saved whole.
+    fn send_file(
+        &self,
+        cooperative: &Cooperative,
+        said: u32,
+        answer: &str,
+    ) -> anyhow::Result<Option<String>> {
+        let at = cooperative.clock.now();
+        let words =
+            format!("firm send --dir {} {} --booked-through {said} {answer}", self.folder(), self.file());
+        let (printed, complaint) = cooperative.try_call(&words)?;
+        if let Some(complaint) = complaint {
+            return Ok(Some(complaint));
+        }
+        let run = from_value(printed["saved"]["run"].clone())?;
+        let servers = from_value(printed["saved"]["servers"].clone())?;
+        cooperative.record_at(at, What::Saved { firm: self.index, said_booked_through: said, run, servers });
+        self.copy_folder(cooperative)?;
+        let held_back = &printed["held_back"];
+        Ok(rows(held_back).next().map(|_| format!("held back until sent {AS_STATED}: {held_back}")))
+    }
+
+    fn statement(&self, cooperative: &Cooperative, folder: &str, run: u32) -> anyhow::Result<Statement> {
+        let printed = insist(cooperative, folder, &format!("statement --run {run}"))?;
+        Ok(Statement {
+            run: from_value(printed["run"].clone())?,
+            summed_from: from_value(printed["summed_from"].clone())?,
+            date: from_value(printed["date"].clone())?,
+            lines: rows(&printed["invoices"]).map(|row| self.line(row)).collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn line(&self, row: &Value) -> anyhow::Result<Line> {
+        let cents = |key: &str| row[key].as_i64().with_context(|| format!("no {key} in {row}"));
+        Ok(Line {
+            invoice: self.invoice(row).with_context(|| format!("no invoice of ours: {row}"))?,
+            open_cents: cents("open_cents")?,
+            setoff_cents: cents("setoff_cents")?,
+            remainder_cents: cents("remainder_cents")?,
+        })
+    }
+
+    fn invoice(&self, row: &Value) -> Option<Invoice> {
+        let other = row["counterparty"].as_str()?.get(2..)?.parse::<usize>().ok()?.checked_sub(FIRST_ID)?;
+        let (debtor, creditor) =
+            if row["side"] == "payable" { (self.index, other) } else { (other, self.index) };
+        Some(Invoice { debtor, creditor, number: row["number"].as_str()?.parse().ok()? })
+    }
+
+    fn copy_folder(&self, cooperative: &Cooperative) -> anyhow::Result<()> {
+        let copy = cooperative.dir.join(self.copy());
+        if copy.exists() {
+            fs::remove_dir_all(&copy)?;
+        }
+        Ok(disk::copy(&cooperative.dir.join(self.folder()), &copy)?)
+    }
+
+    fn init_command(&self) -> String {
+        format!("firm init --dir {} --charter {CHARTER} --id {}", self.folder(), id(self.index))
+    }
+
+    fn folder(&self) -> String {
+        format!("firm-{}", self.index)
+    }
+
+    fn copy(&self) -> String {
+        format!("firm-{}-copy", self.index)
+    }
+
+    fn backup(&self) -> String {
+        format!("firm-{}.key", self.index)
+    }
+
+    fn file(&self) -> String {
+        format!("firm-{}.csv", self.index)
+    }
+}
+
+fn id(firm: FirmIndex) -> String {
+    format!("DE{}", FIRST_ID + firm)
+}
+
+fn rows(list: &Value) -> impl Iterator<Item = &Value> {
+    list.as_array().into_iter().flatten()
+}
+
+fn listed_runs(cooperative: &Cooperative, folder: &str) -> anyhow::Result<Vec<u32>> {
+    Ok(from_value(insist(cooperative, folder, "status")?["statements"].take())?)
+}
+
+/// Runs a firm's command until it succeeds.
+fn insist(cooperative: &Cooperative, folder: &str, words: &str) -> anyhow::Result<Value> {
+    let mut error = String::new();
+    for _ in 0..ATTEMPTS {
+        let (printed, complaint) = cooperative.try_call(&format!("firm --dir {folder} {words}"))?;
+        let Some(complaint) = complaint else { return Ok(printed) };
+        error = complaint;
+    }
+    bail!("`firm {words}` in {folder}: {error}")
+}
