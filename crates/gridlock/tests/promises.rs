@@ -1,7 +1,8 @@
 //! Two schedules of faults on real processes, with the clients' history checked against each promise.
-//! `tools/fault-schedules` plays many more.
+//! `tools/fault-schedules` plays many more. Also a short version of `promises nights`.
 
 use gridlock_promises::faults::{Episode, Fault, Moment, play};
+use gridlock_promises::nights;
 use gridlock_promises::record::Load;
 use tempfile::TempDir;
 
@@ -30,4 +31,22 @@ async fn a_power_cut_and_then_four_lost_disks() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_partition_in_the_middle_of_publication_and_then_two_crashes() {
     keeps_every_promise(2, [(Fault::Split, Moment::Release), (Fault::KillTwo, Moment::Progress(30))]).await;
+}
+
+/// Two firms miss a statement until it is erased, one close is late, and three clocks are briefly wrong.
+#[test]
+fn three_nights_by_the_clock() {
+    let dir = TempDir::new().unwrap();
+    let plan = nights::Plan {
+        seed: 1,
+        nights: 3,
+        firms: 6,
+        expiry_runs: 2,
+        retention_runs: 2,
+        faults: vec![nights::Fault::None, nights::Fault::LateClose, nights::Fault::ThreeClocks],
+        patience_s: 300,
+    };
+    let verdict = nights::play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &plan).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}\nThe history and logs are in {}", dir.keep().display());
+    assert!(verdict.runs == 3 && verdict.cleared_cents > 0, "it tested nothing: {verdict}");
 }
