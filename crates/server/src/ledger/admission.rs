@@ -104,10 +104,13 @@ impl Ledger {
         displaced.into_iter().map(|(tag, _)| tag).collect()
     }
 
-    /// Voids all books that are not admitted. True if there were any.
-    pub(super) fn void_pending(&mut self) -> bool {
+    /// Voids all books that are not admitted, except those that wait only for further overdue closes. True if
+    /// there were any.
+    pub(super) fn void_pending(&mut self, charter: &Charter) -> bool {
+        let (calendar, schedule) = (&self.calendar, &charter.terms().schedule);
+        let waits = |readings_ms| calendar.period_of_book(schedule, readings_ms) == Some(Period::Later);
         self.vouched = Default::default();
-        self.firms.values_mut().fold(false, |any, firm| firm.void_pending() | any)
+        self.firms.values_mut().fold(false, |any, firm| firm.void_pending(waits) | any)
     }
 
     /// Where a book stands: admitted, `None` if five servers' word would admit it now, or refused.

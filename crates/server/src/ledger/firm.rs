@@ -252,9 +252,14 @@ impl Firm {
         });
     }
 
-    /// Forgets all words on books that are not admitted. True if there were any.
-    pub(super) fn void_pending(&mut self) -> bool {
-        !std::mem::take(&mut self.pending).is_empty()
+    /// Forgets all words on books that are not admitted, unless five hold the book and `spares` their times.
+    /// True if there were any.
+    pub(super) fn void_pending(&mut self, spares: impl Fn(Vec<i64>) -> bool) -> bool {
+        let before = self.pending.len();
+        self.pending
+            .retain(|(_, holders)| holders.len() >= QUORUM && spares(holders.values().copied().collect()));
+        self.pending.shrink_to_fit();
+        self.pending.len() < before
     }
 
     /// The bytes of the book that a new one for the `open` run would erase.

@@ -97,7 +97,7 @@ impl Ledger {
     pub fn apply(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
         let open = self.open;
         let changed = self.apply_motion(charter, author, motion);
-        let has_voided = self.open != open && self.void_pending();
+        let has_voided = self.open != open && self.void_pending(charter);
         if has_voided { Changed::Everything } else { changed }
     }
 
