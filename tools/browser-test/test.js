@@ -141,6 +141,7 @@ async function bookkeeping(page, link, bakery) {
     await page.locator("#booked").selectOption("1");
     await press("Send 9 invoices");
     await see("has not been booked");
+    await page.getByLabel("I have checked").waitFor();
     await screenshot(page, "6-refused");
     await page.locator("#booked").selectOption("0");
     await press("Send 9 invoices");
