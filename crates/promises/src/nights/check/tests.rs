@@ -179,7 +179,8 @@ fn the_calendar_moves() {
 
 #[test]
 fn the_service_fails() {
-    let cases: [(Promise, fn(&mut Event)); 6] = [
+    type Doctor = fn(&mut Event);
+    let cases: [(Promise, Doctor); 6] = [
         (Promise::FiveReceipts, |event| {
             if let What::Saved { servers, .. } = &mut event.what {
                 servers[0] = servers[1];
