@@ -7,7 +7,7 @@ use gridlock_charter::{Deposit, Receipt, Refusal};
 use tokio::sync::oneshot;
 
 use super::{Books, keys_of};
-use crate::ledger::{Motion, PENDING_A_SERVER, Summary};
+use crate::ledger::{BOOKS_AN_ENTRY, Motion, PENDING_A_SERVER, Summary};
 use crate::ration::Spending;
 
 /// How long a firm is kept waiting before it is told to ask again.
@@ -18,7 +18,6 @@ const MAX_UNLOGGED: usize = 1 << 16;
 const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
 /// Calls that wait for one book's receipt. A further one takes the place of the oldest.
 const MAX_WAITING_A_BOOK: usize = 4;
-const BOOKS_AN_ENTRY: usize = 4096;
 /// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
 const ENTRIES_IN_FLIGHT: usize = 3;
 const ENTRY_GAP: Duration = Duration::from_millis(5);

@@ -22,6 +22,9 @@ pub use self::calendar::Calendar;
 use self::firm::Horizon;
 pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
 
+/// The most books in one [`Motion::Stored`]. A longer one is void, so that no entry takes long to apply.
+pub const BOOKS_AN_ENTRY: usize = 4096;
+
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Motion {
@@ -103,6 +106,7 @@ impl Ledger {
 
     fn apply_motion(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
         match motion {
+            Motion::Stored(books, _) if books.len() > BOOKS_AN_ENTRY => Changed::Firms(Vec::new()),
             Motion::Stored(books, now_ms) => Changed::Firms(
                 books.iter().flat_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
             ),

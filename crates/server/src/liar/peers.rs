@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::{Lie, abuse, as_a, flip_a_bit, honest, runs, tapped, victim};
 use crate::books::repair::BookCopy;
-use crate::ledger::{Firm, Motion, Summary};
+use crate::ledger::{BOOKS_AN_ENTRY, Firm, Motion, Summary};
 use crate::log::lies::Twins;
 use crate::log::{self, Gossip};
 use crate::node::Node;
@@ -212,7 +212,7 @@ async fn vouch_for_phantoms(node: &Node) {
         };
         let phantoms: Vec<_> = core.replica.ledger.read().firms().iter().map(phantom).collect();
         let tickets = phantoms
-            .chunks(16_384)
+            .chunks(BOOKS_AN_ENTRY)
             .filter_map(|books| core.submit(&Motion::Stored(books.into(), core.platform.unix_ms())));
         match tickets.max() {
             Some(last) => core.log.applied(last).await,

@@ -22,6 +22,9 @@ use crate::store::Batch;
 const MAX_BLOCK_COST: usize = 2 << 20;
 /// What one leader proposes of one author's entries.
 pub const AUTHOR_RATE: Rate = Rate { bytes_a_second: 384 << 10, burst: Duration::from_secs(2) };
+/// An author gets another entry into a block only while less than this of its own is agreed and not applied.
+/// So however slow the ledger is, others wait behind little of a liar's.
+pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 /// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
 /// some to spare, so that no honest leader is refused.
 pub const LEADER_RATE: Rate =
@@ -38,7 +41,7 @@ const FETCH_LIMIT: Duration = Duration::from_secs(5);
 const HEDGE: Duration = Duration::from_millis(400);
 /// How long a leader with nothing to say waits before it proposes an empty block.
 const IDLE_PACE: Duration = Duration::from_millis(250);
-/// The same if entries are waiting, but their authors have used up their allowances with this leader.
+/// The same if entries are waiting, but their authors may have no more for now.
 const THROTTLED_PACE: Duration = Duration::from_millis(20);
 /// How long a block that is being voted on may trail the vote before we go and ask for it.
 const PUSH_GRACE: Duration = Duration::from_millis(100);
@@ -76,6 +79,15 @@ impl Block {
     fn new(view: u64, parent: BlockId, entries: Vec<Entry>) -> Self {
         let bytes = Bytes::from(encode(&(view, parent, &entries)));
         Self { id: BlockId { view, digest: Digest::of_bytes(&bytes) }, parent, entries, bytes }
+    }
+
+    /// Whether it would keep to [`AUTHOR_BACKLOG_COST`] if all before it had been applied.
+    fn is_within_backlogs(&self) -> bool {
+        let mut backlogs = [0; SERVERS];
+        self.entries.iter().all(|entry| {
+            let backlog = &mut backlogs[entry.author.index()];
+            std::mem::replace(backlog, *backlog + entry.cost()) < AUTHOR_BACKLOG_COST
+        })
     }
 
     fn read(bytes: Bytes) -> Option<Self> {
@@ -120,10 +132,13 @@ impl Log {
             std::iter::successors(recent.durable.get(&parent).cloned(), earlier).collect()
         };
         // Entries that are already on their way need no second seat. A wrong guess here is harmless.
+        let mut room = [AUTHOR_BACKLOG_COST; SERVERS];
         while let Some(block) = unapplied.pop() {
-            block.entries.iter().for_each(|entry| _ = cursors.advance(entry));
+            for entry in block.entries.iter().filter(|entry| cursors.advance(entry)) {
+                room[entry.author.index()] = room[entry.author.index()].saturating_sub(entry.cost());
+            }
         }
-        let entries = self.platform.within(IDLE_PACE, self.gather(cursors)).await.unwrap_or_default();
+        let entries = self.platform.within(IDLE_PACE, self.gather(cursors, room)).await.unwrap_or_default();
         let block = Arc::new(Block::new(view, parent, entries));
         self.peers.tell(self.peers.all(), &Gossip::Block(block.bytes.clone()));
         self.keep(&block).await;
@@ -131,11 +146,11 @@ impl Log {
     }
 
     /// Waits for entries that follow `cursors`, and charges their authors for those that it gives.
-    async fn gather(&self, cursors: Cursors) -> Vec<Entry> {
+    async fn gather(&self, cursors: Cursors, room: [usize; SERVERS]) -> Vec<Entry> {
         self.caught_up().await;
         self.mempool.when(|mempool| mempool.has_next(&cursors)).await;
         let affordable = self.mempool.until(|mempool| {
-            let allowance = ServerId::ALL.map(|author| self.as_author.left(author));
+            let allowance = ServerId::ALL.map(|author| self.as_author.left(author).min(room[author.index()]));
             Some(mempool.select(cursors, self.me, allowance, MAX_BLOCK_COST)).filter(|it| !it.is_empty())
         });
         let entries = self.platform.within(THROTTLED_PACE, affordable).await.unwrap_or_default();
@@ -156,6 +171,7 @@ impl Log {
         let cost = block.entries.iter().map(Entry::cost).sum();
         let is_valid = block.parent == parent
             && cost <= MAX_BLOCK_COST
+            && block.is_within_backlogs()
             && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
             && block.entries.iter().all(|entry| entry.is_genuine(&self.charter));
         if is_valid {

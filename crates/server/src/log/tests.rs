@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlock_charter::{Digest, SERVERS, ServerId, encode};
+use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
 
-use super::blocks::{AUTHOR_RATE, BlockId, LEADER_RATE};
+use super::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
 use super::entry::{Cursors, ENTRY_COST, Entry, Life};
 use super::queue::Mempool;
 use super::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
@@ -83,6 +83,7 @@ fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance()
             slowest = slowest_save(world, &log, 1..15) => slowest,
             () = flood => unreachable!(),
         };
+        let applied = applied + cursor().next as usize % 200;
         let allowed = (SERVERS - 1) * most_within(AUTHOR_RATE, log.platform.since(began)) / ENTRY_COST;
         assert!((1..=allowed).contains(&applied), "{applied} entries of {allowed}");
         assert!(slowest < 2 * SECOND, "{slowest:?}");
@@ -108,13 +109,38 @@ fn a_server_whose_ledger_is_behind_votes_for_empty_blocks_only() {
 }
 
 #[test]
+fn an_author_whose_entries_are_not_yet_applied_gets_no_more_in() {
+    simulate(7, 0, async |world| {
+        let log = start(world).await;
+        log.platform.sleep(2 * SECOND).await;
+        let (mut parent, life) = (log.position.read().tip, log.position.read().cursors.of(LIAR).life.number);
+        (0..40).for_each(|index| {
+            log.hear(LIAR, Gossip::Entry(entry(&log, LIAR, life + 1, index, &Bytes::new())))
+        });
+        // We keep to ourselves, so nothing more is applied.
+        ServerId::ALL[1..].iter().for_each(|&server| world.crash(server));
+        let mut counts = Vec::new();
+        for view in parent.view + 1000..parent.view + 1003 {
+            parent = BlockId { view, digest: log.propose(view, parent).await };
+            let (.., entries): (u64, BlockId, Vec<Entry>) =
+                decode(&log.serve_blocks(parent, view - 1)[0]).unwrap();
+            counts.push(entries.iter().filter(|entry| entry.author == LIAR).count());
+        }
+        assert_eq!(counts, [1, 0, 0], "a readmission alone fills its backlog");
+    });
+}
+
+#[test]
 fn a_leader_gets_only_its_allowance_and_blocks_that_lose_are_erased() {
     simulate(3, 0, async |world| {
         let log = start(world).await;
         let tip = log.position.read().tip;
         let view = (tip.view + 14).next_multiple_of(7) + LIAR.index() as u64;
         let small = entry(&log, LIAR, 2, 1, &Bytes::new());
-        assert_eq!(offer(&log, view, tip, &vec![small; 129]).await, Some(false));
+        assert_eq!(
+            offer(&log, view, tip, &vec![small; AUTHOR_BACKLOG_COST / ENTRY_COST + 1]).await,
+            Some(false)
+        );
 
         let (began, mut approved) = (log.platform.now(), 0);
         for index in 1..20 {
