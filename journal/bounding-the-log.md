@@ -43,3 +43,21 @@ The view's timeout also fell from 2.5 s to 1.6 s, so that one stall alone stays 
 
 Our first rule ended the oldest suspension when a fifth was due. Under load, honest leaders were suspended for the pause of a snapshot, so they would have pushed the
 liars out of the list. Now one whose view timed out is the last to be released.
+
+## A wrong guess: that a rate is enough
+
+With the buckets and back pressure in place, two liars vouched for phantom books of 400,000 firms on a machine with nine threads waiting for each core. The median save took
+6.3 s. A rate in bytes assumes a speed for the ledger, and when the ledger is slower, the twelve views that back pressure allows are all full of the liars' entries. So an author now
+gets no more into a block while 256 KiB of its own wait to be applied, which adapts to any speed, and an entry names at most 4,096 books.
+
+## Measured
+
+Seven servers and all firms on one 32-core machine, with the disks in memory, one run each. Other work kept the load average as given, so the times are pessimistic
+and only roughly comparable. 400,000 firms were enrolled. The liars, servers 6 and 7, ran `--lies hog,flooder,staller` from the start.
+
+| | Load | Result |
+|---|---|---|
+| 332,698 books at once, before any of this (release build) | 130 to 190 | 114 s; enrolment 6.5 s |
+| The same with the buckets (dev build) | 80 to 130 | 66 s; enrolment 9.5 s |
+| 500 books a second and two liars, with the buckets | about 300 | median 6.3 s, 99% 9.4 s |
+| The same, with the limit on each author's backlog | about 290 | median 0.56 s, 99% 3.0 s, slowest 3.5 s |
