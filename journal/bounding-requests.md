@@ -59,3 +59,19 @@ for only half of all firms. The same rule caps the bytes of all kept books.
 
 A firm that sent one book before and after a change of key left three servers with the old signature, and a repair demanded the new one. The id in the log already
 fixes the header, so a repair no longer looks at the signature (`a_book_admitted_across_a_change_of_key_can_be_repaired`).
+
+## Measured
+
+`cooperative/floods.rs`, on real processes: 100 hostile and 200 honest firms at one address, two servers down, and three of the other five attacked. One run each, dev profile,
+files in memory, while other work kept the load average of 32 cores between 130 and 340. Each run was published, and every firm fetched.
+
+| Flood | Account and save, median | 99% | Fetch, 99% |
+|---|---|---|---|
+| None | 0.23 s | 0.42 s | 0.01 s |
+| 9,000 silent connections, to one server | 0.10 s | 0.26 s | 0.01 s |
+| 3,100 stalled uploads to each | 0.06 s | 0.12 s | 0.09 s |
+| Books of 2 MB that never reach five | 0.13 s | 0.28 s | 0.05 s |
+| Forged questions on 800 connections to each | 1.21 s | **2.87 s** | 0.11 s |
+
+The last missed the target of 2 s. Those connections could still have some 5,000 signatures a second checked, each twice, so a forgery now counts as eight unpaid calls.
+The table is from before that change, and from before the change to the age of connections. The flood of valid questions has not been measured.

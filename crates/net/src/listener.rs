@@ -31,6 +31,8 @@ use crate::{
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 /// What a call that no party pays for costs beyond its bytes, against [`ListenerLimits::bytes_a_second`].
 const UNPAID_CALL_BYTES: usize = 16 << 10;
+/// What a call costs instead if a signature or its contents are false. Checking that takes far longer than a status.
+const FALSE_CALL_BYTES: usize = 8 * UNPAID_CALL_BYTES;
 /// For each [`UNPAID_CALL_BYTES`], such a call keeps its place for this long at most. A caller that asks for
 /// a status now and then must not be held up for long by a flood from others.
 const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
@@ -123,7 +125,8 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
                 Ok(answer) => answer.await,
                 Err(refusal) => refusal.into(),
             };
-            Answered { payload: encode(&response), is_paid: is_paid(&response) }
+            let is_false = matches!(response, Response::Refused(Refusal::Unauthorised | Refusal::Invalid(_)));
+            Answered { payload: encode(&response), is_paid: is_paid(&response), is_false }
         }
     })
     .await;
@@ -167,7 +170,7 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
 ) {
     listen(socket, charter, identity, audience, limits, move |caller, bytes| {
         let answer = handler(caller, bytes);
-        async move { Answered { payload: answer.await, is_paid: true } }
+        async move { Answered { payload: answer.await, is_paid: true, is_false: false } }
     })
     .await;
 }
@@ -175,6 +178,7 @@ pub async fn serve<Answer: Future<Output = Vec<u8>> + Send + 'static>(
 struct Answered {
     payload: Vec<u8>,
     is_paid: bool,
+    is_false: bool,
 }
 
 async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
@@ -341,6 +345,7 @@ where
             Err(kind) => Err(kind),
         };
         let is_paid = answer.as_ref().is_ok_and(|answer| answer.is_paid);
+        let is_false = answer.as_ref().is_ok_and(|answer| answer.is_false);
         let (kind, payload) = match answer {
             Ok(answer) => (Kind::Payload, answer.payload),
             Err(Kind::TooLarge) => (Kind::TooLarge, self.limits.request_bytes.to_le_bytes().to_vec()),
@@ -356,7 +361,7 @@ where
         if is_paid {
             connection.charge.renew();
         } else {
-            let cost = UNPAID_CALL_BYTES + head.bytes.min(SMALL);
+            let cost = if is_false { FALSE_CALL_BYTES } else { UNPAID_CALL_BYTES } + head.bytes.min(SMALL);
             tokio::select! {
                 _ = timeout(UNPAID_CALL_WAIT * (cost / UNPAID_CALL_BYTES) as u32, self.unpaid.take(cost)) => {}
                 () = connection.replies.closed() => {}
