@@ -61,3 +61,8 @@ and only roughly comparable. 400,000 firms were enrolled. The liars, servers 6 a
 | The same with the buckets (dev build) | 80 to 130 | 66 s; enrolment 9.5 s |
 | 500 books a second and two liars, with the buckets | about 300 | median 6.3 s, 99% 9.4 s |
 | The same, with the limit on each author's backlog | about 290 | median 0.56 s, 99% 3.0 s, slowest 3.5 s |
+| The same again | 190 to 320 | median 0.61 s, 99% 2.7 s, slowest 3.3 s |
+| 332,698 books at once, with that limit too | about 300 | 108 s; enrolment 8.3 s |
+
+So at that load we miss the aim of 99% within 2 s, and we have no figure from an idle machine. The likely cause of the tail, not yet shown, is the pause for a snapshot:
+phantom books make the ledger larger, and the liars' entries make snapshots more frequent. Encoding them off the ledger's thread would be the next step.
