@@ -74,4 +74,13 @@ files in memory, while other work kept the load average of 32 cores between 130 
 | Forged questions on 800 connections to each | 1.21 s | **2.87 s** | 0.11 s |
 
 The last missed the target of 2 s. Those connections could still have some 5,000 signatures a second checked, each twice, so a forgery now counts as eight unpaid calls.
-The table is from before that change, and from before the change to the age of connections. The flood of valid questions has not been measured.
+The table is from before that change, and from before the change to the age of connections. These are from after both, at a load average of about 170, which is lower
+than that of the miss, so the change may not be all of the gain:
+
+| Flood | Account and save, median | 99% | Fetch, 99% |
+|---|---|---|---|
+| Forged questions | 0.07 s | 0.16 s | 0.01 s |
+| Valid questions, 800 at once from each firm | 0.09 s | 0.57 s | 0.01 s |
+
+Honest bulk load: `simulate` saved 99,717 books with annexes (3 million invoices) in 31 s. An earlier try with 398,955 firms, at a load average over 300, had saved
+264,464 when we stopped it after 235 s. We have no run of the old code under the same load to compare with.
