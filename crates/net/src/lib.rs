@@ -4,6 +4,7 @@
 //! server that runs [`serve`], as opaque bytes. [`Link::request`] and [`serve_api`] are the same for
 //! the charter's [`Request`](gridlock_charter::Request) and [`Response`](gridlock_charter::Response).
 
+mod bucket;
 mod budget;
 mod frame;
 mod link;
@@ -12,6 +13,7 @@ mod pace;
 pub mod tls;
 
 pub use self::{
+    bucket::{Rate, Time, TokenBucket},
     link::{Link, NetError},
     listener::{Caller, ListenerLimits, serve, serve_api},
 };

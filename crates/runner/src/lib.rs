@@ -14,13 +14,11 @@
 //! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
 //! | `archive` | The statements that outlive their runs |
 //! | `store`, `keeper`, `repair` | Files, and making them match the log |
-//! | `bucket` | The rate limit on a peer's calls, and on the files that it may pull |
 //! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
 //! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
 mod archive;
 mod attempt;
-mod bucket;
 mod checkpoint;
 mod context;
 mod duty;

@@ -13,12 +13,12 @@ use std::{
 };
 
 use gridlock_charter::Digest;
+use gridlock_net::{Rate, TokenBucket};
 use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 
 use crate::{
     BlobRef, Servers,
-    bucket::{Rate, TokenBucket},
     context::Context,
     keys::KeyRef,
     links::{Hello, Wanted, Wire},

@@ -6,11 +6,12 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridlock_charter::{SERVERS, ServerId, decode, encode, list_len};
+use gridlock_net::Rate;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::allowance::{Allowances, Rate};
+use crate::allowance::Allowances;
 use crate::ledger::BookKey;
 use crate::log;
 use crate::platform::Platform;
@@ -22,11 +23,11 @@ const SILENCE: Duration = Duration::from_secs(4);
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
 const MAX_LOG_QUERY_BYTES: usize = 64;
 /// What is taken from one peer, in messages and queries. The rest is dropped unread.
-const MESSAGE_RATE: Rate = Rate { bytes_a_second: 16 << 20, burst: Duration::from_secs(1) };
+const MESSAGE_RATE: Rate = Rate::with_burst_seconds(16 << 20, 1);
 /// What a message costs on top of its bytes.
 const MESSAGE_COST: usize = 2 << 10;
 /// What one peer is sent of blocks and snapshots. The time taken to read them counts too, at the same rate.
-const ANSWER_RATE: Rate = Rate { bytes_a_second: 8 << 20, burst: Duration::from_secs(4) };
+const ANSWER_RATE: Rate = Rate::with_burst_seconds(8 << 20, 4);
 
 /// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
 pub trait Transport: Send + Sync {

@@ -1,4 +1,4 @@
-//! What each party that has proved its key may make this server spend. All rates are leaky buckets.
+//! What each party that has proved its key may make this server spend. All rates are token buckets.
 //! `docs/resources/requests.md` adds them up.
 
 use std::collections::BTreeMap;
@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{Digest, Refusal, ServerId};
+use gridlock_net::{Rate, TokenBucket};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -27,12 +28,6 @@ const SUBMITTED: Rate = Rate { a_second: 1, burst: 0 };
 /// Large books and statements in hand at once. One that is larger than this is handled alone.
 const LARGE_BYTES_AT_ONCE: u64 = 64 << 20;
 const LARGE_ITEMS_AT_ONCE: u64 = 4;
-
-#[derive(Clone, Copy)]
-struct Rate {
-    a_second: u64,
-    burst: u64,
-}
 
 /// Who spends what. Only authenticated parties are named, so there are few accounts for each enrolled firm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,28 +58,21 @@ impl Spending {
 
 #[derive(Default)]
 struct Buckets {
-    /// Each one's level, and when that was.
-    levels: BTreeMap<Spending, (f64, SystemTime)>,
-    /// How many were left when the empty ones were last dropped.
+    in_use: BTreeMap<Spending, TokenBucket<SystemTime>>,
+    /// How many were left when the full ones were last dropped.
     swept_at_len: usize,
 }
 
 impl Buckets {
-    /// Any amount is granted while the level is within the burst, so that the largest book can pass.
     fn take(&mut self, spending: Spending, amount: u64, now: SystemTime) -> bool {
-        let drained = |spending: Spending, (level, then): (f64, SystemTime)| {
-            let elapsed = now.duration_since(then).unwrap_or_default();
-            (level - elapsed.as_secs_f64() * spending.rate().a_second as f64).max(0.0)
-        };
-        if self.levels.len() > 2 * self.swept_at_len {
-            self.levels.retain(|&spending, bucket| drained(spending, *bucket) > 0.0);
-            self.swept_at_len = self.levels.len();
+        if self.in_use.len() > 2 * self.swept_at_len {
+            self.in_use.retain(|_, bucket| !bucket.is_full(now));
+            self.swept_at_len = self.in_use.len();
         }
-        let bucket = self.levels.entry(spending).or_insert((0.0, now));
-        let level = drained(spending, *bucket);
-        let is_granted = level <= spending.rate().burst as f64;
-        *bucket = (if is_granted { level + amount as f64 } else { level }, now);
-        is_granted
+        self.in_use
+            .entry(spending)
+            .or_insert_with(|| TokenBucket::new(spending.rate()))
+            .try_overdraw(amount, now)
     }
 }
 

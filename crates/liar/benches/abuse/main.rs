@@ -54,9 +54,9 @@ struct Load {
     /// How many of them come each second, each on connections of its own.
     #[arg(long, default_value_t = 100.0)]
     rate: f64,
-    /// All honest firms call from one address, as if behind one gateway.
+    /// Each honest firm calls from an address of its own. By default all share one, as if behind one gateway.
     #[arg(long)]
-    one_address: bool,
+    own_addresses: bool,
     /// Only these attacks. By default, all at once.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Attack>,
@@ -154,7 +154,7 @@ async fn test(load: &Load) -> anyhow::Result<()> {
         at_once: 2000,
         rate: Some(load.rate),
         own_connections: true,
-        own_addresses: !load.one_address,
+        own_addresses: load.own_addresses,
     };
     let crowd = Crowd { pace, ..Crowd::everyone(&books) };
 

@@ -10,7 +10,10 @@ use std::{
 };
 
 use gridlock_charter::{Charter, Digest, SecretKey};
-use gridlock_net::tls::{self, Audience};
+use gridlock_net::{
+    Rate, TokenBucket,
+    tls::{self, Audience},
+};
 use gridlock_sharing::ServerId;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags};
@@ -18,11 +21,7 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Wire, wait_for_any};
-use crate::{
-    BlobRef,
-    bucket::{Rate, TokenBucket},
-    keys::KeyRef,
-};
+use crate::{BlobRef, keys::KeyRef};
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);

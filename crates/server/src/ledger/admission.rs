@@ -188,14 +188,14 @@ impl Room {
     /// Whether a book of size `new` may take the place of one of size `old`.
     ///
     /// Any book may fill the cap, first come, first served. Half as much again goes by Choudhury and Hahne's
-    /// dynamic threshold: each book may take a small part of what is left, so a hundred firms leave two
-    /// thirds of it. The last half is for books within an equal share.
+    /// dynamic threshold: each book may take a small part of all the room that is left, so a hundred firms
+    /// leave a third of that half. The last half is for books within an equal share.
     fn admits(&self, old: u64, new: u64) -> bool {
         let others = self.used - old;
-        let reserve = (self.cap + self.cap / 2).saturating_sub(others);
+        let reserve = (2 * self.cap).saturating_sub(others);
         new <= old
             || others + new <= self.cap
-            || new <= reserve / PARTS_OF_THE_RESERVE
+            || new <= reserve / PARTS_OF_THE_RESERVE && others + new <= self.cap + self.cap / 2
             || new <= self.cap / self.shares && others + new <= 2 * self.cap
     }
 }

@@ -10,25 +10,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
+use gridlock_net::Rate;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Cursors, Entry};
 use super::{Finality, Gossip, Log, Query, simplex};
-use crate::allowance::Rate;
 use crate::peers;
 use crate::store::Batch;
 
 /// The most that a block's entries may [cost](Entry::cost), which bounds its length too.
 const MAX_BLOCK_COST: usize = 2 << 20;
 /// What one leader proposes of one author's entries.
-pub const AUTHOR_RATE: Rate = Rate { bytes_a_second: 384 << 10, burst: Duration::from_secs(2) };
+pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
 /// An author gets another entry into a block only while less than this of its own is agreed and not applied.
 /// So however slow the ledger is, others wait behind little of a liar's.
 pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 /// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
 /// some to spare, so that no honest leader is refused.
-pub const LEADER_RATE: Rate =
-    Rate { bytes_a_second: (SERVERS + 1) * AUTHOR_RATE.bytes_a_second, burst: Duration::from_secs(6) };
+pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
 /// A server whose ledger is more views than this behind the log neither proposes entries nor votes for any.
 const MAX_UNAPPLIED_VIEWS: u64 = 12;
 /// One answer to a server that is catching up stops growing here.

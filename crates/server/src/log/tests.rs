@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
+use gridlock_net::Rate;
 
 use super::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
 use super::entry::{Cursors, ENTRY_COST, Entry, Life};
 use super::queue::Mempool;
 use super::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
-use crate::allowance::Rate;
 use crate::ledger::Motion;
 use crate::simulation::{World, clients, simulate};
 use crate::{fixtures, peers};
@@ -51,7 +51,7 @@ async fn offer(log: &Log, view: u64, parent: BlockId, entries: &[Entry]) -> Opti
 }
 
 fn most_within(rate: Rate, time: Duration) -> usize {
-    ((time + rate.burst).as_secs_f64() * rate.bytes_a_second as f64) as usize
+    (rate.tokens_in(time) + rate.burst) as usize
 }
 
 /// Each copy of an old enrolment takes one signature to approve and several to apply.
