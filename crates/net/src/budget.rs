@@ -3,7 +3,7 @@
 //! by holding on to what it has, which costs it nothing.
 
 use std::{
-    collections::HashMap,
+    collections::{BinaryHeap, HashMap},
     net::{IpAddr, Ipv6Addr},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -12,11 +12,17 @@ use std::{
 use gridlock_charter::ServerId;
 use tokio::{sync::Notify, time::Instant};
 
+use crate::bucket::{Rate, TokenBucket};
+
 /// A charge above this may not touch the last quarter of the budget or of a share, so that a few huge books
 /// cannot crowd out the many small ones.
 pub const SMALL: usize = 256 << 10;
 /// Each push-out frees one part in this many of a share besides, since it has to sort that share's charges.
 const PARTS_OF_A_SHARE: usize = 32;
+/// The same for the whole budget, where that is what has run out.
+const PARTS_OF_A_BUDGET: usize = 256;
+/// A spender that loses charges to a full budget faster than this is taken to be flooding it.
+const LOSSES: Rate = Rate { a_second: 4, burst: 16 };
 /// A charge that has been renewed ages this many times more slowly. It takes a stranger about that much more
 /// work to finish a handshake than to open a socket.
 const SLOWER_ONCE_RENEWED: f64 = 8.0;
@@ -24,7 +30,7 @@ const SLOWER_ONCE_RENEWED: f64 = 8.0;
 const SEARCH_GAP: Duration = Duration::from_millis(10);
 
 /// Who has one share of a budget.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Spender {
     /// Whoever is at this address.
     Address(IpAddr),
@@ -59,10 +65,16 @@ struct Used {
     searched_in_vain_at: Option<Instant>,
 }
 
-#[derive(Default)]
 struct Share {
     total: usize,
     charges: HashMap<u64, Held>,
+    losses: TokenBucket,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { total: 0, charges: HashMap::new(), losses: TokenBucket::new(LOSSES) }
+    }
 }
 
 struct Held {
@@ -118,33 +130,46 @@ impl Used {
         Some(held)
     }
 
-    /// Ends the charges of `spender` with the largest product of amount and age, until `wanted` is free.
-    /// False if none may be ended.
-    fn push_out(&mut self, spender: Spender, wanted: usize, may_end: impl Fn(u64, &Held) -> bool) -> bool {
+    /// Ends charges of `loser`, or else of anybody, until `wanted` is free. False if none may be ended.
+    ///
+    /// First goes the largest product of amount, age and all that its spender holds. Without the age, a
+    /// gateway with many brief connections would lose them to addresses that each hoard somewhat fewer.
+    fn push_out(
+        &mut self,
+        loser: Option<Spender>,
+        wanted: usize,
+        may_end: impl Fn(u64, &Held) -> bool,
+    ) -> bool {
         let now = Instant::now();
         let age_s = |held: &Held| {
             (now - held.since).as_secs_f64() / if held.is_renewed { SLOWER_ONCE_RENEWED } else { 1.0 }
         };
-        let charges = self.by_spender[&spender].charges.iter();
-        let mut candidates: Vec<_> = charges
-            .filter(|&(&id, held)| held.amount > 0 && may_end(id, held))
-            .map(|(&id, held)| (held.amount as f64 * age_s(held), id))
-            .collect();
-        candidates.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let mut freed = 0;
+        let mut candidates = Vec::new();
+        for (&spender, share) in self.by_spender.iter().filter(|it| loser.is_none_or(|loser| loser == *it.0))
+        {
+            let charges = share.charges.iter().filter(|&(&id, held)| held.amount > 0 && may_end(id, held));
+            // Numbers that are not negative are in the order of their bits.
+            let weight = |held: &Held| (held.amount as f64 * age_s(held) * share.total as f64).to_bits();
+            candidates.extend(charges.map(|(&id, held)| (weight(held), id, spender)));
+        }
+        let (mut candidates, mut freed) = (BinaryHeap::from(candidates), 0);
         while freed < wanted
-            && let Some(held) = candidates.pop().and_then(|(_, id)| self.remove(spender, id))
+            && let Some((_, id, spender)) = candidates.pop()
+            && let Some(held) = self.remove(spender, id)
         {
             freed += held.amount;
             held.pushed_out.notify_one();
+            if let (None, Some(share)) = (loser, self.by_spender.get_mut(&spender)) {
+                share.losses.try_take(1, now.into_std());
+            }
         }
         freed > 0
     }
 }
 
 impl Charge {
-    /// Takes more, from its own spender if that one's share is full, and otherwise from the spender that
-    /// holds most. It never waits, so charges cannot deadlock.
+    /// Takes more, from its own spender if that one's share is full, and otherwise from anybody. It never
+    /// waits, so charges cannot deadlock.
     pub fn grow(&self, more: usize) -> bool {
         let (budget, now) = (&self.budget, Instant::now());
         let mut used = budget.used();
@@ -156,18 +181,16 @@ impl Charge {
         }
         loop {
             let mine = used.by_spender[&self.spender].total;
-            let (loser, lacking) = if mine + more > share {
-                (self.spender, mine + more - share)
+            let (loser, wanted) = if mine + more > share {
+                (Some(self.spender), mine + more - share + mine / PARTS_OF_A_SHARE)
             } else if used.total + more > total {
-                let heaviest = used.by_spender.iter().max_by_key(|(_, share)| share.total);
-                (heaviest.map_or(self.spender, |(&spender, _)| spender), used.total + more - total)
+                (None, used.total + more - total + used.total / PARTS_OF_A_BUDGET)
             } else {
                 break;
             };
             if is_large && used.searched_in_vain_at.is_some_and(|then| now < then + SEARCH_GAP) {
                 return false;
             }
-            let wanted = lacking + used.by_spender[&loser].total / PARTS_OF_A_SHARE;
             let may_end = |id, held: &Held| id != self.id && (!is_large || held.since + budget.grace <= now);
             if !used.push_out(loser, wanted, may_end) {
                 used.searched_in_vain_at = Some(now);
@@ -177,6 +200,14 @@ impl Charge {
         used.total += more;
         used.by_spender.entry(self.spender).or_default().total += more;
         used.held(self).map(|held| held.amount = amount).is_some()
+    }
+
+    /// Whether its spender keeps losing charges because the whole budget is full.
+    pub fn is_part_of_a_flood(&self) -> bool {
+        let mut used = self.budget.used();
+        used.by_spender
+            .get_mut(&self.spender)
+            .is_none_or(|share| share.losses.left(Instant::now().into_std()) < LOSSES.burst / 2)
     }
 
     /// Counts its age afresh, as when a connection has finished its handshake or a call that was paid for.
@@ -217,6 +248,23 @@ impl Drop for Charge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_busy_gateway_keeps_its_brief_connections_while_others_hoard_theirs() {
+        let budget = Budget::new(300, 300, Duration::ZERO);
+        let connect = |host: u8| {
+            let charge = budget.open(Spender::at([192, 0, 2, host].into()));
+            assert!(charge.grow(1));
+            charge
+        };
+        let hoarded: Vec<_> = (0..300).map(|place| connect((place % 5) as u8)).collect();
+        hoarded
+            .iter()
+            .for_each(|charge| budget.used().held(charge).unwrap().since -= Duration::from_secs(10));
+        let brief: Vec<_> = (0..100).map(|_| connect(99)).collect();
+        assert!(brief.iter().all(|charge| budget.used().held(charge).is_some()));
+        assert!(!brief[0].is_part_of_a_flood() && hoarded[0].is_part_of_a_flood());
+    }
 
     #[test]
     fn one_address_cannot_take_everything_and_all_comes_back() {

@@ -36,6 +36,11 @@ const FALSE_CALL_BYTES: usize = 8 * UNPAID_CALL_BYTES;
 /// For each [`UNPAID_CALL_BYTES`], such a call keeps its place for this long at most. A caller that asks for
 /// a status now and then must not be held up for long by a flood from others.
 const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
+/// Handshakes a second for all addresses together that flood a full listener. Their other connections are
+/// pushed out unheard, which costs far less.
+const FLOODING_HANDSHAKES: u32 = 256;
+/// Connections that have been pushed out, and whose tasks have yet to close them.
+const CLOSING_SOCKETS: usize = 256;
 
 /// What a listener will spend.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +51,7 @@ pub struct ListenerLimits {
     pub memory_bytes: usize,
     /// One address's share of that, or one server's once it has proved its key.
     pub memory_bytes_an_address: usize,
-    /// Open connections.
+    /// Open connections. Up to 256 more sockets may be about to close.
     pub connections: usize,
     /// One address's share of those.
     pub connections_an_address: usize,
@@ -199,11 +204,16 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
         inbound: Pace::new(limits.bytes_a_second),
         outbound: Pace::new(limits.bytes_a_second),
         unpaid: Pace::new(limits.bytes_a_second),
+        flooding_handshakes: Pace::new(Some(FLOODING_HANDSHAKES)),
         handler,
     });
     let mut tasks = JoinSet::new();
     loop {
         while tasks.try_join_next().is_some() {}
+        // A flood must not take the file descriptors that the stores need.
+        if tasks.len() >= limits.connections + CLOSING_SOCKETS {
+            tasks.join_next().await;
+        }
         let Ok((stream, address)) = socket.accept().await else {
             // Most likely out of file descriptors. Connections wait in the backlog meanwhile.
             sleep(Duration::from_millis(50)).await;
@@ -226,6 +236,7 @@ struct Listener<Handler> {
     inbound: Pace,
     outbound: Pace,
     unpaid: Pace,
+    flooding_handshakes: Pace,
     handler: Handler,
 }
 
@@ -265,9 +276,16 @@ where
         address: SocketAddr,
         charge: Charge,
     ) -> io::Result<()> {
-        stream.set_nodelay(true)?;
+        let handshake = async {
+            stream.readable().await?;
+            if charge.is_part_of_a_flood() {
+                self.flooding_handshakes.take(1).await;
+            }
+            stream.set_nodelay(true)?;
+            self.acceptor.accept(stream).await
+        };
         let stream = tokio::select! {
-            stream = timeout(self.limits.handshake, self.acceptor.accept(stream)) => stream??,
+            stream = timeout(self.limits.handshake, handshake) => stream??,
             () = charge.pushed_out() => return Ok(()),
         };
         let (_, tls) = stream.get_ref();

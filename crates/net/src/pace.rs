@@ -22,7 +22,7 @@ impl Pace {
         Self { bytes_a_second, spent_until: Instant::now().into() }
     }
 
-    /// Waits for leave to move this many bytes.
+    /// Waits for leave to move this many bytes, or whatever else the rate counts.
     pub async fn take(&self, bytes: usize) {
         let Some(rate) = self.bytes_a_second else { return };
         let mut spent_until = self.spent_until.lock().await;

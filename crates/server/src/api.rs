@@ -85,6 +85,8 @@ impl Api {
             Some(firm) => ledger().firm(firm)?.member.key,
             None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
+        // A firm beyond its ration is not worth checking a signature for.
+        core.rations.take(Spending::Requests(signed.question.firm()), 0)?;
         signed.verify(core.charter.id(), core.me, session, &asker).map_err(|_| Refusal::Unauthorised)?;
         core.rations.take(Spending::Requests(signed.question.firm()), 1)?;
         let turn_to_read = async |bytes| {

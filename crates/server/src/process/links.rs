@@ -120,7 +120,12 @@ impl Drop for Unanswered<'_> {
 pub async fn serve_peers(socket: TcpListener, node: Node) {
     let (charter, key) = ((*node.core.charter).clone(), node.core.key.clone());
     let turns = Arc::new(ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUERIES_A_PEER))));
-    let limits = ListenerLimits { request_bytes: 4 << 20, ..ListenerLimits::default() };
+    let limits = ListenerLimits {
+        request_bytes: 4 << 20,
+        connections: 1024,
+        connections_an_address: 512,
+        ..ListenerLimits::default()
+    };
     let handler = move |caller: Caller, bytes: Vec<u8>| {
         let (node, turns) = (node.clone(), turns.clone());
         async move {

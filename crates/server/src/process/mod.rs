@@ -35,6 +35,8 @@ const LOG_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 8;
 /// Calls that the kernel holds for us. It is enough for the rush before a cutoff.
 const BACKLOG: i32 = 4096;
+/// File descriptors that the public port leaves to the stores and the other ports.
+const OTHER_FILES: usize = 4096;
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
@@ -178,7 +180,10 @@ async fn serve_firms(socket: TcpListener, api: Api) {
     };
     #[cfg(feature = "liar")]
     let handler = crate::liar::api(handler);
-    gridlock_net::serve_api(socket, charter, key, ListenerLimits::public(), handler).await;
+    let mut limits = ListenerLimits::public();
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    limits.connections = limits.connections.min(files - OTHER_FILES.min(files / 2));
+    gridlock_net::serve_api(socket, charter, key, limits, handler).await;
 }
 
 fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {
