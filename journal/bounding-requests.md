@@ -33,7 +33,7 @@ still in their handshake the oldest of all. A finished handshake now makes a con
 
 ## Firms and peers
 
-One leaky bucket replaces the ration of large books, and serves for requests, bytes written, bytes read, a peer's copies and the operators' messages.
+One token bucket, which the log and the runner use too, replaces the ration of large books, and serves for requests, bytes written, bytes read, a peer's copies and the operators' messages.
 A bucket within its burst grants any amount, so no book is too large to pass. Bytes written and read are counted apart, or a hub would wait minutes for
 its statement after sending its book. The rates are chosen, not measured: a hundred firms at their limit should cost less than the rush before a cutoff.
 

@@ -199,3 +199,15 @@ impl Room {
             || new <= self.cap / self.shares && others + new <= 2 * self.cap
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn middling_books_get_in_after_hostile_and_small_ones_but_not_into_the_last_half() {
+        let room = |used| Room { cap: 378_000, used, shares: 2100 };
+        assert!(room(500_000).admits(0, 900) && !room(500_000).admits(0, 1100));
+        assert!(room(567_000).admits(0, 180) && !room(567_000).admits(0, 181));
+    }
+}
