@@ -1,4 +1,4 @@
-# Passing the night under abuse
+# A night under abuse
 
 **The problem.** Each resource had its bound and its test, but [all attacks together](../docs/resources/abuse.md) failed. These runs had a load of 190 to 340 on 32 cores, and
 honest firms had addresses of their own:
@@ -57,3 +57,8 @@ The last refuses fewest, but halves the room that is kept for small books, so we
 
 With all of these changes at once, so we cannot say what each gave, the test passed at a load of 100 to 160: all 2,000 firms saved within 1.09 s. The accept queue was under 200 in four samples,
 and the gateway had at most 35 connections open. No pause of the log showed, so we left snapshots and leaders alone. The 3.2 s for which two lying leaders can hold the log before they are suspended remain.
+
+**The same code then failed with an address for each honest firm**: 44.85% saved in time, and 64 firms got no answer from the flooded server in 30 s. A build ran beside it, and we did not watch the sockets.
+A shorter run, made to watch them, gave 96.35%. There the servers got about half the processor time that they had in the run that passed, and the accept queue reached 635 in four samples. Without the flood of connections,
+and with one address, 99.85% saved in time. So we suspect, and have not shown, that the addresses do not matter and that a starved server cannot even accept and close 3,700 connections a second: accepting is one task among
+thousands on the API's threads. The next steps are to accept on a thread of its own, and to run both workloads on an idle machine.
