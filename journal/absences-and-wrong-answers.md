@@ -41,12 +41,14 @@ So amounts only ever raise a doubt, and a doubted invoice keeps its slot, offers
 false and never stops the book. The command line and the page refuse the whole list only where the wrong *run* seems to be named,
 since that would make other amounts wrong unnoticed.
 
-A raise is the hard case. Believing it always would undo the old check, and doubting it always would hold back every fee. What
-separates them is that a statement is booked whole and has setoffs on both sides: an unbooked one leaves a payable *and* a receivable
-too high. A raise is believed unless the other invoices of its run look that way.
+A changed amount is the hard case, since it fits either answer. At first we believed the answer unless other invoices spoke against it.
+[Sixty nights](long-histories.md) broke that five times, and a part payment could hide an unbooked setoff in the same way. Always asking would
+hold back every fee and part payment. So the answer is now believed only if something speaks *for* it and nothing against. Statements are booked whole and
+in order, so any invoice that only setoffs have changed bounds the last booked run, from below, from above or both.
 
 Reading the code for this found a fourth fault. A book's annex held the total set off, but not how much of it the listed amount
 showed. After `recover`, with the older statements erased, booked setoffs were taken off again. It now holds both.
 
-**Still open:** a wrong answer together with a part payment, with no other invoice to give it away. Doubting every amount that has fallen
-by more than its unbooked setoffs would close half of that, and would hold back each large part payment of a firm that books late.
+**Undecidable from amounts:** a wrong answer together with a payment or raise of exactly the setoff, which includes paying an invoice that was
+set off in full. That invoice looks just as it would after a right answer, and vouches for the others unless one contradicts it. Only asking about
+every invoice with a setoff, every night, would close that.

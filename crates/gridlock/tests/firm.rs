@@ -93,8 +93,10 @@ fn an_unbooked_setoff_is_not_made_again() {
     let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
     let error = office.send("A", second, "").unwrap_err();
     assert!(error.contains("--booked-through"), "{error}");
-    office.send("A", second, " --booked-through 0").unwrap();
-    office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0").unwrap();
+    let asked = office.send("A", second, " --booked-through 0").unwrap();
+    assert_eq!(asked["held_back"][0]["code"], "unconfirmed");
+    office.send("A", second, " --booked-through 0 --as-stated").unwrap();
+    office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0 --as-stated").unwrap();
     assert_eq!(office.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
 }
 

@@ -17,7 +17,7 @@ pub use self::review::{Doubt, Offer, Reason};
 use crate::annex::{OpenBook, Row};
 
 /// Which setoffs an amount already shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Basis {
     /// None: it is the amount as issued, less any ordinary payments.

@@ -2,9 +2,10 @@
 //!
 //! An amount does not prove which setoffs it shows, since a payment looks like a booked setoff and a
 //! raise like an unbooked one. So the stated basis is never replaced by a guess. Where the amounts speak
-//! against it, the invoice is held back until the firm answers, and the rest of the book goes ahead.
+//! against it, or an amount has changed and no other invoice confirms it, the invoice is held back until
+//! the firm answers, and the rest of the book goes ahead.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 
 use gridlock_book::{Entry, Invoice, Side};
@@ -33,8 +34,10 @@ pub enum Reason {
     LooksBooked,
     /// The setoff is said to be booked, but the amount is just what it was without it.
     LooksUnbooked,
-    /// The setoff is said to be booked, but the amount is above the remainder, and so are others of that run.
+    /// The setoff is said to be booked, but the amount is above the remainder, and no other invoice confirms it.
     Raised,
+    /// The amount fits the setoff being booked as well as its not being booked, and the others do not settle it.
+    Unconfirmed,
     /// The basis lies among erased statements, so it is not known which of their setoffs the amount shows.
     PartlyBooked,
     /// The number was set off in full and withdrawn, and is back with another amount that is said not to show that.
@@ -49,6 +52,7 @@ impl fmt::Display for Reason {
                 "has not been booked, unless the invoice is new or was raised by just as much"
             }
             Self::Raised => "has not been booked, unless the invoice is new or was raised",
+            Self::Unconfirmed => "may or may not have been booked, for all that the amounts show",
             Self::PartlyBooked => "is a sum over several runs, and has to be booked whole",
             Self::Reused => "may belong to an earlier invoice with this number",
         })
@@ -69,35 +73,56 @@ pub struct Offer {
     pub doubt: Option<Doubt>,
 }
 
-/// What the amounts say of whether one run's statement was booked.
+/// What the invoices that nothing but setoffs has changed say of how far the firm has booked.
+/// Statements are booked whole and in order, so one invoice speaks for all that have its basis.
 #[derive(Default)]
 struct Evidence {
-    /// Some invoice is at its remainder, or was set off in full and is gone.
-    is_booked: bool,
-    /// Some invoice is just as it was before the run.
-    is_unbooked: bool,
-    /// The sides with an invoice above its remainder. An unbooked statement leaves both too high.
-    raised: HashSet<Side>,
+    /// The last run that left some invoice as it is now, or set it off in full if it is gone.
+    booked: Option<RunId>,
+    /// For each side, the first run before which some invoice was just as it is now.
+    unbooked: HashMap<Side, RunId>,
+}
+
+impl Evidence {
+    fn is_booked(&self, run: RunId) -> bool {
+        Some(run) <= self.booked
+    }
+
+    /// On how many sides `run` looks unbooked.
+    fn unbooked_sides(&self, run: RunId) -> usize {
+        self.unbooked.values().filter(|&&first| first <= run).count()
+    }
+
+    fn note_unbooked(&mut self, side: Side, run: RunId) {
+        let first = self.unbooked.entry(side).or_insert(run);
+        *first = run.min(*first);
+    }
 }
 
 impl History {
     /// What each invoice of a whole list offers after the runs up to `now`.
     pub fn review(&self, list: &[Listed], now: Basis) -> Result<Vec<Offer>, Error> {
         let mut offers = list.iter().map(|listed| self.offer(listed, now)).collect::<Result<Vec<_>, _>>()?;
-        let evidence = self.evidence(list, &offers);
-        for offer in &mut offers {
-            // One invoice above its remainder is a fee, a payment that bounced or a number used again.
-            offer.doubt.take_if(|doubt| {
-                doubt.reason == Reason::Raised && {
-                    let Evidence { is_booked, is_unbooked, raised } = &evidence[&doubt.run];
-                    !is_unbooked && (*is_booked || raised.len() < Side::BOTH.len())
-                }
-            });
+        let evidence = self.evidence(list, &offers, now);
+        for (listed, offer) in list.iter().zip(&mut offers) {
+            if offer.doubt.is_none()
+                && let Some(past) = self.past_in_question(listed, offer)
+            {
+                let doubt = past.unconfirmed(listed, now, &evidence[&listed.basis]);
+                offer.doubt =
+                    doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
+            }
             if offer.doubt.is_some() {
                 offer.entry.amount_cents = 0;
             }
         }
         Ok(offers)
+    }
+
+    /// The setoffs that an amount may or may not show: none if the invoice is new, or the firm has answered.
+    fn past_in_question(&self, listed: &Listed, offer: &Offer) -> Option<&Past> {
+        let past = self.invoices.get(&key(&offer.entry))?;
+        (!listed.is_confirmed && past.reused_after == offer.reused_after).then_some(past)
     }
 
     /// One invoice, judged on its own.
@@ -133,21 +158,31 @@ impl History {
         })
     }
 
-    fn evidence(&self, list: &[Listed], offers: &[Offer]) -> HashMap<RunId, Evidence> {
-        let mut evidence = HashMap::<RunId, Evidence>::new();
-        for Doubt { invoice, run, reason } in offers.iter().filter_map(|offer| offer.doubt.as_ref()) {
-            let of_run = evidence.entry(*run).or_default();
-            of_run.is_unbooked |= *reason == Reason::LooksUnbooked;
-            of_run.raised.extend((*reason == Reason::Raised).then_some(invoice.side));
+    fn evidence(&self, list: &[Listed], offers: &[Offer], now: Basis) -> HashMap<Basis, Evidence> {
+        let mut gone: HashMap<_, _> = self.invoices.iter().collect();
+        for offer in offers {
+            gone.remove(&key(&offer.entry));
         }
-        if evidence.is_empty() {
-            return evidence;
-        }
-        let listed: HashMap<_, _> = offers.iter().map(|offer| key(&offer.entry)).zip(list).collect();
-        for (key, past) in &self.invoices {
-            let cents = listed.get(key).map_or(0, |listed| listed.invoice.amount_cents);
-            for total in past.totals.iter().filter(|total| past.remainder(total.cents) == Some(cents)) {
-                evidence.entry(total.run).and_modify(|of_run| of_run.is_booked = true);
+        let booked = gone.values().filter_map(|past| past.left_by(0)).max();
+        let mut evidence = HashMap::new();
+        for (Listed { invoice, basis, .. }, offer, past) in list
+            .iter()
+            .zip(offers)
+            .filter_map(|(listed, offer)| Some((listed, offer, self.past_in_question(listed, offer)?)))
+        {
+            let of_basis =
+                evidence.entry(*basis).or_insert_with(|| Evidence { booked, ..Evidence::default() });
+            let left_by = past.left_by(invoice.amount_cents);
+            of_basis.booked = of_basis.booked.max(left_by);
+            let shown = Basis::from(left_by.or(past.reused_after));
+            if invoice.amount_cents > 0
+                && past.remainder(past.total(shown)) == Some(invoice.amount_cents)
+                && let Some(run) = past.next_setoff(shown, now)
+            {
+                of_basis.note_unbooked(invoice.side, run);
+            }
+            if let Some(Doubt { run, reason: Reason::LooksUnbooked, .. }) = offer.doubt {
+                of_basis.note_unbooked(invoice.side, run);
             }
         }
         evidence
@@ -158,6 +193,52 @@ impl Past {
     /// What the amount would be with this total booked, if nothing else had happened since it was listed.
     fn remainder(&self, total_cents: u64) -> Option<u64> {
         Some(self.gross_cents.last()?.saturating_sub(total_cents))
+    }
+
+    /// The first run whose setoff left just `cents` of this invoice.
+    fn left_by(&self, cents: u64) -> Option<RunId> {
+        let own = self.totals.iter().filter(|total| Some(total.run) > self.reused_after);
+        own.filter(|total| self.remainder(total.cents) == Some(cents)).map(|total| total.run).min()
+    }
+
+    /// The first run after `basis` and up to `now` in which the total rose.
+    fn next_setoff(&self, basis: Basis, now: Basis) -> Option<RunId> {
+        let later = self.total(basis) + 1..=self.total(now);
+        self.totals.iter().filter(|total| later.contains(&total.cents)).map(|total| total.run).min()
+    }
+
+    /// Whether `cents` is an amount that it had before it showed as much as `shown_cents`.
+    fn is_stale(&self, cents: u64, shown_cents: u64) -> bool {
+        let lesser = self.total(self.reused_after.into())..shown_cents;
+        let mut totals = self.totals.iter().map(|total| total.cents).chain([0]);
+        totals.any(|total| lesser.contains(&total) && self.explains(cents, total))
+    }
+
+    /// The run of which the amounts do not confirm what is said.
+    ///
+    /// A basis makes two claims: that the last setoff up to it is booked, and that the next one is not.
+    /// If either is wrong, so is the open amount.
+    fn unconfirmed(&self, listed: &Listed, now: Basis, evidence: &Evidence) -> Option<(RunId, Reason)> {
+        let (cents, basis) = (listed.invoice.amount_cents, listed.basis.max(self.reused_after.into()));
+        let shown_cents = self.total(basis);
+        let expected_cents = self.remainder(shown_cents).filter(|_| cents > 0)?;
+        let is_changed = cents != expected_cents;
+        let was_said = |run| Some(Basis::AfterRun(run)) <= self.basis;
+        if let Some(run) = self.last_setoff(basis).filter(|&run| is_changed && Some(run) > self.reused_after)
+        {
+            let is_supported =
+                evidence.is_booked(run) || (was_said(run) && !self.is_stale(cents, shown_cents));
+            if !is_supported || evidence.unbooked_sides(run) > 0 {
+                return Some((
+                    run,
+                    if cents > expected_cents { Reason::Raised } else { Reason::Unconfirmed },
+                ));
+            }
+        }
+        let run = self.next_setoff(basis, now)?;
+        // One unchanged amount may have been raised by just its setoff, but hardly one on each side.
+        let sides_needed = if evidence.is_booked(run) || was_said(run) { Side::BOTH.len() } else { 1 };
+        (evidence.unbooked_sides(run) < sides_needed).then_some((run, Reason::Unconfirmed))
     }
 
     /// Whether some amount with which it was listed comes to `cents` with this total booked.
@@ -183,17 +264,8 @@ impl Past {
         if cents == expected_cents || cents == 0 {
             return None;
         }
-        let of_earlier_invoices = self.total(self.reused_after.into());
-        if cents > expected_cents && shown_cents > of_earlier_invoices {
-            let run = self.last_setoff(basis)?;
-            let totals = self.totals.iter().map(|total| total.cents).chain([0]);
-            let mut lesser = totals.filter(|total| (of_earlier_invoices..shown_cents).contains(total));
-            if lesser.any(|total| self.explains(cents, total)) {
-                return Some((run, Reason::LooksUnbooked));
-            }
-            if Some(cents) < self.remainder(of_earlier_invoices) {
-                return Some((run, Reason::Raised));
-            }
+        if cents > expected_cents && self.is_stale(cents, shown_cents) {
+            return Some((self.last_setoff(basis)?, Reason::LooksUnbooked));
         }
 
         let later =

@@ -18,18 +18,23 @@ fn reasons(firm: &Firm) -> Vec<Reason> {
 }
 
 #[tokio::test]
-async fn an_amount_is_taken_as_stated_unless_the_history_speaks_against_it() {
-    use Reason::{LooksBooked, LooksUnbooked, Raised};
+async fn an_amount_is_taken_as_stated_only_if_it_or_another_invoice_confirms_the_basis() {
+    use Reason::{LooksBooked, LooksUnbooked, Raised, Unconfirmed};
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([a, _], _) = two_firms(&cooperative).await;
     cooperative.night(30);
     a.fetch_statements().await.unwrap();
-    let cases: [(_, _, &[u64], &[Reason]); 10] = [
+    let cases: [(_, _, &[u64], &[Reason]); 15] = [
         ([70, 120], BOOKED, &[70, 120], &[]),
-        ([60, 10], BOOKED, &[60, 10], &[]),
+        ([60, 120], BOOKED, &[60, 120], &[]),
+        ([60, 10], BOOKED, &[], &[Unconfirmed; 2]),
+        ([60, 150], BOOKED, &[], &[Unconfirmed, LooksUnbooked]),
+        ([100, 150], Basis::AsIssued, &[70, 120], &[]),
+        ([75, 125], Basis::AsIssued, &[], &[Unconfirmed; 2]),
+        ([75, 120], Basis::AsIssued, &[], &[Unconfirmed, LooksBooked]),
         ([90, 150], Basis::AsIssued, &[60, 120], &[]),
         ([75, 120], BOOKED, &[75, 120], &[]),
-        ([75, 100], BOOKED, &[75, 100], &[]),
+        ([75, 100], BOOKED, &[], &[Raised, Unconfirmed]),
         ([500, 120], BOOKED, &[500, 120], &[]),
         ([70, 120], Basis::AsIssued, &[], &[LooksBooked; 2]),
         ([100, 120], BOOKED, &[120], &[LooksUnbooked]),
@@ -39,6 +44,37 @@ async fn an_amount_is_taken_as_stated_unless_the_history_speaks_against_it() {
     for ([owes, is_owed], basis, open, doubts) in cases {
         a.replace_invoices(mutual(&a, owes, is_owed), basis).unwrap();
         assert_eq!((&*open_amounts(&a), &*reasons(&a)), (open, doubts), "{owes}, {is_owed}, {basis:?}");
+    }
+}
+
+/// Of 150, 100 are set off, against an invoice that is now gone or still listed in full.
+#[tokio::test]
+async fn an_invoice_that_was_set_off_in_full_tells_whether_its_run_is_booked() {
+    use Reason::{LooksBooked, LooksUnbooked, Raised, Unconfirmed};
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(100);
+    a.fetch_statements().await.unwrap();
+    let (gone, listed) = (1, 0);
+    // What is offered or asked if the amount is the old one, the remainder, below it, between them, or above both.
+    let table = [
+        (BOOKED, gone, [Err(LooksUnbooked), Ok(50), Ok(40), Ok(120), Ok(200)]),
+        (BOOKED, listed, [Err(LooksUnbooked), Ok(50), Err(Unconfirmed), Err(Raised), Err(Raised)]),
+        (
+            Basis::AsIssued,
+            gone,
+            [Err(Unconfirmed), Err(LooksBooked), Err(Unconfirmed), Err(Unconfirmed), Err(Unconfirmed)],
+        ),
+        (Basis::AsIssued, listed, [Ok(50), Err(LooksBooked), Ok(0), Ok(20), Ok(100)]),
+    ];
+    for (basis, first, outcomes) in table {
+        for (cents, expected) in [150, 50, 40, 120, 200].into_iter().zip(outcomes) {
+            a.replace_invoices(mutual(&a, 100, cents)[first..].into(), basis).unwrap();
+            let doubt = a.doubts().unwrap().into_iter().find(|doubt| doubt.invoice.number == "2");
+            let outcome =
+                doubt.map_or_else(|| Ok(*open_amounts(&a).last().unwrap()), |doubt| Err(doubt.reason));
+            assert_eq!(outcome, expected, "{cents}, {basis:?}, {first}");
+        }
     }
 }
 

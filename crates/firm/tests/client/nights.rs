@@ -1,10 +1,13 @@
 //! Night after night: no cent is set off twice, and a key is enough to get everything back.
 
 use gridlock_book::{Book, Side};
-use gridlock_charter::{Digest, Limits, Refusal, RunId, SecretKey};
+use gridlock_charter::{Digest, Limits, Refusal, Response, RunId, SecretKey};
 use gridlock_firm::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_annex_bytes};
 
-use crate::{cooperative::Cooperative, figures, invoice, mutual, send, two_firms};
+use crate::{
+    cooperative::{Conduct, Cooperative},
+    figures, invoice, mutual, send, two_firms,
+};
 
 pub const SHORT_MEMORY: Limits = Limits {
     max_kept_megabytes: 1000,
@@ -79,6 +82,8 @@ async fn corrections_and_withdrawals_remember_what_was_set_off() {
         let mut corrected = mutual(firm, 90, 140);
         corrected[1].number = "No. 0002".into();
         firm.add_invoices(corrected, Basis::AsIssued).unwrap();
+        assert_eq!(firm.doubts().unwrap().len(), 2, "neither amount shows whether the setoff is booked");
+        firm.confirm_invoices(|_| true).unwrap();
         assert_eq!(open_amounts(firm), [110, 60]);
         firm.send(|_| {}).await.unwrap();
     }
@@ -132,6 +137,22 @@ async fn a_firm_is_shown_all_setoffs_after_every_run_of_its_book_is_erased() {
     send(&a, mutual(&a, 20, 70), Basis::AfterRun(RunId(4))).await;
     send(&b, mutual(&b, 100, 150), Basis::AsIssued).await;
     assert_eq!(cooperative.night(1000), 20);
+}
+
+#[tokio::test]
+async fn an_invoice_is_not_sent_again_if_the_servers_have_lost_its_last_statement() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    assert_eq!([20; 7].map(|cents| cooperative.night(cents)).iter().sum::<u64>(), 80);
+    cooperative.model().conduct.fill(Conduct::Liar(|mut response| {
+        if let Response::Account(account) = &mut response {
+            account.statements.clear();
+        }
+        response
+    }));
+    assert!(matches!(a.send(|_| {}).await, Err(Error::StatementsLost { run: RunId(4), .. })));
+    send(&a, mutual(&a, 20, 70), Basis::AfterRun(RunId(4))).await;
+    assert_eq!(open_amounts(&a), [20, 70]);
 }
 
 /// The books stand for run 5 too, which the firms cannot tell from their receipts.
