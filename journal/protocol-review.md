@@ -359,3 +359,28 @@ believes a supplier's false name if the true bearer is not in the book.
 | Make an abandoned or waiting run miss a book's earlier setoffs | The roster works them out when the run begins, and those runs are kept until then. |
 | Reach the firm's page from a web site, or by rebinding a name | It takes the token, our `Host`, and our `Origin` for any change. Text reaches the page only as text. |
 | Fill the run port with calls that have ended | They hold no socket, and are the first to be displaced. |
+
+## A review of the fixes
+
+Somebody who wrote none of them then read the fixes that bound requests and the log.
+
+| Finding | Fix |
+|---|---|
+| **Suspensions need not converge.** A leader could suspend itself. Three honest servers that skip a view and two liars nullify it at once, so that only liars might lead, with empty blocks, for 600 s. | No server suspends itself, and one whose oldest entry has waited 5 s ends all its suspensions. With two others down, a suspended leader's view cannot be skipped without its own vote, so a suspension also ends when two such views in a row have timed out. |
+| A clock set back prolonged a suspension. | Its age is the sum of the views' durations. |
+| **`Request::Member` told anybody a firm's key and quota.** | It needs one operator's signature. `replace-key` needs `--key`, and `charter sign` without one shows the proposal but not the record that it replaces. |
+| An archived statement was charged by its own size, though a part of up to 256 KiB is read. | It is charged as a whole part. The list of parts is read too, and is not charged. |
+| A statement that was to be archived and could not be found was left out silently. | Writing the result fails. |
+| The tests of connections, of the budget and of memory had become weaker. | They again show that a connection within the limit survives, that a place comes back, and that the total holds, also past the grace. |
+
+**Left open: the elector is not deterministic**, though the library says that it must be. A server that skips a view names itself as its leader and proposes nothing. It then
+casts only votes that Simplex allows in any view, so we see no danger to safety, but a new version of the library must be checked for this. We found no permitted means that
+also keeps a stalling leader cheap. These were weighed on paper only.
+
+| Option | Why not |
+|---|---|
+| Refuse a suspended leader's proposal | The library asks only once there is one. A liar that votes but never proposes would cost 1.2 s in every round of turns. |
+| Drop its messages, so that the library takes it for silent | That takes 3 s, and loses votes that are needed if it is honest. |
+| Sign the vote to skip outside the library | The library would not know of it, and might vote to finalise the same view. |
+
+The clean fix is a call in the library that expires the current view.

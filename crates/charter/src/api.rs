@@ -26,8 +26,8 @@ pub enum Request {
     Close(Endorsed<EarlyClose>),
     /// Five operators give up the run in progress. Answered by [`Response::Abandoned`] once the log has it.
     Abandon(Endorsed<Abandonment>),
-    /// Anyone asks for a firm's record in force. Answered by [`Response::Member`].
-    Member(FirmTag),
+    /// One operator asks for a firm's record in force. Answered by [`Response::Member`].
+    Member(Endorsed<Lookup>),
     /// Five operators set the open run's cutoff. Answered by [`Response::Rescheduled`] once it is in force.
     Reschedule(Endorsed<Rescheduling>),
 }
@@ -117,6 +117,17 @@ pub struct Abandonment {
 
 impl Signable for Abandonment {
     const NAMESPACE: &'static str = "gridlock v1 abandonment";
+}
+
+/// An operator's wish to see a firm's key and quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// Whose record.
+    pub firm: FirmTag,
+}
+
+impl Signable for Lookup {
+    const NAMESPACE: &'static str = "gridlock v1 lookup";
 }
 
 /// What only one party may ask.

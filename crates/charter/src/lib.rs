@@ -21,7 +21,10 @@ pub use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    api::{Abandonment, Account, EarlyClose, Question, Refusal, Request, Response, Session, SignedQuestion},
+    api::{
+        Abandonment, Account, EarlyClose, Lookup, Question, Refusal, Request, Response, Session,
+        SignedQuestion,
+    },
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
     encoding::{DecodeError, Digest, NotHex, VERSION, decode, encode, list_len},

@@ -272,10 +272,16 @@ mod tests {
         let open = |address: &str| budget.open(Spender::at(address.parse().unwrap()));
         let is_held = |charge: &Charge| budget.used().held(charge).is_some();
         let (a, same_network, b) = (open("2001:db8::1"), open("2001:db8::2"), open("192.0.2.1"));
-        assert!(b.grow(4) && a.grow(6) && !a.grow(1));
-        assert!(same_network.grow(6) && !is_held(&a) && !a.grow(1) && is_held(&b));
+        let grow = |charge: &Charge, more| {
+            let has_grown = charge.grow(more);
+            assert!(budget.used().total <= 10);
+            has_grown
+        };
+        assert!(!grow(&a, 11) && !Budget::new(10, 20, Duration::ZERO).open(a.spender).grow(11));
+        assert!(grow(&b, 4) && grow(&a, 6) && !grow(&a, 1));
+        assert!(grow(&same_network, 6) && !is_held(&a) && !grow(&a, 1) && is_held(&b));
         let c = open("192.0.2.2");
-        assert!(c.grow(1) && is_held(&b) && !is_held(&same_network), "the heaviest address gives way");
+        assert!(grow(&c, 1) && is_held(&b) && !is_held(&same_network), "the heaviest address gives way");
         drop((a, same_network, b, c));
         assert!(budget.used().total == 0 && budget.used().by_spender.is_empty());
     }

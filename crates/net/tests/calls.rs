@@ -192,11 +192,55 @@ fn without_timeouts() -> ListenerLimits {
 
 #[tokio::test]
 async fn one_address_has_only_so_many_connections_and_the_idle_one_gives_way() {
-    let limits = ListenerLimits { connections_an_address: 1, ..without_timeouts() };
+    let limits = ListenerLimits { connections_an_address: 2, ..without_timeouts() };
     let charter = start(Audience::Public, limits, echo).await;
+    let is_answered = async |stream: &mut tokio_rustls::client::TlsStream<TcpStream>| {
+        let mut call = [frame_head(1), vec![1]].concat();
+        let exchange = async {
+            stream.write_all(&call).await?;
+            stream.flush().await?;
+            stream.read_exact(&mut call).await
+        };
+        tokio::time::timeout(PATIENCE, exchange).await.unwrap().is_ok()
+    };
     let mut idle = dial(&charter).await;
+    assert!(is_answered(&mut idle).await);
+    let mut closing = dial(&charter).await;
+    assert!(is_answered(&mut closing).await && is_answered(&mut idle).await, "two are within the limit");
+    closing.shutdown().await.unwrap();
+    assert!(tokio::time::timeout(PATIENCE, closing.read_u8()).await.unwrap().is_err());
+    let mut busy = dial(&charter).await;
+    assert!(is_answered(&mut idle).await && is_answered(&mut busy).await, "the place has come back");
     Link::to_api(&charter, FIRST).call(PATIENCE, vec![1]).await.unwrap();
     assert!(tokio::time::timeout(PATIENCE, idle.read_u8()).await.unwrap().is_err());
+    assert!(is_answered(&mut busy).await);
+}
+
+#[tokio::test]
+async fn memory_is_bounded_past_the_grace_by_ending_the_older_large_request() {
+    let (arrived, in_hand) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(1)));
+    let handler = {
+        let gates = (arrived.clone(), in_hand.clone());
+        move |_, bytes: Vec<u8>| {
+            let (arrived, in_hand) = gates.clone();
+            async move {
+                // The newer one is answered only once the older one has been dropped.
+                let _only_one = in_hand.acquire().await;
+                if bytes[0] == 1 {
+                    arrived.add_permits(1);
+                    std::future::pending::<()>().await;
+                }
+                Vec::new()
+            }
+        }
+    };
+    let limits = ListenerLimits { memory_bytes: 8 << 20, grace: Duration::ZERO, ..without_timeouts() };
+    let charter = start(Audience::Public, limits, handler).await;
+    let mut older = dial(&charter).await;
+    older.write_all(&[frame_head(5 << 20), vec![1; 5 << 20]].concat()).await.unwrap();
+    older.flush().await.unwrap();
+    drop(arrived.acquire().await);
+    assert_eq!(Link::to_api(&charter, FIRST).call(PATIENCE, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
 #[tokio::test]
@@ -264,7 +308,7 @@ async fn long_requests_and_answers_keep_to_the_rate() {
 async fn a_peer_has_one_share_however_many_addresses_it_calls_from() {
     let usual = ListenerLimits::default();
     for limits in [
-        ListenerLimits { connections: 4, connections_an_address: 1, ..usual },
+        ListenerLimits { connections: 4, connections_an_address: 2, ..usual },
         ListenerLimits { memory_bytes: 16 << 10, memory_bytes_an_address: 4 << 10, ..usual },
     ] {
         let (taken_up, mut calls) = tokio::sync::mpsc::unbounded_channel();

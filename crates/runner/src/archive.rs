@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A question reads one part whole. Only a part with a single statement holds more than this many bytes.
-const PART_BYTES: usize = 256 << 10;
+pub const PART_BYTES: usize = 256 << 10;
 
 type Key = (RunId, FirmTag);
 
@@ -77,14 +77,17 @@ pub(crate) fn write(cx: &Context, mut wanted: &[Key], pin: &mut Pin<'_>) -> io::
         } else {
             let mut bundles: Vec<StatementBundle> = cx.store.read_value(part.blob)?;
             bundles.retain(|bundle| staying.binary_search(&key(bundle)).is_ok());
+            if bundles.len() != staying.len() {
+                return Err(missing());
+            }
             next.extend(write_part(&bundles, pin)?);
         }
     }
 
     let (mut bundles, mut bytes) = (Vec::new(), 0);
     for &(run, firm) in wanted {
-        let Some(published) = state.published().get(&run) else { continue };
-        let Some(bundle) = results::statement(&cx.store, published, firm)? else { continue };
+        let published = state.published().get(&run).ok_or_else(missing)?;
+        let bundle = results::statement(&cx.store, published, firm)?.ok_or_else(missing)?;
         let length = encode(&bundle).len();
         if bytes + length > PART_BYTES {
             next.extend(write_part(&std::mem::take(&mut bundles), pin)?);
@@ -95,6 +98,13 @@ pub(crate) fn write(cx: &Context, mut wanted: &[Key], pin: &mut Pin<'_>) -> io::
     }
     next.extend(write_part(&bundles, pin)?);
     pin.write_blob(&encode(&next)).map(Some)
+}
+
+fn missing() -> io::Error {
+    io::Error::new(
+        ErrorKind::NotFound,
+        "a statement to be archived is neither in the archive nor in a kept run",
+    )
 }
 
 fn write_part(bundles: &[StatementBundle], pin: &mut Pin<'_>) -> io::Result<Option<Part>> {

@@ -70,6 +70,7 @@ pub use self::{
         Timing, Vote,
     },
 };
+pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
 
 /// How a runner is set up.
 pub struct Config {

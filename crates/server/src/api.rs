@@ -10,6 +10,7 @@ use gridlock_charter::{
     Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable,
     SignedQuestion, StatementBundle, Status,
 };
+use gridlock_runner::ARCHIVE_PART_BYTES;
 
 use crate::ledger::{Ledger, Motion};
 use crate::node::Node;
@@ -72,9 +73,11 @@ impl Api {
             Request::Close(request) => self.close(request).await,
             Request::Abandon(request) => self.abandon(request).await,
             Request::Reschedule(request) => self.reschedule(request).await,
-            Request::Member(firm) => Ok(Response::Member(Box::new(
-                self.node.core.replica.ledger.read().firm(*firm)?.member.clone(),
-            ))),
+            Request::Member(lookup) => {
+                let core = &self.node.core;
+                let firm = lookup.verify(&core.charter, 1).map_err(|_| Refusal::Unauthorised)?.firm;
+                Ok(Response::Member(Box::new(core.replica.ledger.read().firm(firm)?.member.clone())))
+            }
         }
     }
 
@@ -101,15 +104,17 @@ impl Api {
                 Ok(Response::Book(Box::new(turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?)))
             }
             Question::Statement(firm, run) => {
-                let shape = {
+                let bytes = {
                     let ledger = ledger();
                     if !ledger.statements_of(ledger.firm(firm)?).contains(&run) {
                         check_published(&ledger, run)?;
                         return Err(Refusal::NotInRun);
                     }
-                    ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?.summary.shape
+                    let shape = ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?.summary.shape;
+                    let is_archived = !ledger.runs().published().contains_key(&run);
+                    shape.statement_bytes().max(if is_archived { ARCHIVE_PART_BYTES } else { 0 })
                 };
-                let _turn = turn_to_read(shape.statement_bytes() as u64).await?;
+                let _turn = turn_to_read(bytes as u64).await?;
                 Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
             }
             Question::Audit(run) => {

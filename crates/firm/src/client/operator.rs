@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_charter::{
-    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Question, Request,
-    Rescheduling, Response, RunId, SecretKey, ServerId, Status,
+    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, QUORUM, Question,
+    Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
 };
 use tokio::task::JoinSet;
 
@@ -37,9 +37,11 @@ impl Client {
         }
     }
 
-    /// The record in force under `firm`, as five servers state it.
-    pub async fn member(&self, firm: FirmTag) -> Result<Member, Error> {
-        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Member(firm));
+    /// The record in force under `firm`, as five servers state it to an operator.
+    pub async fn member(&self, firm: FirmTag, operator: &SecretKey) -> Result<Member, Error> {
+        let mut lookup = Endorsed::new(Lookup { firm });
+        lookup.endorse(self.charter(), operator)?;
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Member(lookup.clone()));
         let mut heard = BTreeMap::new();
         loop {
             match poll.next().await? {

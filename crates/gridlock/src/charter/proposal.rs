@@ -25,7 +25,7 @@ pub struct Signing {
     pub charter: CharterFile,
     /// Sign with this operator's key file. Give enough of them, and it is submitted at once.
     #[arg(long = "key", value_name = "FILE")]
-    keys: Vec<PathBuf>,
+    pub keys: Vec<PathBuf>,
     /// Write the proposal here, for other operators to sign.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -86,11 +86,11 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
         proposal.describe()
     );
     if !args.keys.is_empty() || args.list.is_given() {
-        args.list.check(&client, &records).await.context("nothing was signed")?;
+        args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;
     }
     let mut replaced = String::new();
-    for record in records.iter().filter(|record| record.replaces.is_some()) {
-        replaced += &roll::describe_in_force(&roll::in_force(&client, &record.id).await?);
+    for record in records.iter().filter(|record| record.replaces.is_some() && !args.keys.is_empty()) {
+        replaced += &roll::describe_in_force(&roll::in_force(&client, &args.keys, &record.id).await?);
     }
     let out = (!args.keys.is_empty()).then_some(args.file.as_path());
     let mut report = proposal.advance(&charter, &args.keys, out).await?;

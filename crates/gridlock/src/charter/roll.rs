@@ -9,7 +9,7 @@ use gridlock_charter::{Endorsed, Enrolment, FirmId, Member, PublicKey, Refusal};
 use gridlock_firm::{Client, Error};
 use serde::Deserialize;
 
-use super::{Proposal, Report, Signing};
+use super::{Proposal, Report, Signing, load_key};
 
 /// The quota of a new firm, unless another is given.
 const USUAL_SLOTS: u32 = 1 << 20;
@@ -75,7 +75,7 @@ pub async fn replace_key(args: ReplaceKey) -> anyhow::Result<Report> {
         eprintln!("warning: --generation has no effect: the servers count generations");
     }
     let Member { id, key, .. } = member(&args.id, args.firm_key, USUAL_SLOTS)?;
-    let old = in_force(&Client::new(args.signing.charter.load()?), &id).await?;
+    let old = in_force(&Client::new(args.signing.charter.load()?), &args.signing.keys, &id).await?;
     let new = old.successor(key, args.quota.max_slots.unwrap_or(old.max_slots));
     let mut report = propose(&[new], args.signing).await?;
     report.text.insert_str(0, &describe_in_force(&old));
@@ -89,7 +89,7 @@ impl OwnList {
 
     /// Fails unless every record is exactly what this operator would have proposed. With two liars'
     /// signatures on a proposal, one honest one is all that protects the firms.
-    pub async fn check(&self, client: &Client, proposed: &[&Member]) -> anyhow::Result<()> {
+    pub async fn check(&self, client: &Client, keys: &[PathBuf], proposed: &[&Member]) -> anyhow::Result<()> {
         let own = self.newcomers()?;
         // A new key opens a firm's books, so it is signed only for a firm that is named, never from a list.
         let named = own.first().filter(|_| self.id.is_some());
@@ -100,7 +100,7 @@ impl OwnList {
                  key that you have from the firm itself",
                 name(record)
             );
-            let old = in_force(client, &record.id).await?;
+            let old = in_force(client, keys, &record.id).await?;
             ensure!(
                 record.follows(Some(&old)) || **record == old,
                 "this does not replace the record of {} that is in force, so it is stale or forged. Have it \
@@ -155,10 +155,11 @@ impl OwnList {
     }
 }
 
-/// The record that the servers hold for a firm.
-pub async fn in_force(client: &Client, id: &FirmId) -> anyhow::Result<Member> {
+/// The record that the servers hold for a firm. They show it only to an operator.
+pub async fn in_force(client: &Client, keys: &[PathBuf], id: &FirmId) -> anyhow::Result<Member> {
+    let key = keys.first().context("only an operator may see a firm's record in force: give --key FILE")?;
     let shown = id.as_str().escape_debug();
-    match client.member(id.tag()).await {
+    match client.member(id.tag(), &load_key(key)?).await {
         Ok(member) if member.id == *id => Ok(member),
         Ok(_) | Err(Error::Refused(Refusal::UnknownFirm)) => {
             bail!("no firm is enrolled as {shown}: check the id, or use `gridlock charter enrol`")

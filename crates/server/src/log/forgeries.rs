@@ -69,7 +69,7 @@ fn a_leader_cannot_speak_for_another_server() {
         let propose = |entries: [Entry; 2]| {
             // Its last forgery has cost it its turns, and each one must be put to the vote.
             for server in honest.into_iter().chain([liar]) {
-                *log(server).leaders.lock() = Leaders::new(Patience::LEAST);
+                *log(server).leaders.lock() = Leaders::new(server, Patience::LEAST);
             }
             leader.mempool.update(|mempool| {
                 *mempool = Default::default();

@@ -24,6 +24,8 @@ const VIEWS_REMEMBERED: usize = 16;
 
 /// What this server has seen of the leaders since the consensus library was started.
 pub struct Leaders {
+    /// Never suspended.
+    me: ServerId,
     /// A view is slow if it takes this much longer than is usual.
     margin: Duration,
     /// The shortest of the library's timeouts.
@@ -39,8 +41,11 @@ pub struct Leaders {
 
 struct Suspension {
     leader: ServerId,
-    since: SystemTime,
+    /// The sum of the views' durations, so that a clock set back adds at most one view to it.
+    age: Duration,
     timed_out: bool,
+    /// Whether its last view timed out although we voted to skip it.
+    skipped_in_vain: bool,
 }
 
 struct View {
@@ -51,8 +56,9 @@ struct View {
 
 impl Leaders {
     /// With nobody suspended.
-    pub fn new(patience: Patience) -> Self {
+    pub fn new(me: ServerId, patience: Patience) -> Self {
         Self {
+            me,
             margin: patience.with_slow_view(),
             timeout: patience.with_leader(),
             current: None,
@@ -67,14 +73,15 @@ impl Leaders {
         if self.current.as_ref().is_some_and(|current| current.number >= view) {
             return;
         }
-        let since = |then| now.duration_since(then).unwrap_or_default();
         let ended = self.current.replace(View { number: view, leader, began: now });
         if let Some(ended) = ended {
+            let took = now.duration_since(ended.began).unwrap_or_default();
+            self.suspended.iter_mut().for_each(|it| it.age += took);
             if ended.number + 1 == view {
-                self.judge(&ended, since(ended.began), now);
+                self.judge(&ended, took);
             }
             if ended.number / RELEASE_EVERY_VIEWS < view / RELEASE_EVERY_VIEWS {
-                self.suspended.retain(|it| since(it.since) < SUSPENSION);
+                self.suspended.retain(|it| it.age < SUSPENSION);
             }
         }
         if self.suspended.iter().any(|it| it.leader == leader) {
@@ -90,8 +97,20 @@ impl Leaders {
         self.skipped.contains(&view)
     }
 
-    fn judge(&mut self, view: &View, took: Duration, now: SystemTime) {
-        if self.usual().is_some_and(|usual| took > usual + self.margin) {
+    /// Ends all suspensions. Servers may disagree on them, so that between them they skip every honest leader.
+    pub fn release_all(&mut self) {
+        self.suspended.clear();
+    }
+
+    fn judge(&mut self, view: &View, took: Duration) {
+        let timed_out = took >= self.timeout;
+        let skipped_in_vain = timed_out && self.skips(view.number);
+        let suspension = self.suspended.iter_mut().find(|it| it.leader == view.leader);
+        let was_skipped_in_vain = suspension.is_some_and(|it| std::mem::take(&mut it.skipped_in_vain));
+        if skipped_in_vain && was_skipped_in_vain {
+            // All have had time to agree. So skipping it takes its own vote, which it does not give.
+            self.suspended.retain(|it| it.leader != view.leader);
+        } else if view.leader != self.me && self.usual().is_some_and(|usual| took > usual + self.margin) {
             tracing::debug!(server = view.leader.get(), ?took, "skipping the turns of a slow leader");
             self.suspended.retain(|it| it.leader != view.leader);
             if self.suspended.len() == MAX_SUSPENDED {
@@ -99,8 +118,9 @@ impl Leaders {
             }
             self.suspended.push(Suspension {
                 leader: view.leader,
-                since: now,
-                timed_out: took >= self.timeout,
+                age: Duration::ZERO,
+                timed_out,
+                skipped_in_vain,
             });
         }
         if !self.skips(view.number) {
@@ -123,7 +143,8 @@ mod tests {
 
     /// Runs `views`, each as long as its leader likes unless it is skipped. Gives who led the last seven.
     fn run(views: u64, ms_of: impl Fn(u64, u8) -> u64) -> Vec<u8> {
-        let (mut leaders, mut now) = (Leaders::new(Patience::LEAST), SystemTime::UNIX_EPOCH);
+        let (mut leaders, mut now) =
+            (Leaders::new(ServerId::ALL[0], Patience::LEAST), SystemTime::UNIX_EPOCH);
         let mut led = Vec::new();
         for view in 0..views {
             let leader = ServerId::ALL[view as usize % SERVERS];
@@ -146,5 +167,30 @@ mod tests {
         assert!((20..100).all(|views| !run(views, hiccups).contains(&7)));
         let slow_once = |view, _| if view == 10 { 900 } else { 250 };
         assert_eq!([2100, 3500].map(|views| run(views, slow_once).len()), [6, 7]);
+    }
+
+    #[test]
+    fn a_server_never_suspends_itself() {
+        assert_eq!(run(70, |view, leader| if view > 0 && leader == 1 { 1600 } else { 50 }).len(), 7);
+    }
+
+    /// With server 2 suspended for view 1. Gives whether the first of its views after `views` is skipped.
+    fn is_still_skipped(views: u64, ms_of: impl Fn(u64) -> i64) -> bool {
+        let (mut leaders, mut now_ms) = (Leaders::new(ServerId::ALL[0], Patience::LEAST), 1 << 40);
+        let last = views.next_multiple_of(7) + 1;
+        for view in 0..=last {
+            let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms as u64);
+            leaders.begin(view, ServerId::ALL[view as usize % SERVERS], now);
+            now_ms += if view == 1 { 1600 } else { ms_of(view) };
+        }
+        leaders.skips(last)
+    }
+
+    #[test]
+    fn neither_a_clock_set_back_nor_skipping_in_vain_prolongs_a_suspension() {
+        let set_back = |view| if view == 20 { -86_400_000 } else { 250 };
+        assert_eq!([2100, 2800].map(|views| is_still_skipped(views, set_back)), [true, false]);
+        let in_vain = |view| if view % 7 == 1 { 1600 } else { 50 };
+        assert_eq!([14, 21].map(|views| is_still_skipped(views, in_vain)), [true, false]);
     }
 }

@@ -183,7 +183,7 @@ impl Log {
             recent: Watched::default(),
             as_author: Allowances::new(blocks::AUTHOR_RATE, &platform),
             as_leader: Allowances::new(blocks::LEADER_RATE, &platform),
-            leaders: Mutex::new(leaders::Leaders::new(patience::Patience::LEAST)),
+            leaders: Mutex::new(leaders::Leaders::new(me, patience::Patience::LEAST)),
             inboxes: simplex::Inboxes::default(),
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),

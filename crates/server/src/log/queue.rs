@@ -16,6 +16,9 @@ const WINDOW_COST: usize = 4 << 20;
 /// What an author lets pile up while the log is stalled.
 const OUTBOX_COST: usize = 64 << 20;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// After so many resendings of its oldest entry, an author lets every leader have its turn again. That is
+/// longer than two stalling leaders in a row take.
+const RESENDS_TO_RELEASE: u32 = 5;
 
 /// The entries that this server would propose.
 #[derive(Default)]
@@ -171,12 +174,16 @@ impl Log {
 
     /// Slides the window as entries are applied, and sends it again when they are not.
     pub(super) async fn keep_sending(&self, life: Life) {
-        let mut seen = Cursor { life, next: 1 };
+        let (mut seen, mut resends) = (Cursor { life, next: 1 }, 0);
         loop {
             let was_waiting = !self.outbox.lock().entries.is_empty();
             let moved =
                 self.position.until(|position| Some(position.cursors.of(self.me)).filter(|&now| now != seen));
             let moved = self.platform.within(RESEND_AFTER, moved).await;
+            resends = if moved.is_none() && was_waiting { resends + 1 } else { 0 };
+            if resends >= RESENDS_TO_RELEASE {
+                self.leaders.lock().release_all();
+            }
             let mut outbox = self.outbox.lock();
             match moved {
                 Some(now) if now.life != life => return self.halt.because(Halted::Superseded),

@@ -148,7 +148,7 @@ pub async fn vote<T>(
     let newest = log.finality.read().clone();
     newest.iter().for_each(|newest| log.close_views(newest));
     log.reopen_record();
-    *log.leaders.lock() = Leaders::new(patience);
+    *log.leaders.lock() = Leaders::new(log.me, patience);
     let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
