@@ -133,5 +133,12 @@ mod tests {
         assert_eq!([granted(1, hour), granted(2, hour), granted(1, hour + 31_000)], [3, 3, 0]);
         assert_eq!(granted(1, hour + 32_000), 1);
         assert_eq!([granted(1, 0), granted(1, 32_000)], [0, 1]);
+
+        let mut read = |firm, now_s| {
+            let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);
+            (0..9).filter(|_| buckets.take(Spending::Read(firm), 8 << 20, now)).count()
+        };
+        let firm = Some(FirmTag(1));
+        assert_eq!([read(firm, 32), read(None, 32), read(firm, 35), read(firm, 36)], [3, 3, 0, 1]);
     }
 }

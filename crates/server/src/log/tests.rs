@@ -190,6 +190,28 @@ fn two_leaders_in_a_row_stall_the_log_only_once() {
 }
 
 #[test]
+fn an_author_whose_entry_waits_ends_its_suspensions() {
+    simulate(5, 0, async |world| {
+        let log = start(world).await;
+        log.readmitted().await;
+        ServerId::ALL.into_iter().filter(|&it| it != log.me).for_each(|server| world.crash(server));
+        // Far beyond the library's views, so that it changes nothing here.
+        let (view, mut leaders) =
+            (1 << 40, super::leaders::Leaders::new(log.me, super::patience::Patience::LEAST));
+        for (turn, at) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+            leaders.begin(view + turn, LIAR, std::time::SystemTime::UNIX_EPOCH + at * SECOND);
+        }
+        assert!(leaders.skips(view + 3));
+        *log.leaders.lock() = leaders;
+        log.submit(vec![0].into()).unwrap();
+        log.platform.sleep(7 * SECOND).await;
+        let mut leaders = log.leaders.lock();
+        leaders.begin(view + 4, LIAR, std::time::SystemTime::UNIX_EPOCH + SECOND);
+        assert!(!leaders.skips(view + 4));
+    });
+}
+
+#[test]
 fn a_peer_is_heard_and_answered_only_within_its_allowances() {
     simulate(6, 0, async |world| {
         let peers = start(world).await.peers.clone();
