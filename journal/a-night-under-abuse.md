@@ -61,4 +61,5 @@ and the gateway had at most 35 connections open. No pause of the log showed, so 
 **The same code then failed with an address for each honest firm**: 44.85% saved in time, and 64 firms got no answer from the flooded server in 30 s. A build ran beside it, and we did not watch the sockets.
 A shorter run, made to watch them, gave 96.35%. There the servers got about half the processor time that they had in the run that passed, and the accept queue reached 635 in four samples. Without the flood of connections,
 and with one address, 99.85% saved in time. So we suspect, and have not shown, that the addresses do not matter and that a starved server cannot even accept and close 3,700 connections a second: accepting is one task among
-thousands on the API's threads. The next steps are to accept on a thread of its own, and to run both workloads on an idle machine.
+thousands on the API's threads. So each listener now accepts on a thread of its own, and keeps a connection there until it has sent something and is due a handshake.
+One that is pushed out unheard never reaches the API's threads.

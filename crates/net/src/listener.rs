@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    thread,
     time::Duration,
 };
 
@@ -14,9 +15,10 @@ use gridlock_charter::{Charter, Refusal, Request, Response, SecretKey, ServerId,
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::{TcpListener, TcpStream},
+    runtime::{self, Handle},
     sync::{Notify, Semaphore, mpsc, oneshot},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -194,7 +196,6 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
     limits: ListenerLimits,
     handler: impl Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
 ) {
-    let connections = Budget::new(limits.connections, limits.connections_an_address, limits.grace);
     let listener = Arc::new(Listener {
         acceptor: tls::server_config(&charter, &identity, audience).into(),
         charter,
@@ -207,21 +208,36 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
         flooding_handshakes: Pace::new(Some(FLOODING_HANDSHAKES)),
         handler,
     });
-    let mut tasks = JoinSet::new();
-    loop {
-        while tasks.try_join_next().is_some() {}
-        // A flood must not take the file descriptors that the stores need.
-        if tasks.len() >= limits.connections + CLOSING_SOCKETS {
-            tasks.join_next().await;
-        }
-        let Ok((stream, address)) = socket.accept().await else {
-            // Most likely out of file descriptors. Connections wait in the backlog meanwhile.
-            sleep(Duration::from_millis(50)).await;
-            continue;
-        };
-        let charge = connections.open(Spender::at(address.ip()));
-        if charge.grow(1) {
-            tasks.spawn(listener.clone().converse(stream, address, charge));
+    let (socket, workers) = (socket.into_std().expect("the socket is registered"), Handle::current());
+    let _accepting = OwnThread::spawn("accept", listener.accept(socket, workers));
+    std::future::pending().await
+}
+
+/// Runs a future and the tasks that it spawns. Dropping this drops them all, and waits for that, so that a
+/// listener's port is free afterwards.
+struct OwnThread(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
+
+impl OwnThread {
+    fn spawn(name: &str, future: impl Future<Output = ()> + Send + 'static) -> Self {
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let runtime = runtime::Builder::new_current_thread().enable_all().build();
+            runtime.expect("a runtime can be started").block_on(async {
+                tokio::select! {
+                    () = future => {}
+                    _ = stopped => {}
+                }
+            });
+        });
+        Self(Some((stop, thread.expect("a thread can be started"))))
+    }
+}
+
+impl Drop for OwnThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            thread.join().ok();
         }
     }
 }
@@ -270,23 +286,72 @@ where
     Handler: Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
     Answer: Future<Output = Answered> + Send + 'static,
 {
-    async fn converse(
+    /// Runs on a thread of its own. Among the workers' thousands of tasks it would get too few turns to empty
+    /// the kernel's queue, where honest callers wait behind a flood.
+    async fn accept(self: Arc<Self>, socket: std::net::TcpListener, workers: Handle) {
+        let (socket, limits) = (TcpListener::from_std(socket).expect("the socket is open"), self.limits);
+        let connections = Budget::new(limits.connections, limits.connections_an_address, limits.grace);
+        let mut tasks = JoinSet::new();
+        loop {
+            while tasks.try_join_next().is_some() {}
+            // A flood must not take the file descriptors that the stores need.
+            if tasks.len() >= limits.connections + CLOSING_SOCKETS {
+                tasks.join_next().await;
+            }
+            let Ok((stream, address)) = socket.accept().await else {
+                // Most likely out of file descriptors. Connections wait in the backlog meanwhile.
+                sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            let charge = connections.open(Spender::at(address.ip()));
+            if charge.grow(1) {
+                tasks.spawn(self.clone().admit(stream, address, charge, workers.clone()));
+            }
+        }
+    }
+
+    /// Keeps a connection from the workers until it is due a handshake, so one that is pushed out unheard costs
+    /// them nothing. Ends when the connection does.
+    async fn admit(
         self: Arc<Self>,
         stream: TcpStream,
         address: SocketAddr,
         charge: Charge,
+        workers: Handle,
     ) -> io::Result<()> {
-        let handshake = async {
+        let deadline = Instant::now() + self.limits.handshake;
+        let is_due = async {
             stream.readable().await?;
             if charge.is_part_of_a_flood() {
                 self.flooding_handshakes.take(1).await;
             }
-            stream.set_nodelay(true)?;
-            self.acceptor.accept(stream).await
+            io::Result::Ok(())
         };
-        let stream = tokio::select! {
-            stream = timeout(self.limits.handshake, handshake) => stream??,
+        tokio::select! {
+            biased;
             () = charge.pushed_out() => return Ok(()),
+            is_due = timeout_at(deadline, is_due) => is_due??,
+        }
+        // Dropping the set aborts its task.
+        let mut conversation = JoinSet::new();
+        conversation.spawn_on(self.converse(stream.into_std()?, address, charge, deadline), &workers);
+        conversation.join_next().await;
+        Ok(())
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        stream: std::net::TcpStream,
+        address: SocketAddr,
+        charge: Charge,
+        handshake_deadline: Instant,
+    ) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let handshake = self.acceptor.accept(TcpStream::from_std(stream)?);
+        let stream = tokio::select! {
+            biased;
+            () = charge.pushed_out() => return Ok(()),
+            stream = timeout_at(handshake_deadline, handshake) => stream??,
         };
         let (_, tls) = stream.get_ref();
         let caller = Caller { server: tls::peer(&self.charter, tls), session: tls::session(tls)?, address };

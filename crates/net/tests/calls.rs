@@ -397,3 +397,16 @@ async fn a_lying_server_cannot_fill_a_firms_memory_with_a_list() {
     let link = Link::to_api(&start(Audience::Public, Default::default(), answer).await, FIRST);
     assert!(matches!(link.request(PATIENCE, |_| Request::Status).await, Err(NetError::Unreadable(_))));
 }
+
+#[tokio::test]
+async fn connections_are_accepted_and_pushed_out_while_the_workers_are_busy() {
+    let limits = ListenerLimits { connections: 1, ..Default::default() };
+    let (socket, charter) = socket_and_charter().await;
+    let address = socket.local_addr().unwrap();
+    tokio::spawn(serve(socket, charter, key(1), Audience::Public, limits, echo));
+    tokio::task::yield_now().await;
+    // These calls block the only worker.
+    let [mut first, _second] = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
+    first.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(std::io::Read::read(&mut first, &mut [0]).unwrap(), 0);
+}
