@@ -16,7 +16,7 @@ import { chromium } from "playwright-core";
 const root = path.resolve(import.meta.dirname, "../..");
 const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const fixture = (name) => path.join(root, "crates/ledgers/tests/fixtures", name);
+const fixture = (name) => path.join(root, "crates/bookkeeping/tests/fixtures", name);
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-browser-"));
 
 const [BAKERY, MILL, CAFE, HOTEL, DAIRY] = ["DE800000000", "DE811111111", "DE822222222", "DE833333333", "DE844444444"];

@@ -10,7 +10,7 @@ use common::*;
 use gridlock_book::{Book, Padding, read_book};
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Post, Product, Recipient, RouteId};
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
-use gridlock_testbed::generate::{Kind, Recipe};
+use gridlock_economies::generate::{Kind, Recipe};
 
 const FIRMS: usize = 24;
 

@@ -5,8 +5,8 @@ mod common;
 use common::*;
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::{Audit, Mode};
-use gridlock_testbed::generate::{Kind, Recipe};
-use gridlock_testbed::{Economy, Row};
+use gridlock_economies::generate::{Kind, Recipe};
+use gridlock_economies::{Economy, Row};
 
 fn economy(kind: Kind, firms: u32, seed: u64) -> Economy {
     Recipe::plain(kind, firms, 30 * firms as usize, seed).generate()

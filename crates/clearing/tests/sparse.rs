@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use common::*;
 use gridlock_clearing::Mode;
-use gridlock_testbed::{Economy, Row};
+use gridlock_economies::{Economy, Row};
 use rayon::prelude::*;
 
 /// From 1.2 to 8 invoices a firm, with amounts spread evenly over 3 to 32 powers of two. Firms trade

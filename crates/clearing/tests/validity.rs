@@ -5,7 +5,7 @@ mod common;
 use common::*;
 use gridlock_book::{Book, MAX_AMOUNT_CENTS, Side};
 use gridlock_clearing::{Mode, rehearse};
-use gridlock_testbed::{Economy, Row};
+use gridlock_economies::{Economy, Row};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::ServerId;
+use gridlock_protocol::ServerId;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::bucket::{Rate, TokenBucket};

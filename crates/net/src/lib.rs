@@ -2,7 +2,7 @@
 //!
 //! There is no certificate authority: see [`tls`]. A [`Link`] carries any number of calls at once to a
 //! server that runs [`serve`], as opaque bytes. [`Link::request`] and [`serve_api`] are the same for
-//! the charter's [`Request`](gridlock_charter::Request) and [`Response`](gridlock_charter::Response).
+//! the charter's [`Request`](gridlock_protocol::Request) and [`Response`](gridlock_protocol::Response).
 
 mod bucket;
 mod budget;

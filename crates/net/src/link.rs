@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::{
+use gridlock_protocol::{
     Charter, DecodeError, Refusal, Request, Response, SecretKey, ServerId, Session, encode,
 };
 use tokio::{

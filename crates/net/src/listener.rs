@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::{Charter, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
+use gridlock_protocol::{Charter, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::{TcpListener, TcpStream},

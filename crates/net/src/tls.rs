@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use gridlock_charter::{Charter, PublicKey, SecretKey, ServerId, Session};
+use gridlock_protocol::{Charter, PublicKey, SecretKey, ServerId, Session};
 use rustls::{
     CertificateError, ClientConfig, CommonState, ConnectionCommon, DigitallySignedStruct, DistinguishedName,
     Error, ServerConfig, SignatureScheme,

@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::{
+use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
+use gridlock_protocol::{
     Charter, Operator, Refusal, Request, Response, RunId, RunStatus, SecretKey, ServerId, Status, Terms,
     VERSION, decode, encode,
 };
-use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},

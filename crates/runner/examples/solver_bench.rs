@@ -10,11 +10,11 @@ mod common;
 use std::{error::Error, fs, path::PathBuf, time::Instant};
 
 use clap::Parser;
-use gridlock_charter::{decode, encode};
 use gridlock_circuit::{Abort, Backend, Column, Lane, Post, RouteId};
 use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
-use gridlock_committee::{Member, PLANES, Tuning};
 use gridlock_kernels::memory::KeepFreedPages;
+use gridlock_mpc::{Member, PLANES, Tuning};
+use gridlock_protocol::{decode, encode};
 
 use self::common::{Seat, cpu_ns, job};
 

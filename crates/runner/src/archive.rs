@@ -9,7 +9,7 @@
 use std::io::{self, ErrorKind};
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{RunId, StatementBundle, encode};
+use gridlock_protocol::{RunId, StatementBundle, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{

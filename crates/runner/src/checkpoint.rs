@@ -5,9 +5,9 @@
 
 use std::io::{self, ErrorKind};
 
-use gridlock_charter::encode;
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
+use gridlock_protocol::encode;
 use gridlock_sharing::{HeldSeeds, Label};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::{Charter, SecretKey};
+use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 

@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, RunId};
 use gridlock_clearing::Job;
+use gridlock_protocol::{BookId, RunId};
 use gridlock_sharing::HeldSeeds;
 
 use crate::{RunEntry, RunState};
@@ -38,7 +38,7 @@ pub struct Roster {
     /// The statements that are to be kept although this run ends the retention of theirs, or an earlier one
     /// did. They are in order, and those that the last run's roster lacked come last.
     pub archived: Vec<(RunId, FirmTag)>,
-    /// For [`Publication::cutoff`](gridlock_charter::Publication::cutoff).
+    /// For [`Publication::cutoff`](gridlock_protocol::Publication::cutoff).
     pub cutoff: jiff::Timestamp,
 }
 

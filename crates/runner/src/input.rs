@@ -7,9 +7,9 @@ use std::{
 };
 
 use gridlock_book::Shape;
-use gridlock_charter::{BookHeader, Publication, RunId};
 use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
+use gridlock_protocol::{BookHeader, Publication, RunId};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds};
 use rayon::prelude::*;
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::Digest;
+use gridlock_protocol::Digest;
 
 use crate::{
     Holding, Outcome, archive, checkpoint, context::Context, links::Wanted, repair::Fetcher, results,

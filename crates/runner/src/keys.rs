@@ -4,7 +4,7 @@
 //! the others. A dealer may be a liar, but the seed that matters against two liars is the one that
 //! both lack, and its holders are all honest. Each attempt deals afresh, so no mask is used twice.
 
-use gridlock_charter::{Digest, Publication, RunId};
+use gridlock_protocol::{Digest, Publication, RunId};
 use gridlock_sharing::{Commitment, Commitments, HeldSeeds, Pair, Seed, ServerId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;

@@ -58,7 +58,7 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, StatementBundle};
+use gridlock_protocol::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, StatementBundle};
 
 use self::{context::Context, links::Port, repair::Source, store::Store};
 pub use self::{

@@ -12,8 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::Digest;
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_protocol::Digest;
 use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 

@@ -11,12 +11,12 @@ pub(crate) mod tests;
 use std::io;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{
+use gridlock_circuit::Column;
+use gridlock_clearing::Audit;
+use gridlock_protocol::{
     AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
     encode,
 };
-use gridlock_circuit::Column;
-use gridlock_clearing::Audit;
 use gridlock_sharing::{HeldSeeds, planes_of};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

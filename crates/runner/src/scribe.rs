@@ -5,7 +5,7 @@
 
 use std::{io, sync::mpsc::Receiver, time::Instant};
 
-use gridlock_charter::encode;
+use gridlock_protocol::encode;
 
 use crate::{
     Checkpoint, Complaint, Timing, Vote, archive,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Publication, RunId};
+use gridlock_protocol::{BookId, Publication, RunId};
 use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 
 use crate::{

@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::WITNESSES;
 use gridlock_clearing::{Job, PartId, Run, lanes_for};
-use gridlock_committee::{self as committee, Committee, Member, Tuning};
 use gridlock_kernels::memory::KeepFreedPages;
+use gridlock_mpc::{self as committee, Committee, Member, Tuning};
+use gridlock_protocol::WITNESSES;
 
 use crate::{
     Complaint, Fault, Servers,

@@ -3,7 +3,7 @@
 use std::mem;
 
 use gridlock_circuit::Column;
-use gridlock_committee::PLANES;
+use gridlock_mpc::PLANES;
 use gridlock_sharing::{Planes, planes_of};
 
 /// A share of `bits` zeros.

@@ -2,8 +2,8 @@
 
 use std::{io, sync::atomic::Ordering};
 
-use gridlock_charter::{RunId, RunStatus};
 use gridlock_clearing::Run;
+use gridlock_protocol::{RunId, RunStatus};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 

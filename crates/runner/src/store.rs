@@ -12,7 +12,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use gridlock_charter::{Digest, decode, encode};
+use gridlock_protocol::{Digest, decode, encode};
 use gridlock_sharing::HeldSeeds;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -275,7 +275,7 @@ fn overwrite(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_charter::RunId;
+    use gridlock_protocol::RunId;
     use gridlock_sharing::{Seeds, ServerId};
 
     use super::*;

@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use gridlock_charter::{Digest, RunId, decode, encode};
-use gridlock_committee::{Step, Tag};
+use gridlock_mpc::{Step, Tag};
+use gridlock_protocol::{Digest, RunId, decode, encode};
 use gridlock_sharing::{HeldSeeds, Label, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -71,7 +71,7 @@ pub enum Leak {
 /// If it is called twice.
 pub fn install(file: File, leaks: Vec<Leak>) {
     TAP.set((Mutex::new(file), leaks)).expect("a process has one tap");
-    gridlock_committee::testing::watch_openings(|words| see(|| Sight::Opened(words.into())));
+    gridlock_mpc::testing::watch_openings(|words| see(|| Sight::Opened(words.into())));
 }
 
 /// The sights in such a file. A kill may have cut the last one short.

@@ -12,8 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::{Charter, Digest, Operator, SecretKey, Terms};
-use gridlock_committee::{Channel, LinkError, Member, Tag, Transport, Tuning};
+use gridlock_mpc::{Channel, LinkError, Member, Tag, Transport, Tuning};
+use gridlock_protocol::{Charter, Digest, Operator, SecretKey, Terms};
 use gridlock_sharing::{Pair, Seed, ServerId};
 
 use crate::{

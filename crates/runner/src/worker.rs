@@ -8,9 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::RunId;
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
+use gridlock_protocol::RunId;
 use gridlock_sharing::{HeldSeeds, Seed};
 
 use crate::{

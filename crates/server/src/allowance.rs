@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use gridlock_charter::{SERVERS, ServerId};
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_protocol::{SERVERS, ServerId};
 use parking_lot::Mutex;
 
 use crate::platform::Platform;

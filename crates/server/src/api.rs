@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_charter::{
+use gridlock_protocol::{
     Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM,
     Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable,
     SignedQuestion, StatementBundle, Status,

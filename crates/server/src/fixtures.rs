@@ -1,10 +1,10 @@
 //! A cooperative with fixed keys, for the tests.
 
-use gridlock_charter::{
+use gridlock_client::{Draft, Owner, SealedBook};
+use gridlock_protocol::{
     Abandonment, Charter, Digest, EarlyClose, Endorsed, Enrolment, FirmId, Limits, Member, Operator,
     Publication, RunId, Schedule, ScheduleMode, SecretKey, ServerId, Signable, Terms,
 };
-use gridlock_firm::{Draft, Owner, SealedBook};
 use gridlock_runner::{BlobRef, Outcome, Vote};
 use gridlock_sharing::{Label, Seed, Seeds};
 

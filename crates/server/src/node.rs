@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::select_all;
-use gridlock_charter::{Charter, SecretKey, ServerId, encode};
+use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
 use crate::books::Books;
 use crate::halt::{Halt, Halted};

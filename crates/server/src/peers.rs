@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridlock_charter::{SERVERS, ServerId, decode, encode, list_len};
 use gridlock_net::Rate;
+use gridlock_protocol::{SERVERS, ServerId, decode, encode, list_len};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -196,7 +196,7 @@ impl Drop for Wait<'_> {
 #[cfg(test)]
 mod tests {
     use gridlock_book::FirmTag;
-    use gridlock_charter::BookId;
+    use gridlock_protocol::BookId;
 
     use super::*;
     use crate::books::repair::BookCopy;

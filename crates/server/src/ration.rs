@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{Digest, Refusal, ServerId};
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_protocol::{Digest, Refusal, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

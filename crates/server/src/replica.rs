@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{Charter, DecodeError, ServerId, decode, encode};
+use gridlock_protocol::{Charter, DecodeError, ServerId, decode, encode};
 use gridlock_runner::RunState;
 
 use crate::ledger::{Changed, Ledger};

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use gridlock_book::{Book, Entry, FirmTag, Line, Padding, ReferenceTag, Side, read_book, read_statement};
 use gridlock_clearing::{Audit, Job, Mode, Participant, rehearse};
-use gridlock_testbed::{Books, Economy, Row, check, optimum};
+use gridlock_economies::{Books, Economy, Row, check, optimum};
 
 pub fn entry(side: Side, counterparty: u64, reference: u64, amount_cents: u64) -> Entry {
     Entry { side, counterparty: FirmTag(counterparty), reference: ReferenceTag(reference), amount_cents }

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_committee::MAX_UNREAD_BYTES;
+use gridlock_mpc::MAX_UNREAD_BYTES;
 use gridlock_sharing::ServerId;
 use rustix::event::{PollFd, PollFlags};
 

@@ -20,7 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::Digest;
+use gridlock_protocol::Digest;
 use gridlock_sharing::ServerId;
 
 pub(crate) use self::{

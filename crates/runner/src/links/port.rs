@@ -9,11 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_charter::{Charter, Digest, SecretKey};
 use gridlock_net::{
     Rate, TokenBucket,
     tls::{self, Audience},
 };
+use gridlock_protocol::{Charter, Digest, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags};

@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::SecretKey;
-use gridlock_committee::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
+use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
 use gridlock_net::tls;
+use gridlock_protocol::SecretKey;
 
 use super::*;
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 const ONE: ServerId = ServerId::ALL[0];
 const TWO: ServerId = ServerId::ALL[1];
 
-fn ports() -> (Arc<gridlock_charter::Charter>, Vec<Port>) {
+fn ports() -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
     let listeners = ServerId::ALL.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
     let charter = testing::charter(listeners.each_ref().map(|it| it.local_addr().unwrap().to_string()));
     let port = |(server, listener)| Port::new(charter.clone(), &testing::key(server), listener).unwrap();
@@ -141,7 +141,7 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
 
 #[test]
 fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
-    let purpose = Purpose::Checkpoints(gridlock_charter::RunId::FIRST);
+    let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let dealt =
         committee(|me, links, _| [(); 2].map(|()| keys::deal(&mut links.control, me, purpose).unwrap()));
     for (member, [first, second]) in ServerId::ALL.into_iter().zip(&dealt) {
@@ -152,7 +152,7 @@ fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
 
 #[test]
 fn a_two_faced_dealer_is_caught_by_all() {
-    let purpose = Purpose::Checkpoints(gridlock_charter::RunId::FIRST);
+    let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let outcomes = committee(|me, Links { control, .. }, _| {
         if me != ONE {
             return keys::deal(control, me, purpose).err();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_committee::{LinkError, Tag, Transport};
+use gridlock_mpc::{LinkError, Tag, Transport};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
@@ -22,7 +22,7 @@ impl Lanes {
 }
 
 impl Transport for Lanes {
-    fn channel(&self, index: usize) -> Box<dyn gridlock_committee::Channel> {
+    fn channel(&self, index: usize) -> Box<dyn gridlock_mpc::Channel> {
         Box::new(self.channels.lock()[index].take().expect("each channel is asked for once"))
     }
 
@@ -31,7 +31,7 @@ impl Transport for Lanes {
     }
 }
 
-impl gridlock_committee::Channel for Channel {
+impl gridlock_mpc::Channel for Channel {
     fn send(&mut self, to: ServerId, tag: Tag, message: &[u8]) -> Result<(), LinkError> {
         Channel::send(self, to, tag.code().into(), message).map_err(link_error)
     }

@@ -127,7 +127,7 @@ impl Wire {
 
     /// Sends a short message.
     pub fn send<T: Serialize>(&mut self, message: &T, deadline: Instant) -> io::Result<()> {
-        let bytes = gridlock_charter::encode(message);
+        let bytes = gridlock_protocol::encode(message);
         self.send_bytes(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat(), deadline)
     }
 
@@ -141,7 +141,7 @@ impl Wire {
         }
         let mut bytes = vec![0; length];
         self.recv_bytes(&mut bytes, deadline)?;
-        gridlock_charter::decode(&bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        gridlock_protocol::decode(&bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     }
 
     /// Reads, and writes what TLS needs written, until `done`.

@@ -6,7 +6,7 @@
 use std::io;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Digest};
+use gridlock_protocol::{BookId, Digest};
 use rayon::prelude::*;
 
 use crate::store::OpenBlob;

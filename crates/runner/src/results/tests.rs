@@ -3,8 +3,8 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use gridlock_book::{Book, Padding};
-use gridlock_charter::BookId;
 use gridlock_clearing::{Job, Mode, Participant};
+use gridlock_protocol::BookId;
 use gridlock_sharing::{Seeds, ServerId};
 
 use super::*;

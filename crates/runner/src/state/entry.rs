@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use gridlock_charter::{Digest, Publication, RunId, Signature};
+use gridlock_protocol::{Digest, Publication, RunId, Signature};
 use gridlock_sharing::{Pair, ServerId};
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlock_charter::WITNESSES;
+use gridlock_protocol::WITNESSES;
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 

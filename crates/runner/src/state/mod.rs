@@ -24,7 +24,7 @@ mod worst_case;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridlock_charter::{Charter, RunId};
+use gridlock_protocol::{Charter, RunId};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 

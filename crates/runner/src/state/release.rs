@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_charter::{Certificate, Charter, Publication, QUORUM, Signature};
+use gridlock_protocol::{Certificate, Charter, Publication, QUORUM, Signature};
 use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 use serde::{Deserialize, Serialize};
 

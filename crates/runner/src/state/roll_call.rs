@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridlock_charter::{Charter, Digest, WITNESSES};
+use gridlock_protocol::{Charter, Digest, WITNESSES};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 /// The size of a committee.
-pub const MEMBERS: usize = gridlock_committee::Committee::SIZE;
+pub const MEMBERS: usize = gridlock_mpc::Committee::SIZE;
 
 /// Some of the seven.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

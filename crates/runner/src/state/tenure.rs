@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_charter::{Digest, WITNESSES};
+use gridlock_protocol::{Digest, WITNESSES};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 

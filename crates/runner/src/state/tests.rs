@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_charter::{Digest, Publication, QUORUM};
+use gridlock_protocol::{Digest, Publication, QUORUM};
 use gridlock_sharing::Seeds;
 use proptest::prelude::*;
 

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use gridlock_charter::encode;
+use gridlock_protocol::encode;
 use gridlock_sharing::ServerId;
 
 use super::{Fault, Servers, Strike, committees::Committees, pace::Pace};

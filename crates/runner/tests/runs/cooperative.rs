@@ -14,7 +14,7 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Charter, QUORUM, RunId, ServerId};
+use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_runner::{
     ActiveRun, Config, HeldBook, Host, Published, Roster, RunEntry, RunState, Runner, Servers, Stage, testing,
 };

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use gridlock_charter::ServerId;
 use gridlock_clearing::Mode;
+use gridlock_protocol::ServerId;
 use gridlock_runner::{MEMBERS, Servers, Stage, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, cooperative::Meddler, only};

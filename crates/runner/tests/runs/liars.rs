@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use gridlock_charter::{Digest, ServerId};
 use gridlock_clearing::Mode;
-use gridlock_committee::Step;
+use gridlock_mpc::Step;
+use gridlock_protocol::{Digest, ServerId};
 use gridlock_runner::{ActiveRun, Fault, Servers, Stage, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, failures::damage, only};

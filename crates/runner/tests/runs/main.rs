@@ -8,8 +8,8 @@ mod night;
 use std::{sync::Arc, time::Duration};
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{AuditShare, Refusal, RunId, ServerId};
 use gridlock_clearing::{Audit, Mode};
+use gridlock_protocol::{AuditShare, Refusal, RunId, ServerId};
 use gridlock_runner::{Fault, Servers, Stage, Vote};
 
 use self::{cooperative::Cooperative, night::Night};

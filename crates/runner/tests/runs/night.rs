@@ -1,9 +1,9 @@
 //! Books for a run, and what the circuit makes of them in the clear.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
-use gridlock_charter::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
 use gridlock_circuit::{Clear, Column};
 use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, Run, rehearse};
+use gridlock_protocol::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
 use gridlock_runner::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
 

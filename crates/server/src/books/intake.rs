@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::{Deposit, Receipt, Refusal};
+use gridlock_protocol::{Deposit, Receipt, Refusal};
 use tokio::sync::oneshot;
 
 use super::{Books, keys_of};

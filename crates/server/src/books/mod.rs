@@ -16,7 +16,7 @@ use std::time::SystemTime;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookHeader, BookId, Deposit, Receipt, Refusal, ServerId, decode, encode};
+use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, ServerId, decode, encode};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::oneshot;

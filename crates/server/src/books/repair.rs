@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::{BookBody, Deposit, ServerId, SignedHeader, encode};
+use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
 use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{Admission, Receipt, Refusal};
+use gridlock_protocol::{Admission, Receipt, Refusal};
 use tokio::sync::oneshot;
 
 use super::{Books, Shelf, keys_of, store_key};

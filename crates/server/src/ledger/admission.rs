@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId};
+use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::calendar::Period;

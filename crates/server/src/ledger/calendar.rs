@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_charter::{Cutoff, QUORUM, Rescheduling, SERVERS, Schedule, ScheduleMode, ServerId};
+use gridlock_protocol::{Cutoff, QUORUM, Rescheduling, SERVERS, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 

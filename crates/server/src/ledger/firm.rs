@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::{FirmTag, Shape};
-use gridlock_charter::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
+use gridlock_protocol::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// How many of one firm's books a server can vouch for at once. A further one displaces the oldest, so

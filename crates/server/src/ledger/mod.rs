@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{
+use gridlock_protocol::{
     Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
     RunId, ServerId,
 };

@@ -1,7 +1,7 @@
 //! What a closed run is made from.
 
-use gridlock_charter::{Charter, RunId, ScheduleMode};
 use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_protocol::{Charter, RunId, ScheduleMode};
 use gridlock_runner::{Roster, Sources};
 
 use super::{Ledger, oldest_retained};

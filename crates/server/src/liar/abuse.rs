@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_charter::{BookId, Endorsed, Enrolment, ServerId, encode};
+use gridlock_protocol::{BookId, Endorsed, Enrolment, ServerId, encode};
 use gridlock_runner::Runner;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_charter::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
 use gridlock_net::Caller;
+use gridlock_protocol::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
 
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
 use crate::node::Node;

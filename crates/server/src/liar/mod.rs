@@ -14,7 +14,7 @@ use std::str::FromStr;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use gridlock_charter::ServerId;
+use gridlock_protocol::ServerId;
 use gridlock_runner::{Runner, Servers};
 
 pub use self::abuse::Abuse;

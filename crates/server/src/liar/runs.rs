@@ -8,8 +8,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use gridlock_book::FirmTag;
-use gridlock_charter::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
-use gridlock_committee::{Step, Tag};
+use gridlock_mpc::{Step, Tag};
+use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
 use gridlock_runner::testing::FalseSource;
 use gridlock_runner::{ActiveRun, Fault, HeldBook, Host, Roster, RunEntry, RunState, Runner, Stage, Vote};
 use parking_lot::Mutex;

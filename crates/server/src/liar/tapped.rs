@@ -4,8 +4,8 @@
 use std::thread;
 use std::time::Duration;
 
-use gridlock_charter::{Request, decode, encode};
 use gridlock_net::Caller;
+use gridlock_protocol::{Request, decode, encode};
 use gridlock_runner::tap::{self, Leak, Source};
 use gridlock_runner::{Host, MEMBERS, RunEntry, Stage, Vote};
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridlock_charter::{QUORUM, SERVERS, ServerId};
+use gridlock_protocol::{QUORUM, SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::patience::Patience;

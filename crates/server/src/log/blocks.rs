@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
 use gridlock_net::Rate;
+use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Cursors, Entry};

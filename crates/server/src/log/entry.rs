@@ -4,7 +4,7 @@
 //! server, and voids whatever its earlier lives still had under way.
 
 use bytes::Bytes;
-use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId, Signable, Signature};
+use gridlock_protocol::{Charter, Digest, SERVERS, SecretKey, ServerId, Signable, Signature};
 use serde::{Deserialize, Serialize};
 
 /// The most that one entry can say.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::encode;
+use gridlock_protocol::encode;
 
 use super::blocks::{Block, BlockId};
 use super::{FINALITY_KEY, Log};

@@ -1,7 +1,7 @@
 //! A test in which a lying leader puts entries into its blocks in other servers' names.
 
 use bytes::Bytes;
-use gridlock_charter::{Charter, Schedule, ServerId, encode};
+use gridlock_protocol::{Charter, Schedule, ServerId, encode};
 
 use super::entry::{Cursor, Entry, Life};
 use super::leaders::Leaders;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use gridlock_charter::{SERVERS, ServerId, WITNESSES};
+use gridlock_protocol::{SERVERS, ServerId, WITNESSES};
 
 use super::patience::Patience;
 

@@ -7,7 +7,7 @@ use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Finalize, Notarize, Proposal};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest as Payload;
-use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
+use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use parking_lot::Mutex;
 
 use super::amnesia::Report;

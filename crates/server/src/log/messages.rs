@@ -1,7 +1,7 @@
 //! All that servers say to each other about the log, and where each message goes.
 
 use bytes::Bytes;
-use gridlock_charter::{Digest, ServerId, encode};
+use gridlock_protocol::{Digest, ServerId, encode};
 use serde::{Deserialize, Serialize};
 
 use super::Log;

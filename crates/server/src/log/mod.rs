@@ -31,7 +31,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
-use gridlock_charter::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode};
+use gridlock_protocol::{Charter, DecodeError, Digest, SERVERS, SecretKey, ServerId, decode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gridlock_charter::QUORUM;
+use gridlock_protocol::QUORUM;
 
 use super::{Finality, Log};
 

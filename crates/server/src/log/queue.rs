@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlock_charter::{SERVERS, ServerId};
+use gridlock_protocol::{SERVERS, ServerId};
 
 use super::entry::{Cursor, Cursors, Entry, Life};
 use super::{Gossip, Log};

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridlock_charter::{Digest, decode, encode};
+use gridlock_protocol::{Digest, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::stamps::Stamp;

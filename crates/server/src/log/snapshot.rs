@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlock_charter::{Digest, WITNESSES, decode, encode};
+use gridlock_protocol::{Digest, WITNESSES, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Log, Position, Query};

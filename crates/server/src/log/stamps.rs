@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gridlock_charter::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
+use gridlock_protocol::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Gossip, Log};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlock_charter::{Digest, SERVERS, ServerId, decode, encode};
 use gridlock_net::Rate;
+use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
 use super::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
 use super::entry::{Cursors, ENTRY_COST, Entry, Life};

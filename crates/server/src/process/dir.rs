@@ -13,7 +13,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use gridlock_charter::{Charter, CharterId, Digest, Operator, SecretKey};
+use gridlock_protocol::{Charter, CharterId, Digest, Operator, SecretKey};
 
 use super::{ServerError, Settings};
 use crate::log;

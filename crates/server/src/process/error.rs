@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use gridlock_charter::{CharterError, CharterId};
+use gridlock_protocol::{CharterError, CharterId};
 
 use crate::halt::Halted;
 use crate::store::StoreError;

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::{Runner as _, Supervisor};
-use gridlock_charter::{Charter, SecretKey, ServerId};
 use gridlock_net::ListenerLimits;
+use gridlock_protocol::{Charter, SecretKey, ServerId};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;

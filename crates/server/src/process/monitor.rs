@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Html;
 use axum::routing::get;
-use gridlock_charter::{Health, RunStatus, ServerId, Status};
+use gridlock_protocol::{Health, RunStatus, ServerId, Status};
 use jiff::Timestamp;
 use tokio::net::TcpListener;
 

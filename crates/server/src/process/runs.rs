@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_charter::{AuditShare, BookId, Refusal, RunId, RunStatus, StatementBundle};
+use gridlock_protocol::{AuditShare, BookId, Refusal, RunId, RunStatus, StatementBundle};
 use gridlock_runner::{HeldBook, Host, Roster, RunEntry, RunState, Runner};
 
 use crate::api::Runs;

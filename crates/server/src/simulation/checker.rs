@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridlock_book::FirmTag;
-use gridlock_charter::{Admission, BookId, Deposit, Digest, Receipt, RunId, ServerId, decode};
 use gridlock_clearing::{History, Mode};
-use gridlock_firm::SealedBook;
+use gridlock_client::SealedBook;
+use gridlock_protocol::{Admission, BookId, Deposit, Digest, Receipt, RunId, ServerId, decode};
 use gridlock_runner::Roster;
 use parking_lot::Mutex;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use gridlock_charter::{QUORUM, Refusal, Request, Response, RunId, ServerId};
-use gridlock_firm::SealedBook;
+use gridlock_client::SealedBook;
+use gridlock_protocol::{QUORUM, Refusal, Request, Response, RunId, ServerId};
 
 use super::world::World;
 use crate::fixtures;

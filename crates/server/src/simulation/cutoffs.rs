@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_charter::{Refusal, Request, Rescheduling, Response, RunId, ServerId};
+use gridlock_protocol::{Refusal, Request, Rescheduling, Response, RunId, ServerId};
 use jiff::Timestamp;
 
 use super::scenarios::{serving, start_with_books};

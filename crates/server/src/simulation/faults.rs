@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gridlock_charter::ServerId;
+use gridlock_protocol::ServerId;
 
 use super::world::{Image, Part, Weather, World};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlock_charter::{Abandonment, EarlyClose, Enrolment, ScheduleMode, decode, encode};
+use gridlock_protocol::{Abandonment, EarlyClose, Enrolment, ScheduleMode, decode, encode};
 
 use super::Dice;
 use super::world::World;

@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_runtime::{Runner as _, deterministic};
-use gridlock_charter::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
+use gridlock_protocol::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
 use jiff::civil::Time;
 
 pub use self::world::World;

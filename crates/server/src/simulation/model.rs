@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, ready};
 use gridlock_book::FirmTag;
-use gridlock_charter::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
+use gridlock_protocol::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
 use gridlock_runner::{
     ActiveRun, Attempt, BlobRef, Checkpoint, Fault, Holding, Host, MEMBERS, Nonce, Outcome, Roster, Servers,
     Stage, Timing, Vote,

@@ -1,7 +1,7 @@
 //! Every kind of question, asked by everybody: only the one whom it concerns gets past the signature.
 
 use commonware_runtime::{Runner as _, deterministic};
-use gridlock_charter::{
+use gridlock_protocol::{
     Charter, Question, Refusal, Request, Response, RunId, Schedule, SecretKey, ServerId, Session,
     SignedQuestion, Terms,
 };

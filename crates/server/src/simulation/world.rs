@@ -9,7 +9,7 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOptions};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_charter::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
+use gridlock_protocol::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
 use gridlock_runner::BlobRef;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;

@@ -221,7 +221,7 @@ impl From<fjall::Error> for StoreError {
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
-    use gridlock_charter::{Limits, Schedule, ServerId, encode};
+    use gridlock_protocol::{Limits, Schedule, ServerId, encode};
 
     use super::*;
     use crate::fixtures;
@@ -267,7 +267,7 @@ mod tests {
                 .filter(|page| **page != [0; 4096])
                 .for_each(|page| image.extend_from_slice(page));
         }
-        let found = |deposit: &gridlock_charter::Deposit| {
+        let found = |deposit: &gridlock_protocol::Deposit| {
             deposit.seeds.iter().filter(|(_, seed)| image.windows(32).any(|it| it == seed.expose())).count()
         };
         assert_eq!((found(&gone), found(&kept)), (0, 15));

@@ -7,7 +7,7 @@ use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use gridlock_charter::Digest;
+use gridlock_protocol::Digest;
 use parking_lot::Mutex;
 
 /// A deposit ends with its 15 seeds.

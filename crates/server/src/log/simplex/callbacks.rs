@@ -14,7 +14,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::NZUsize;
 use commonware_utils::channel::ring;
-use gridlock_charter::ServerId;
+use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Output, Vote, ballot, block_id, finality, leader_of};

@@ -11,7 +11,7 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::types::{Participant, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
-use gridlock_charter::{SERVERS, ServerId};
+use gridlock_protocol::{SERVERS, ServerId};
 
 use crate::log::Log;
 

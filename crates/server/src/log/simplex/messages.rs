@@ -10,7 +10,7 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Receiver, Recipients};
 use commonware_runtime::{IoBuf, IoBufs};
-use gridlock_charter::{SERVERS, ServerId};
+use gridlock_protocol::{SERVERS, ServerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{Channel, Output, QUEUE, ballot_of};

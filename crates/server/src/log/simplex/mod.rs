@@ -23,7 +23,7 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::{Blob, WriteOptions};
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
-use gridlock_charter::{Charter, Digest, SERVERS, SecretKey, ServerId};
+use gridlock_protocol::{Charter, Digest, SERVERS, SecretKey, ServerId};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,116 @@
+//! Assembling a charter. It takes public entries only, so whoever does it need not be trusted.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gridlock_protocol::{
+    Charter, CutoffRule, Limits, Operator, PublicKey, Schedule, ScheduleMode, SecretKey, ServerId, Terms,
+};
+use jiff::{Timestamp, civil::Time};
+use serde_json::json;
+
+use super::{Modes, Report};
+
+#[derive(clap::Args)]
+pub struct Assemble {
+    /// The seven files that `gridlock server init` wrote. Their order numbers the servers.
+    #[arg(value_name = "OPERATOR_FILE", required = true)]
+    operators: Vec<PathBuf>,
+    /// The cooperative's name.
+    #[arg(long)]
+    name: String,
+    /// The currency that it clears.
+    #[arg(long, value_name = "CODE", default_value = "EUR")]
+    currency: String,
+    /// The time zone of the cutoffs, such as Europe/Ljubljana.
+    #[arg(long, value_name = "ZONE", default_value = "UTC")]
+    time_zone: String,
+    /// The nightly cutoff.
+    #[arg(long, value_name = "HH:MM")]
+    nightly: Option<Time>,
+    /// When a nightly run stops: `fixed` (the default) opens nothing, and `until-optimal` opens how hard
+    /// the night was.
+    #[arg(long, value_name = "MODE", value_parser = mode)]
+    nightly_mode: Option<ScheduleMode>,
+    /// The cutoff on the last day of a month.
+    #[arg(long, value_name = "HH:MM")]
+    month_end: Option<Time>,
+    /// When that run stops: `fixed` (the default), or as for --nightly-mode.
+    #[arg(long, value_name = "MODE", value_parser = mode)]
+    month_end_mode: Option<ScheduleMode>,
+    /// The cap of `until-optimal`. The default costs about four fixed runs.
+    #[arg(long, value_name = "N", default_value_t = Limits::default().max_further_blocks)]
+    max_blocks: u32,
+    /// The auditor's public key.
+    #[arg(long, value_name = "KEY")]
+    auditor: Option<PublicKey>,
+    /// The charter to write. Modes and limits can be edited there, until the first server starts.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+/// Reads a mode as the charter's file spells it.
+fn mode(text: &str) -> Result<ScheduleMode, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+/// A mode without its cutoff would be dropped, and the founders would believe that they had chosen it.
+fn rule(flag: &str, cutoff: Option<Time>, mode: Option<ScheduleMode>) -> anyhow::Result<Option<CutoffRule>> {
+    let mode = mode.unwrap_or(ScheduleMode::Fixed);
+    ensure!(cutoff.is_some() || mode == ScheduleMode::Fixed, "{flag}-mode needs a cutoff: give {flag} HH:MM");
+    Ok(cutoff.map(|cutoff| CutoffRule { cutoff, mode }))
+}
+
+pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
+    let load = |path: &PathBuf| Operator::load(path).with_context(|| path.display().to_string());
+    let operators = args.operators.iter().map(load).collect::<anyhow::Result<_>>()?;
+    let schedule = Schedule {
+        time_zone: args.time_zone,
+        nightly: rule("--nightly", args.nightly, args.nightly_mode)?,
+        month_end: rule("--month-end", args.month_end, args.month_end_mode)?,
+    };
+    let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::default() };
+    let terms = Terms {
+        schedule,
+        limits,
+        auditor: args.auditor,
+        ..Terms::new(&args.name, &args.currency, operators)
+    };
+    let charter = Charter::new(terms)?;
+    File::create_new(&args.out)
+        .and_then(|mut file| file.write_all(charter.to_toml().as_bytes()))
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    Ok(describe(&charter))
+}
+
+pub fn describe(charter: &Charter) -> Report {
+    let terms = charter.terms();
+    let next_cutoff = terms.schedule.cutoff_after(Timestamp::now());
+    let mut lines = vec![
+        format!("{}, clearing {}", terms.name, terms.currency),
+        format!("Charter id: {}", charter.id()),
+        "Compare that id with each of the other operators, and find your own key below.".into(),
+    ];
+    lines.extend(ServerId::ALL.map(|server| {
+        let Operator { name, key, address, .. } = charter.operator(server);
+        format!("  {server}  {key}  {name} at {address}")
+    }));
+    lines.push(terms.auditor.map_or("There is no auditor.".into(), |key| format!("Auditor: {key}")));
+    lines.push(match next_cutoff.zip(terms.schedule.zone()) {
+        Some((cutoff, zone)) => format!("Next cutoff: {}", cutoff.at.to_zoned(zone).strftime("%F %R %Q")),
+        None => "There are no cutoffs: a run closes when five operators ask.".into(),
+    });
+    lines.push(Modes::of(charter).to_string());
+    Report {
+        text: lines.join("\n"),
+        json: json!({ "id": charter.id(), "terms": terms, "next_cutoff": next_cutoff }),
+    }
+}
+
+pub fn auditor_key(out: &Path) -> anyhow::Result<Report> {
+    let key = SecretKey::generate();
+    key.save(out).with_context(|| format!("cannot create {}", out.display()))?;
+    Ok(Report { text: key.public().to_string(), json: json!({ "key": key.public(), "out": out }) })
+}

@@ -1,0 +1,214 @@
+//! `gridlock charter`: what the operators do together, and what the auditor does.
+
+mod founding;
+mod modes;
+mod proposal;
+mod roll;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use gridlock_clearing::Audit;
+use gridlock_client::Client;
+use gridlock_protocol::{
+    Abandonment, Charter, EarlyClose, Endorsed, Rescheduling, RunId, ScheduleMode, SecretKey, Status,
+    WITNESSES,
+};
+use jiff::Timestamp;
+use serde_json::{Value, json};
+
+pub use self::modes::Modes;
+use self::proposal::{Proposal, Signing};
+
+/// Which of the operators' common tasks to do.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Put a charter together from the seven operators' entries.
+    Assemble(founding::Assemble),
+    /// Check a charter, and show its id and its terms.
+    Show(CharterFile),
+    /// Propose to enrol firms.
+    Enrol(roll::Enrol),
+    /// Propose a new key, or a new quota, for a firm.
+    ReplaceKey(roll::ReplaceKey),
+    /// Propose to close the open run now.
+    Close(Close),
+    /// Propose to give up the run in progress, for good. Its books stay for the next.
+    Abandon(Abandon),
+    /// Propose to put the calendar right: give the open run another of the charter's cutoffs.
+    Reschedule(Reschedule),
+    /// Sign a proposal. The signature that completes it also submits it.
+    Sign(proposal::Sign),
+    /// Make the auditor's key, and print its public half.
+    AuditorKey {
+        /// The new key file.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Fetch a run's total and upper bound, as the auditor.
+    Audit(AuditArgs),
+}
+
+#[derive(clap::Args)]
+struct CharterFile {
+    /// The cooperative's charter.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+}
+
+impl CharterFile {
+    fn load(&self) -> anyhow::Result<Charter> {
+        load(&self.charter)
+    }
+}
+
+#[derive(clap::Args)]
+struct Close {
+    /// The run to close. By default, the one that is open.
+    #[arg(long, value_name = "N")]
+    run: Option<u64>,
+    /// Let the solver go on until the result is proved optimal, within the charter's cap. That opens how
+    /// hard the run was.
+    #[arg(long)]
+    until_optimal: bool,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
+struct Abandon {
+    /// The run in progress.
+    #[arg(long, value_name = "N")]
+    run: u64,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
+struct Reschedule {
+    /// Take the first cutoff after this time, such as 2027-03-01T12:00Z. By default, the first from now.
+    #[arg(long, value_name = "TIME")]
+    after: Option<Timestamp>,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
+struct AuditArgs {
+    #[command(flatten)]
+    charter: CharterFile,
+    /// The auditor's key file.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The run.
+    #[arg(long, value_name = "N")]
+    run: u64,
+}
+
+/// One outcome, for people and for programs.
+struct Report {
+    text: String,
+    json: Value,
+}
+
+pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
+    let report = tokio::runtime::Runtime::new()?.block_on(async {
+        match args.command {
+            Command::Assemble(args) => founding::assemble(args),
+            Command::Show(charter) => Ok(founding::describe(&charter.load()?)),
+            Command::Enrol(args) => roll::enrol(args).await,
+            Command::ReplaceKey(args) => roll::replace_key(args).await,
+            Command::Close(args) => close(args).await,
+            Command::Abandon(args) => abandon(args).await,
+            Command::Reschedule(args) => reschedule(args).await,
+            Command::Sign(args) => proposal::sign(args).await,
+            Command::AuditorKey { out } => founding::auditor_key(&out),
+            Command::Audit(args) => audit(args).await,
+        }
+    })?;
+    println!("{}", if json { report.json.to_string() } else { report.text });
+    Ok(())
+}
+
+fn load_key(path: &Path) -> anyhow::Result<SecretKey> {
+    SecretKey::load(path).with_context(|| path.display().to_string())
+}
+
+async fn close(args: Close) -> anyhow::Result<Report> {
+    let charter = args.signing.charter.load()?;
+    let run = match args.run {
+        Some(run) => RunId(run),
+        None => witnessed(&charter, |status| status.open_run).await.context(
+            "fewer than three servers say which run is open: see `gridlock status`, or give --run",
+        )?,
+    };
+    let mode = if args.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+    args.signing.begin(&charter, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
+}
+
+async fn abandon(Abandon { run, signing }: Abandon) -> anyhow::Result<Report> {
+    let wish = Endorsed::new(Abandonment { run: RunId(run) });
+    signing.begin(&signing.charter.load()?, Proposal::Abandon(wish)).await
+}
+
+async fn reschedule(Reschedule { after, signing }: Reschedule) -> anyhow::Result<Report> {
+    let charter = signing.charter.load()?;
+    let cutoff = charter.terms().schedule.cutoff_after(after.unwrap_or_else(Timestamp::now));
+    let cutoff = cutoff.context("the charter has no cutoffs: use `gridlock charter close`")?.at;
+    let calendar = witnessed(&charter, |status| Some((status.open_run?, status.calendar_revision))).await;
+    let (run, revision) = calendar.context("fewer than three servers answer: see `gridlock status`")?;
+    signing.begin(&charter, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
+}
+
+/// The third highest value that the servers name, which two liars cannot raise.
+async fn witnessed<T: Ord>(charter: &Charter, value: impl Fn(Status) -> Option<T>) -> Option<T> {
+    let statuses = Client::new(charter.clone()).statuses(Duration::from_secs(3)).await;
+    let mut values: Vec<T> = statuses.into_iter().filter_map(|(_, status)| value(status.ok()?)).collect();
+    values.sort();
+    values.into_iter().nth_back(WITNESSES - 1)
+}
+
+async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
+    let (charter, key, run) = (args.charter.load()?, load_key(&args.key)?, RunId(args.run));
+    anyhow::ensure!(
+        charter.terms().auditor == Some(key.public()),
+        "{}: the charter does not name this key as the auditor's",
+        args.key.display()
+    );
+    let currency = charter.terms().currency.clone();
+    let bytes = Client::new(charter).audit(&key, run).await?;
+    let Audit { total_cents, upper_bound_cents, fell_back } =
+        Audit::from_bytes(&bytes.try_into().map_err(|_| anyhow!("the audit comes from another release"))?);
+    let money = |cents: u128| format!("{} {currency}", crate::words::money(cents));
+    let text = format!(
+        "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",
+        money(total_cents),
+        money(upper_bound_cents),
+        if fell_back {
+            "fell back: it ran out of rounds, or met a long chain or a giant account"
+        } else {
+            "did not fall back"
+        },
+    );
+    // JSON numbers stop at 2^64, which is 16 million invoices of the largest amount.
+    let number = |cents: u128| u64::try_from(cents).map_or_else(|_| json!(cents.to_string()), Value::from);
+    let json = json!({
+        "run": run,
+        "total_cents": number(total_cents),
+        "upper_bound_cents": number(upper_bound_cents),
+        "fell_back": fell_back,
+    });
+    Ok(Report { text, json })
+}
+
+/// Reads a charter's file, or says which it could not.
+pub fn load(path: &Path) -> anyhow::Result<Charter> {
+    Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
+}

@@ -1,0 +1,48 @@
+//! What a charter's modes mean for a firm's privacy, in the same words wherever it is shown.
+
+use std::fmt;
+
+use gridlock_protocol::{Charter, ScheduleMode};
+use serde::Serialize;
+
+/// The founders' choice of mode for each kind of run that the charter has.
+#[derive(Serialize)]
+pub struct Modes {
+    nightly: Option<ScheduleMode>,
+    month_end: Option<ScheduleMode>,
+    max_further_blocks: u32,
+}
+
+impl Modes {
+    pub fn of(charter: &Charter) -> Self {
+        let schedule = &charter.terms().schedule;
+        Self {
+            nightly: schedule.nightly.map(|rule| rule.mode),
+            month_end: schedule.month_end.map(|rule| rule.mode),
+            max_further_blocks: charter.limits().max_further_blocks,
+        }
+    }
+}
+
+impl fmt::Display for Modes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (runs, mode) in [("Nightly runs", self.nightly), ("Month-end runs", self.month_end)] {
+            match mode {
+                None => {}
+                Some(ScheduleMode::Fixed) => {
+                    writeln!(
+                        f,
+                        "{runs} are fixed: nobody learns anything of the invoices from how they go."
+                    )?;
+                }
+                Some(ScheduleMode::UntilOptimal) => writeln!(
+                    f,
+                    "{runs} are until-optimal: everybody learns how many further blocks of work they took, up to \
+                     {}. That depends on the invoices, so colluding firms can learn a little about others' debts.",
+                    self.max_further_blocks
+                )?,
+            }
+        }
+        write!(f, "A run that five operators close by hand is fixed, unless all five choose otherwise.")
+    }
+}

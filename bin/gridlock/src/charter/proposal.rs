@@ -1,0 +1,218 @@
+//! A proposal is a file that goes from operator to operator until enough have signed it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use gridlock_client::Client;
+use gridlock_protocol::{
+    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Rescheduling,
+    ScheduleMode, SecretKey, VERSION,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::roll::{self, OwnList};
+use super::{CharterFile, Report, load_key};
+
+const BATCHES_IN_FLIGHT: usize = 8;
+
+/// Who signs a new proposal, and where it goes if that is not enough.
+#[derive(clap::Args)]
+pub struct Signing {
+    #[command(flatten)]
+    pub charter: CharterFile,
+    /// Sign with this operator's key file. Give enough of them, and it is submitted at once.
+    #[arg(long = "key", value_name = "FILE")]
+    pub keys: Vec<PathBuf>,
+    /// Write the proposal here, for other operators to sign.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The proposal. Signatures are added to this file.
+    #[arg(value_name = "PROPOSAL")]
+    file: PathBuf,
+    #[command(flatten)]
+    charter: CharterFile,
+    /// Sign with this operator's key file. Without one, the proposal is only shown, or submitted again
+    /// if it is complete.
+    #[arg(long = "key", value_name = "FILE")]
+    keys: Vec<PathBuf>,
+    #[command(flatten)]
+    list: OwnList,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proposal {
+    Enrol(Vec<Endorsed<Enrolment>>),
+    Close(Endorsed<EarlyClose>),
+    Abandon(Endorsed<Abandonment>),
+    Reschedule(Endorsed<Rescheduling>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProposalFile<P> {
+    version: u8,
+    proposal: P,
+}
+
+impl Signing {
+    pub async fn begin(&self, charter: &Charter, proposal: Proposal) -> anyhow::Result<Report> {
+        ensure!(
+            !self.keys.is_empty() || self.out.is_some(),
+            "nothing was proposed: give --key FILE to sign it, and --out FILE to pass it on"
+        );
+        proposal.advance(charter, &self.keys, self.out.as_deref()).await
+    }
+}
+
+pub async fn sign(args: Sign) -> anyhow::Result<Report> {
+    let read = || {
+        let ProposalFile::<Proposal> { version, proposal } = serde_json::from_slice(&fs::read(&args.file)?)?;
+        ensure!(version == VERSION, "it has version {version}, and this program reads version {VERSION}");
+        Ok(proposal)
+    };
+    let proposal = read().with_context(|| args.file.display().to_string())?;
+    let charter = args.charter.load()?;
+    let (client, records) = (Client::new(charter.clone()), proposal.records());
+    ensure!(
+        !records.is_empty() || !args.list.is_given(),
+        "nothing was signed: you named firms, and this proposal has none. {}",
+        proposal.describe()
+    );
+    if !args.keys.is_empty() || args.list.is_given() {
+        args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;
+    }
+    let mut replaced = String::new();
+    for record in records.iter().filter(|record| record.replaces.is_some() && !args.keys.is_empty()) {
+        replaced += &roll::describe_in_force(&roll::in_force(&client, &args.keys, &record.id).await?);
+    }
+    let out = (!args.keys.is_empty()).then_some(args.file.as_path());
+    let mut report = proposal.advance(&charter, &args.keys, out).await?;
+    report.text.insert_str(0, &replaced);
+    Ok(report)
+}
+
+impl Proposal {
+    /// Signs, writes, and submits if nothing is missing.
+    async fn advance(
+        mut self,
+        charter: &Charter,
+        keys: &[PathBuf],
+        out: Option<&Path>,
+    ) -> anyhow::Result<Report> {
+        for path in keys {
+            self.endorse(charter, &load_key(path)?).with_context(|| path.display().to_string())?;
+        }
+        let missing = self
+            .missing_signatures(charter)
+            .context("the proposal was altered, or is for another charter")?;
+        if let Some(path) = out {
+            let text = serde_json::to_vec_pretty(&ProposalFile { version: VERSION, proposal: &self })?;
+            fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        } else if missing > 0 && !keys.is_empty() {
+            bail!("{missing} more operators must sign: give --out FILE, and pass that file on");
+        }
+        let outcome = if missing == 0 {
+            self.submit(&Client::new(charter.clone())).await?;
+            "Done: five servers confirm it.".into()
+        } else {
+            format!(
+                "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE`."
+            )
+        };
+        let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "firms": self.records() });
+        Ok(Report { text: format!("{}\n{outcome}", self.describe()), json })
+    }
+
+    /// The firms' records in it, if any.
+    fn records(&self) -> Vec<&Member> {
+        let Self::Enrol(batches) = self else { return Vec::new() };
+        batches.iter().flat_map(|batch| &batch.message.members).collect()
+    }
+
+    fn endorse(&mut self, charter: &Charter, key: &SecretKey) -> Result<(), Invalid> {
+        match self {
+            Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
+            Self::Close(wish) => wish.endorse(charter, key),
+            Self::Abandon(wish) => wish.endorse(charter, key),
+            Self::Reschedule(wish) => wish.endorse(charter, key),
+        }
+    }
+
+    fn missing_signatures(&self, charter: &Charter) -> Result<usize, Invalid> {
+        let missing = |verdict: Result<(), Invalid>| match verdict {
+            Err(Invalid::TooFewSignatures { got, needed }) => Ok(needed - got),
+            verdict => verdict.map(|()| 0),
+        };
+        match self {
+            Self::Enrol(batches) => batches
+                .iter()
+                .try_fold(0, |most, batch| Ok(missing(batch.check(charter).map(drop))?.max(most))),
+            Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+            Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+            Self::Reschedule(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+        }
+    }
+
+    async fn submit(&self, client: &Client) -> anyhow::Result<()> {
+        let batches = match self {
+            Self::Close(wish) => return Ok(client.close(wish).await?),
+            Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
+            Self::Reschedule(wish) => return Ok(client.reschedule(wish).await?),
+            Self::Enrol(batches) => batches,
+        };
+        let enrol = async |batch: &Endorsed<Enrolment>| {
+            let places = client.enrol(batch).await?;
+            let rejected = places.iter().filter_map(|&place| batch.message.members.get(place as usize));
+            anyhow::Ok(rejected.map(roll::name).collect::<Vec<_>>())
+        };
+        let rejected: Vec<String> =
+            stream::iter(batches).map(enrol).buffered(BATCHES_IN_FLIGHT).try_concat().await?;
+        ensure!(
+            rejected.is_empty(),
+            "these firms' records did not take effect, since others are in force. To change a key or a quota, \
+             propose `gridlock charter replace-key` anew (the rest of the proposal is in force): {}",
+            rejected.join(", ")
+        );
+        Ok(())
+    }
+
+    fn describe(&self) -> String {
+        match self {
+            Self::Close(wish) => {
+                let EarlyClose { run, mode } = wish.message;
+                let how = if mode == ScheduleMode::Fixed {
+                    "on the fixed schedule"
+                } else {
+                    "until it is optimal, which opens how hard it was"
+                };
+                format!("Close run {run} now, and compute it {how}.")
+            }
+            Self::Reschedule(wish) => {
+                let Rescheduling { run, cutoff, .. } = wish.message;
+                format!("Let run {run} close at {cutoff}, and later runs at the cutoffs after that.")
+            }
+            Self::Abandon(wish) => {
+                format!("ABANDON run {} for good. It sets nothing off, and its books stay.", wish.message.run)
+            }
+            Self::Enrol(_) => {
+                let mut records = self.records();
+                // A new key opens a firm's books, so none may hide in a long list of newcomers.
+                records.sort_by_key(|record| record.replaces.is_some());
+                let line = |record: &Member| {
+                    roll::describe(
+                        if record.replaces.is_some() { "REPLACE the key of" } else { "Enrol" },
+                        record,
+                    )
+                };
+                records.into_iter().map(line).collect::<Vec<_>>().join("\n")
+            }
+        }
+    }
+}

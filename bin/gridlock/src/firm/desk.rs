@@ -1,0 +1,169 @@
+//! What the command line and the page both do: from files to a list, and from a run to a statement.
+
+use std::collections::HashSet;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use gridlock_book::{Invoice, Side};
+use gridlock_bookkeeping::{Heading, Import, Item, Money, Settings, Source, Statement};
+use gridlock_client::{Basis, Doubt, Firm, Listed, Reason};
+use gridlock_protocol::RunId;
+use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
+
+const SETTINGS: &str = "import.json";
+const SETTINGS_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u8,
+    contents: Settings,
+}
+
+/// A firm, with the contacts and column mappings that it keeps in its directory.
+pub struct Desk {
+    pub firm: Firm,
+    dir: PathBuf,
+}
+
+/// What becomes of the invoices that are listed already.
+#[derive(Clone, Copy)]
+pub enum Earlier {
+    Withdraw,
+    Keep,
+}
+
+/// What the user says of the amounts in the files.
+#[derive(Clone, Copy)]
+pub struct Booked {
+    /// The last run whose setoffs they show, or 0 for none.
+    pub through: Option<u64>,
+    /// That is right, whatever speaks against it.
+    pub is_confirmed: bool,
+}
+
+impl Desk {
+    pub fn open(dir: &Path) -> Result<Self> {
+        ensure!(
+            dir.is_dir(),
+            "there is no firm in {}: give --dir, or run `gridlock firm init`",
+            dir.display()
+        );
+        Ok(Self { firm: Firm::open(dir)?, dir: dir.to_owned() })
+    }
+
+    pub fn currency(&self) -> &str {
+        &self.firm.charter().terms().currency
+    }
+
+    pub fn time_zone(&self) -> TimeZone {
+        self.firm.charter().terms().schedule.zone().unwrap_or(TimeZone::UTC)
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        let path = self.dir.join(SETTINGS);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let stored: Stored =
+            serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+        ensure!(stored.version == SETTINGS_VERSION, "{} was written by another release", path.display());
+        Ok(stored.contents)
+    }
+
+    /// Keeps all of a change or none of it.
+    pub fn change_settings<T>(&self, change: impl FnOnce(&mut Settings) -> Result<T>) -> Result<T> {
+        let mut settings = self.settings()?;
+        let outcome = change(&mut settings)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+        file.write_all(&serde_json::to_vec_pretty(&Stored {
+            version: SETTINGS_VERSION,
+            contents: settings,
+        })?)?;
+        file.as_file().sync_all()?;
+        file.persist(self.dir.join(SETTINGS))?;
+        Ok(outcome)
+    }
+
+    pub fn import(&self, sources: &[Source]) -> Result<Import> {
+        let firm = gridlock_bookkeeping::Firm { id: self.firm.id().as_str(), currency: self.currency() };
+        Ok(gridlock_bookkeeping::import(sources, firm, &self.settings()?))
+    }
+
+    /// The runs whose setoffs these amounts may or may not show, oldest first. If there are any, the
+    /// user has to say which are booked.
+    pub fn runs_to_book(&self, items: &[Item]) -> Result<Vec<RunId>> {
+        let from_ledger = items.iter().filter(|item| !item.is_as_issued);
+        Ok(self.firm.runs_with_setoffs(from_ledger.map(|item| &item.invoice))?)
+    }
+
+    /// Puts invoices on the firm's list.
+    ///
+    /// What is booked cannot be inferred. Of 100, let 30 be set off and not booked, and the other 70 be
+    /// paid: the ledger shows 30, just as if the setoff had been booked and 40 paid. But the amounts can
+    /// speak against the user. If they do so of single invoices, those are held back when the list is
+    /// sent. If they say that the wrong run was named, nothing is listed.
+    pub fn list(&self, items: Vec<Item>, booked: Booked, earlier: Earlier) -> Result<()> {
+        if booked.through.is_none()
+            && let Some(run) = self.runs_to_book(&items)?.last()
+        {
+            bail!(
+                "some of these invoices have been set off, most recently in run {run}. Say up to which run \
+                 your accounts show the setoffs: `--booked-through {run}` for all, `--booked-through 0` for none"
+            );
+        }
+        let stated = Basis::from(booked.through.filter(|&run| run > 0).map(RunId));
+        let listed = |Item { invoice, is_as_issued }| {
+            let basis = if is_as_issued { Basis::AsIssued } else { stated };
+            Listed { invoice, basis, is_confirmed: booked.is_confirmed }
+        };
+        let list: Vec<Listed> = items.into_iter().map(listed).collect();
+        let doubts = self.firm.doubts_about(&list)?;
+        if let Some(doubt) = wrong_run(&doubts) {
+            bail!(
+                "{}. Say up to which run your accounts really show the setoffs, or confirm that you have \
+                 (--as-stated)",
+                describe_doubt(doubt)
+            );
+        }
+        match earlier {
+            Earlier::Withdraw => Ok(self.firm.replace_list(list)?),
+            Earlier::Keep => Ok(self.firm.extend_list(list)?),
+        }
+    }
+
+    /// A statement that is in the directory, verified against the charter.
+    pub fn statement(&self, run: RunId) -> Result<Statement> {
+        let statement = self.firm.statement(run)?;
+        let heading = Heading {
+            cooperative: self.firm.charter().terms().name.clone(),
+            firm: self.firm.id().to_string(),
+            currency: self.currency().to_owned(),
+            run: run.0,
+            summed_from: statement.summed_from.map(|run| run.0),
+            date: self.firm.publication(run)?.date(self.firm.charter()).to_string(),
+        };
+        Ok(Statement::new(heading, statement.lines)?)
+    }
+}
+
+/// A doubt that concerns a whole statement. One that is not booked leaves both sides as they were.
+fn wrong_run(doubts: &[Doubt]) -> Option<&Doubt> {
+    let unbooked = || doubts.iter().filter(|doubt| doubt.reason == Reason::LooksUnbooked);
+    let sides: HashSet<_> = unbooked().map(|doubt| (doubt.run, doubt.invoice.side)).collect();
+    let is_on_both_sides = |doubt: &&Doubt| Side::BOTH.iter().all(|&side| sides.contains(&(doubt.run, side)));
+    unbooked().find(is_on_both_sides).or(doubts.iter().find(|doubt| doubt.reason == Reason::LooksBooked))
+}
+
+pub fn describe_doubt(Doubt { invoice, run, reason }: &Doubt) -> String {
+    let Invoice { number, counterparty, amount_cents, .. } = invoice;
+    let amount = Money::cents(*amount_cents);
+    format!("invoice {number} with {counterparty} shows {amount}, so its setoff in run {run} {reason}")
+}
+
+/// Remembers those of a list of contacts that have an id, and says how many.
+pub fn learn_contacts(settings: &mut Settings, contacts: &[(String, String)]) -> usize {
+    contacts.iter().filter(|(name, id)| settings.set_contact(name, Some(id)).is_ok()).count()
+}

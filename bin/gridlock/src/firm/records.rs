@@ -1,0 +1,221 @@
+//! What the firm holds: statements and receipts.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt::Write as _;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use gridlock_book::{Side, normalise_firm_id};
+use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
+use gridlock_client::Listed;
+use gridlock_protocol::{RunId, Saved};
+use serde_json::{Value, json};
+
+use super::desk::Desk;
+use super::outlook::Outlook;
+use super::{Output, printable};
+use crate::charter::Modes;
+use crate::words::count;
+
+#[derive(clap::Args)]
+pub struct Show {
+    /// Which run's. The latest, if not given.
+    #[arg(long)]
+    run: Option<u64>,
+    /// Write it to a file instead: `.html` to print, `.csv` to book as payments, or `.json`.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Do not ask the servers for new statements.
+    #[arg(long)]
+    offline: bool,
+}
+
+/// The forms of a statement, named as their files' extensions are.
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Html,
+    Csv,
+    Json,
+}
+
+impl Format {
+    pub fn render(self, statement: &Statement) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Html => bytes = statement.to_html().into_bytes(),
+            Self::Csv => statement.write_csv(&mut bytes)?,
+            Self::Json => serde_json::to_writer_pretty(&mut bytes, statement)?,
+        }
+        Ok(bytes)
+    }
+}
+
+pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
+    let wanted = args.run.map(RunId);
+    let is_here = wanted.is_some_and(|run| desk.firm.statement(run).is_ok());
+    if !args.offline && !is_here {
+        let fetched =
+            desk.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
+        if !fetched.complete {
+            eprintln!("Fewer than five servers agree, so there may be a newer statement.");
+        }
+        if let [first, .., last] = fetched.new.as_slice() {
+            eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
+        }
+    }
+    let run = match wanted {
+        Some(run) => run,
+        None => desk.firm.runs()?.pop().context("there is no statement yet: see `gridlock firm status`")?,
+    };
+    let statement = desk.statement(run)?;
+    let Some(path) = args.out else {
+        return out.print(&statement, as_text(&statement)?);
+    };
+    let format = match path.extension().and_then(|extension| extension.to_str()) {
+        Some("html") => Format::Html,
+        Some("csv") => Format::Csv,
+        Some("json") => Format::Json,
+        _ => bail!("{} should end in .html, .csv or .json", path.display()),
+    };
+    let bytes = format.render(&statement)?;
+    std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    out.print(
+        json!({"run": run, "file": path}),
+        format!("Wrote the statement of run {run} to {}.", path.display()),
+    )
+}
+
+fn as_text(statement: &Statement) -> Result<String> {
+    let Heading { firm, currency, run, .. } = statement.heading();
+    let mut text = format!("Statement of run {run} for {firm}, in {currency}\n");
+    if let Some(note) = statement.heading().note() {
+        writeln!(text, "{note}")?;
+    }
+    let line = |firm: &str, number: &str, sums: Sums| {
+        let [open, setoff, remainder] =
+            [sums.open_cents, sums.setoff_cents, sums.remainder_cents].map(Money::cents);
+        format!("  {:<26.26} {number:<16} {open:>14} {setoff:>14} {remainder:>14}", printable(firm))
+    };
+    for (side, title) in [(Side::Payable, "You owe"), (Side::Receivable, "You are owed")] {
+        write!(
+            text,
+            "\n{title:<28} {:<16} {:>14} {:>14} {:>14}\n",
+            "Invoice", "Open", "Setoff", "Remainder"
+        )?;
+        for row in statement.rows(side) {
+            writeln!(text, "{}", line(row.firm(), &row.number, row.sums))?;
+        }
+        writeln!(text, "{}", line("Total", "", statement.total(side)))?;
+    }
+    Ok(text.trim_end().to_owned())
+}
+
+pub async fn status(desk: &Desk, out: Output) -> Result<()> {
+    let (outlook, account) = tokio::join!(Outlook::of(&desk.firm), desk.firm.account());
+    let account = account?;
+    // Only the statements themselves tell whether erased ones had setoffs.
+    desk.firm.fetch_statements().await?;
+    let statements = desk.firm.runs()?;
+    let closes = match outlook.next_cutoff {
+        Some(at) => at.to_zoned(desk.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
+        None => "when the operators ask".to_owned(),
+    };
+    let mut text =
+        format!("{} of 7 servers answer. Run {} closes {closes}.\n", outlook.servers_up, account.open_run);
+    if outlook.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
+        text += "That cutoff has passed: a book sent now is for the next run.\n";
+    }
+    if let Some(running) = &outlook.running {
+        writeln!(text, "Run {} is being cleared: {:.0}%.", running.run, 100.0 * running.progress)?;
+    }
+    let modes = Modes::of(desk.firm.charter());
+    writeln!(text, "{modes}")?;
+    text += if account.book.is_some() {
+        "The servers hold your book.\n"
+    } else {
+        "The servers hold no book of yours.\n"
+    };
+    let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
+    text += &if runs.is_empty() {
+        "There are no statements yet.".into()
+    } else {
+        format!("Runs with a statement: {}.", runs.join(", "))
+    };
+    out.print(
+        json!({"cooperative": outlook, "modes": modes, "has_book": account.book.is_some(), "statements": statements}),
+        text,
+    )
+}
+
+pub fn describe_saved(saved: &Saved) -> Value {
+    let servers: Vec<u8> = saved.receipts.iter().map(|receipt| receipt.server.get()).collect();
+    json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
+}
+
+pub fn receipts(desk: &Desk, out: Output) -> Result<()> {
+    let books = desk.firm.receipts()?;
+    let line = |Saved { admission, receipts }: &Saved| {
+        let signers: Vec<&str> =
+            receipts.iter().map(|receipt| &*desk.firm.charter().operator(receipt.server).name).collect();
+        format!(
+            "Book {} was saved for run {}, signed by {}.",
+            admission.sequence,
+            admission.run,
+            signers.join(", ")
+        )
+    };
+    let lines: Vec<String> = books.iter().map(line).collect();
+    let text = if lines.is_empty() { "No book has been saved from here.".into() } else { lines.join("\n") };
+    out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
+}
+
+pub fn verify(desk: &Desk, out: Output) -> Result<()> {
+    let verified = desk.firm.verify()?;
+    let (books, statements) =
+        (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
+    out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
+}
+
+pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
+    desk.firm.recover().await?;
+    let (invoices, runs) = (desk.firm.invoices()?, desk.firm.runs()?);
+    // The book knows the id that went with each name, so that need not be asked again.
+    desk.change_settings(|settings| {
+        let named = invoices.iter().map(|Listed { invoice, .. }| (&*invoice.name, &*invoice.counterparty));
+        for (name, id) in plain_contacts(desk.firm.id().as_str(), named.collect()) {
+            settings.contacts.entry(name.to_owned()).or_insert(Some(id.to_owned()));
+        }
+        Ok(())
+    })?;
+    let text = format!(
+        "Recovered {} and {}.\nIf you had chosen padding, choose it again before you send: `gridlock firm padding`.",
+        count(invoices.len(), "invoice"),
+        count(runs.len(), "statement")
+    );
+    out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
+}
+
+/// The names, each with its id, that can mean only one firm. A supplier writes its own name on an
+/// e-invoice, and may have taken another firm's name or id.
+fn plain_contacts<'a>(own_id: &'a str, mut named: Vec<(&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
+    let ids = named.iter().map(|&(_, id)| (id, id)).chain([(own_id, own_id)]);
+    let mut meanings = HashMap::<String, HashSet<String>>::new();
+    for (text, id) in named.iter().copied().chain(ids) {
+        meanings.entry(normalise_firm_id(text)).or_default().insert(normalise_firm_id(id));
+    }
+    named.retain(|(name, _)| !name.is_empty() && meanings[&normalise_firm_id(name)].len() == 1);
+    named
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_does_not_give_a_supplier_the_name_or_id_of_another() {
+        let honest = [("Eifel Mill", "DE1"), ("Hotel", "DE2"), ("", "DE3")];
+        let impostor = [("EIFEL MILL.", "DE6"), ("de 2", "DE6"), ("DE8", "DE6")];
+        assert_eq!(plain_contacts("DE8", [impostor, honest].concat()), [("Hotel", "DE2")]);
+    }
+}

@@ -1,0 +1,224 @@
+//! From files to a saved book.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
+use gridlock_bookkeeping::{Import, Money, Problem, Severity, Source};
+use gridlock_client::Doubt;
+use gridlock_protocol::Receipt;
+use serde_json::{Value, json};
+
+use super::desk::{Booked, Desk, Earlier, describe_doubt};
+use super::{Output, printable};
+use crate::words::count;
+
+/// How long the two slowest servers get after the book is saved.
+const LINGER: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Files {
+    /// CSV files, e-invoices, or folders of them.
+    #[arg(value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// A file of what you owe, if it does not say so itself.
+    #[arg(long, value_name = "FILE")]
+    payables: Vec<PathBuf>,
+    /// A file of what you are owed, likewise.
+    #[arg(long, value_name = "FILE")]
+    receivables: Vec<PathBuf>,
+}
+
+impl Files {
+    fn import(&self, desk: &Desk) -> Result<Option<Import>> {
+        let groups = [
+            (&self.files, None),
+            (&self.payables, Some(Side::Payable)),
+            (&self.receivables, Some(Side::Receivable)),
+        ];
+        let mut sources = Vec::new();
+        for (paths, side) in groups {
+            for path in paths {
+                sources.extend(Source::gather(path)?.into_iter().map(|source| Source { side, ..source }));
+            }
+        }
+        groups.iter().any(|(paths, _)| !paths.is_empty()).then(|| desk.import(&sources)).transpose()
+    }
+}
+
+pub fn check(desk: &Desk, files: &Files, out: Output) -> Result<()> {
+    let import = files.import(desk)?.context("name the files to check")?;
+    let mut report = summary(&import);
+    report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
+    out.print(report, describe(&import, desk.currency())?)?;
+    let errors = import.count(Severity::Error);
+    ensure!(errors == 0, "{} to put right", count(errors, "thing"));
+    Ok(())
+}
+
+/// The files are the whole book: an invoice that is no longer in them is withdrawn. With no files,
+/// the last list is sent again.
+#[derive(clap::Args)]
+pub struct Send {
+    #[command(flatten)]
+    files: Files,
+    /// Add to the last list instead. An invoice with the same firm and number is corrected.
+    #[arg(long)]
+    add: bool,
+    /// The last run whose setoffs are booked in these files, or 0 for none. Later ones are
+    /// subtracted for you. Needed once any of the invoices has had a setoff.
+    #[arg(long, value_name = "RUN")]
+    booked_through: Option<u64>,
+    /// The amounts are right and show just those setoffs, even where they look as if they did not.
+    /// Give it only after checking the invoices that were held back or refused.
+    #[arg(long)]
+    as_stated: bool,
+    /// Send what could be read, even if some rows or files could not.
+    #[arg(long)]
+    despite_errors: bool,
+}
+
+pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
+    let Some(import) = args.files.import(desk)? else {
+        ensure!(!desk.firm.invoices()?.is_empty(), "name the files to send");
+        if args.as_stated {
+            desk.firm.confirm_invoices(|_| true)?;
+        }
+        return save(desk, json!({}), out).await;
+    };
+    let (report, errors) = (summary(&import), import.count(Severity::Error));
+    let is_refused = import.items.is_empty() || (errors > 0 && !args.despite_errors);
+    if is_refused || !out.json {
+        out.print(&report, describe(&import, desk.currency())?)?;
+    }
+    ensure!(
+        errors == 0 || args.despite_errors,
+        "nothing was sent. Put the errors right, or give --despite-errors"
+    );
+    ensure!(
+        !is_refused,
+        "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`"
+    );
+
+    desk.firm.fetch_statements().await.context("not saved")?;
+    let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
+    let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
+    desk.list(import.items, booked, earlier).context("nothing was sent")?;
+    save(desk, report, out).await
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
+pub struct Withdraw {
+    /// The invoices with the firm that has this id.
+    #[arg(long, group = "which", value_name = "ID")]
+    counterparty: Option<String>,
+    /// Only the one with this number.
+    #[arg(long, requires = "counterparty", conflicts_with = "all")]
+    number: Option<String>,
+    /// Every invoice.
+    #[arg(long, group = "which")]
+    all: bool,
+}
+
+pub async fn withdraw(desk: &Desk, args: Withdraw, out: Output) -> Result<()> {
+    let id = args.counterparty.as_deref().map(normalise_firm_id);
+    let number = args.number.as_deref().map(normalise_number);
+    let withdrawn = desk.firm.withdraw_invoices(|invoice: &Invoice| {
+        id.as_ref().is_none_or(|id| *id == normalise_firm_id(&invoice.counterparty))
+            && number.as_ref().is_none_or(|number| *number == normalise_number(&invoice.number))
+    })?;
+    ensure!(
+        withdrawn > 0 || args.all,
+        "no such invoice is listed. If withdrawing it failed before, run `gridlock firm send`"
+    );
+    save(desk, json!({"withdrawn": withdrawn}), out).await
+}
+
+/// Sends the list, and prints `report` with the receipts added.
+async fn save(desk: &Desk, mut report: Value, out: Output) -> Result<()> {
+    let show = |receipt: &Receipt| {
+        if !out.json {
+            eprintln!("  receipt from {}", printable(&desk.firm.charter().operator(receipt.server).name));
+        }
+    };
+    let saved = desk.firm.send(show).await.context("not saved")?;
+    let doubts = desk.firm.doubts()?;
+    for doubt in &doubts {
+        eprintln!(
+            "Held back: {}. If the amount is right, send with --as-stated.",
+            printable(&describe_doubt(doubt))
+        );
+    }
+    let held_back = |doubt: &Doubt| json!({"invoice": doubt.invoice, "run": doubt.run, "code": doubt.reason, "message": describe_doubt(doubt)});
+    report["held_back"] = doubts.iter().map(held_back).collect();
+    let (run, listed) = (saved.admission.run, count(desk.firm.invoices()?.len() - doubts.len(), "invoice"));
+    let text =
+        format!("Saved for run {run}: {listed}, with receipts from {} of 7 servers.", saved.receipts.len());
+    report["saved"] = super::records::describe_saved(&saved);
+    out.print(report, text)?;
+    desk.firm.client().linger(LINGER).await;
+    Ok(())
+}
+
+fn summary(import: &Import) -> Value {
+    json!({
+        "payables": import.total(Side::Payable),
+        "receivables": import.total(Side::Receivable),
+        "files": import.files,
+        "findings": import.findings,
+        "unknown_contacts": import.unknown_contacts,
+    })
+}
+
+fn describe(import: &Import, currency: &str) -> Result<String> {
+    let mut text = String::new();
+    let (einvoices, others): (Vec<_>, Vec<_>) =
+        import.files.iter().partition(|file| file.format.starts_with("e-invoice"));
+    for file in others {
+        write!(text, "{}: {}, {} to send", file.name, file.format, count(file.invoices, "invoice"))?;
+        match file.other_lines.len() {
+            0 | 1 => writeln!(text)?,
+            lines => writeln!(text, ", {lines} lines of headings, totals or further items")?,
+        }
+    }
+    if !einvoices.is_empty() {
+        let used: usize = einvoices.iter().map(|file| file.invoices).sum();
+        writeln!(text, "{}, {used} to send", count(einvoices.len(), "e-invoice"))?;
+    }
+    for findings in import.findings.chunk_by(|a, b| a.problem.severity() == b.problem.severity()) {
+        text += match findings[0].problem.severity() {
+            Severity::Error => "\nErrors:\n",
+            Severity::LeftOut => "\nLeft out:\n",
+            Severity::Note => "\nNotes:\n",
+        };
+        findings.iter().try_for_each(|finding| writeln!(text, "  {finding}"))?;
+    }
+
+    let has = |problem| import.findings.iter().any(|finding| finding.problem == problem);
+    let mut hints = Vec::new();
+    if !import.unknown_contacts.is_empty() {
+        hints.push("gridlock firm contact NAME ID    (or NAME --not-a-member, or --from CONTACTS.csv)");
+    }
+    if has(Problem::UnknownColumns) {
+        hints.push("gridlock firm columns --name HEADER --number HEADER --amount HEADER");
+    }
+    if has(Problem::UnknownSide) {
+        hints.push("put --payables or --receivables before the file's name");
+    }
+    if !hints.is_empty() {
+        writeln!(text, "\nTo put these right:\n  {}", hints.join("\n  "))?;
+    }
+    for (side, words) in [(Side::Payable, "You owe"), (Side::Receivable, "You are owed")] {
+        let total = import.total(side);
+        write!(
+            text,
+            "\n{words} {currency} {} on {}.",
+            Money::cents(total.amount_cents),
+            count(total.count, "invoice")
+        )?;
+    }
+    Ok(text)
+}

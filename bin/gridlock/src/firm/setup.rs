@@ -1,0 +1,236 @@
+//! What a firm does once: its key, its contacts, its columns and its padding.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use gridlock_book::{Padding, normalise_firm_id};
+use gridlock_bookkeeping::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, read_contacts};
+use gridlock_client::Firm;
+use gridlock_protocol::{FirmId, SecretKey};
+use serde_json::json;
+
+use super::Output;
+use super::desk::{Desk, learn_contacts};
+use crate::charter::Modes;
+use crate::words::count;
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// The cooperative's charter.
+    #[arg(long)]
+    charter: PathBuf,
+    /// The id on the firm's invoices, such as its VAT number.
+    #[arg(long)]
+    id: String,
+    /// Use this backed-up key instead of making one.
+    #[arg(long)]
+    key: Option<PathBuf>,
+}
+
+pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
+    let charter = crate::charter::load(&args.charter)?;
+    let id = FirmId::new(normalise_firm_id(&args.id))?;
+    let key = match &args.key {
+        Some(path) => SecretKey::load(path).with_context(|| format!("cannot read {}", path.display()))?,
+        None => SecretKey::generate(),
+    };
+    let firm = Firm::create(dir, &charter, id, &key)?;
+    let (id, key, dir) = (firm.id(), firm.public_key(), dir.display());
+    let next = match args.key {
+        Some(_) => format!("Now run `gridlock firm recover --dir {dir}`."),
+        None => format!(
+            "Keep a copy of {dir}/firm.key somewhere safe, and give it to nobody.\n\
+             To be enrolled, give the operators these two lines, which are not secret:\n\nid,key\n{id},{key}"
+        ),
+    };
+    let modes = Modes::of(&charter);
+    let text = format!("Made the folder {dir} for {id}.\n\n{modes}\n\n{next}");
+    out.print(json!({"id": id, "key": key, "modes": modes}), text)
+}
+
+#[derive(clap::Args)]
+#[command(
+    group = clap::ArgGroup::new("answer").requires("name"),
+    override_usage = "gridlock firm contact [NAME <ID|--not-a-member|--forget> | --from FILE]"
+)]
+pub struct Contact {
+    /// The name, as your accounts have it.
+    #[arg(requires = "answer")]
+    name: Option<String>,
+    /// The id under which that firm is enrolled.
+    #[arg(group = "answer")]
+    id: Option<String>,
+    /// The firm is not in the cooperative: leave its invoices out without asking.
+    #[arg(long, group = "answer")]
+    not_a_member: bool,
+    /// Forget the name.
+    #[arg(long, group = "answer")]
+    forget: bool,
+    /// Take names and tax numbers from your accounts' list of contacts, as CSV.
+    #[arg(long, conflicts_with = "name", value_name = "FILE")]
+    from: Option<PathBuf>,
+}
+
+pub fn contact(desk: &Desk, args: Contact, out: Output) -> Result<()> {
+    if let Some(path) = &args.from {
+        let lists: Option<Vec<_>> = Source::gather(path)?.iter().map(read_contacts).collect();
+        let Some(contacts) = lists.map(|lists| lists.concat()) else {
+            bail!(
+                "{} needs a column \"Name\" or \"ContactName\", and one \"TaxNumber\" or \"Firm id\"",
+                path.display()
+            );
+        };
+        let learnt = desk.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+        let without = contacts.len() - learnt;
+        let text = format!("Remembered {}. {without} had no id.", count(learnt, "contact"));
+        return out.print(json!({"remembered": learnt, "without_id": without}), text);
+    }
+    let Some(name) = &args.name else {
+        let contacts = desk.settings()?.contacts;
+        let line = |(name, id): (&String, &Option<String>)| {
+            format!("{:<18} {name}", id.as_deref().unwrap_or("not a member"))
+        };
+        let lines: Vec<String> = contacts.iter().map(line).collect();
+        return out
+            .print(&contacts, if lines.is_empty() { "No contacts yet.".into() } else { lines.join("\n") });
+    };
+    desk.change_settings(|settings| {
+        if args.forget {
+            settings.forget_contact(name);
+        } else {
+            settings.set_contact(name, args.id.as_deref())?;
+        }
+        Ok(())
+    })?;
+    let id = args.id.as_deref().map(normalise_firm_id);
+    let now = if args.forget { "forgotten" } else { id.as_deref().unwrap_or("not a member") };
+    out.print(json!({"name": name, "id": id, "forgotten": args.forget}), format!("{name} is {now}."))
+}
+
+/// Each value is a column's header. The choice applies to every file that has all these columns.
+#[derive(clap::Args)]
+pub struct Columns {
+    /// The invoice's number, as its creditor wrote it.
+    #[arg(long, value_name = "HEADER")]
+    number: String,
+    /// The amount that is still open.
+    #[arg(long, value_name = "HEADER")]
+    amount: String,
+    /// The other firm's name.
+    #[arg(long, value_name = "HEADER", required_unless_present = "counterparty")]
+    name: Option<String>,
+    /// The other firm's id.
+    #[arg(long, value_name = "HEADER")]
+    counterparty: Option<String>,
+    /// A column that says "payable" or "receivable".
+    #[arg(long, value_name = "HEADER")]
+    side: Option<String>,
+    /// The currency's code.
+    #[arg(long, value_name = "HEADER")]
+    currency: Option<String>,
+    /// The invoice's date.
+    #[arg(long, value_name = "HEADER")]
+    issued: Option<String>,
+    /// The due date.
+    #[arg(long, value_name = "HEADER")]
+    due: Option<String>,
+    /// Invoice, credit note, payment and so on.
+    #[arg(long = "type", value_name = "HEADER")]
+    kind: Option<String>,
+    /// Draft, voided and so on.
+    #[arg(long, value_name = "HEADER")]
+    status: Option<String>,
+    /// What separates the cents, if the file does not show it.
+    #[arg(long, value_parser = [".", ","])]
+    decimal_mark: Option<String>,
+    /// 03/04 is March 4.
+    #[arg(long)]
+    month_first: bool,
+}
+
+pub fn columns(desk: &Desk, args: Columns, out: Output) -> Result<()> {
+    let columns = [
+        (Field::Number, Some(args.number)),
+        (Field::Amount, Some(args.amount)),
+        (Field::Name, args.name),
+        (Field::Counterparty, args.counterparty),
+        (Field::Side, args.side),
+        (Field::Currency, args.currency),
+        (Field::Issued, args.issued),
+        (Field::Due, args.due),
+        (Field::Type, args.kind),
+        (Field::Status, args.status),
+    ];
+    let mapping = Mapping {
+        columns: columns.into_iter().filter_map(|(field, header)| Some((field, header?))).collect(),
+        decimal_mark: args
+            .decimal_mark
+            .map(|mark| if mark == "," { DecimalMark::Comma } else { DecimalMark::Point }),
+        date_order: args.month_first.then_some(DateOrder::MonthFirst),
+    };
+    desk.change_settings(|settings| Ok(settings.add_mapping(mapping.clone())?))?;
+    out.print(mapping, "Remembered, for every file that has these columns.")
+}
+
+/// For example: `meaning payables Type PC no-debt`, or `meaning payables "Amount Due Signed" negative debt`.
+#[derive(clap::Args)]
+pub struct Meaning {
+    /// Where it holds: payables, receivables or e-invoices.
+    #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
+    among: Option<Scope>,
+    /// The column's header. For an e-invoice's type code, `type`.
+    column: Option<String>,
+    /// What the column holds. For the sign of an amount, `negative`.
+    #[arg(allow_hyphen_values = true)]
+    value: Option<String>,
+    /// Whether such a row is an invoice that is owed.
+    #[arg(value_parser = ["debt", "no-debt", "forget"])]
+    answer: Option<String>,
+}
+
+pub fn meaning(desk: &Desk, args: Meaning, out: Output) -> Result<()> {
+    if let Meaning { among: Some(among), column: Some(column), value: Some(value), answer: Some(answer) } =
+        args
+    {
+        desk.change_settings(|settings| {
+            settings.set_meaning(
+                Question { among, column, value },
+                (answer != "forget").then_some(answer == "debt"),
+            );
+            Ok(())
+        })?;
+    }
+    let meanings = desk.settings()?.meanings;
+    let line = |(Question { among, column, value }, is_debt): &(Question, bool)| {
+        format!("Among {among}, {column} \"{value}\" is {}.", if *is_debt { "a debt" } else { "no debt" })
+    };
+    let lines: Vec<String> = meanings.iter().map(line).collect();
+    out.print(&meanings, if lines.is_empty() { "No meanings yet.".into() } else { lines.join("\n") })
+}
+
+#[derive(clap::Args)]
+pub struct Hide {
+    /// Appear to have at least this many payables, and as many receivables.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    at_least: u32,
+    /// Do not show roughly how many firms you trade with.
+    #[arg(long)]
+    hide_partners: bool,
+}
+
+pub fn padding(desk: &Desk, args: Hide, out: Output) -> Result<()> {
+    let most = desk.firm.charter().limits().max_book_slots / 2;
+    ensure!(args.at_least <= most, "the charter allows {most} at most");
+    let padding = Padding { min_slots_a_side: args.at_least, hide_partners: args.hide_partners };
+    desk.firm.set_padding(padding)?;
+    // Each choice replaces the last one whole, so the user is told both halves.
+    let size = match args.at_least {
+        0 => "roughly how many invoices you have".to_owned(),
+        least => format!("roughly how many invoices you have, but never fewer than {least} on a side"),
+    };
+    let partners = if args.hide_partners { "They do not see" } else { "They also see roughly" };
+    out.print(
+        padding,
+        format!("From your next book on, servers see {size}.\n{partners} how many firms you trade with."),
+    )
+}

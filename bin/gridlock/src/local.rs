@@ -1,0 +1,83 @@
+//! `gridlock local`: a cooperative to try things on, with all seven keys in one folder.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use gridlock_client::Client;
+use gridlock_cluster::Watch;
+use gridlock_cluster::{Cluster, Founding, Hosts, Lifetime};
+use gridlock_protocol::ServerId;
+use serde_json::json;
+
+use crate::progress::Progress;
+
+const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Which cooperative, and what to do with it.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its folder. If there is a cooperative in it already, the servers that are down are restarted.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Stop its servers. Their folders stay.
+    #[arg(long, conflicts_with_all = ["audit", "hosts"])]
+    stop: bool,
+    /// Name an auditor in the charter, whose key is `auditor.key` in the folder.
+    #[arg(long)]
+    audit: bool,
+    /// Found it for these seven machines, and start nothing. Each then needs a copy of its own folder.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    hosts: Option<Vec<String>>,
+    /// With --hosts: the first of the 21 ports, of which each server has three.
+    #[arg(long, default_value_t = 7100, requires = "hosts")]
+    first_port: u16,
+}
+
+pub fn run(Args { dir, stop, audit, hosts, first_port }: Args, json: bool) -> anyhow::Result<()> {
+    let seven =
+        |names: Vec<String>| names.try_into().map_err(|_| anyhow!("--hosts takes exactly seven names"));
+    let hosts = hosts.map(seven).transpose()?.map(|names| Hosts { names, first_port });
+    let is_elsewhere = hosts.is_some();
+    if Cluster::exists(&dir) {
+        ensure!(!audit && !is_elsewhere, "{} has a charter already. Give --dir a new folder", dir.display());
+    } else if !stop {
+        Cluster::found(&dir, &Founding { hosts, audited: audit, ..Founding::default() })?;
+    }
+
+    let cluster = Cluster::open(&std::env::current_exe()?, &dir, Lifetime::Detached)?;
+    let (dir, charter) = (dir.display(), cluster.charter_path());
+    let news = if stop {
+        cluster.kill(&ServerId::ALL);
+        format!("Stopped the servers in {dir}.")
+    } else if is_elsewhere {
+        format!("Founded. Copy {dir}/server-I to machine I, and there: gridlock server run --dir server-I")
+    } else {
+        crate::runtime::until_interrupted(start(&cluster))?;
+        let charter = charter.display();
+        format!(
+            "Seven servers are running. Next:\n  \
+             gridlock status --charter {charter}\n  \
+             gridlock simulate --charter {charter} --invoices FILE\n  \
+             gridlock local --dir {dir} --stop"
+        )
+    };
+    if json {
+        let running = ServerId::ALL.into_iter().filter(|&server| cluster.is_running(server)).count();
+        println!("{}", json!({ "charter": charter, "running": running }));
+    } else {
+        println!("{news}");
+    }
+    Ok(())
+}
+
+/// Starts the servers that are down, and waits until the cooperative serves.
+pub async fn start(cluster: &Cluster) -> anyhow::Result<()> {
+    let _progress = Progress::start("Starting servers");
+    cluster.start_all()?;
+    let client = Client::new(cluster.operators().charter().clone());
+    let serving = Watch::start(&client).until_serving(STARTUP_PATIENCE).await;
+    serving.map_err(|count| {
+        anyhow!("only {count} of 7 servers started. Their logs end:{}", cluster.last_words(3))
+    })
+}

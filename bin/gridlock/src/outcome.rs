@@ -1,0 +1,163 @@
+//! What `rehearse` and `demo` both say of a run.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use gridlock_clearing::Audit;
+use gridlock_economies::{Economy, Totals};
+use gridlock_protocol::Limits;
+use serde::Serialize;
+
+use crate::words::{grouped, money};
+
+/// How to run, and where to write the result.
+#[derive(clap::Args)]
+pub struct Options {
+    /// Write each invoice's setoff to this CSV file.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Write the run's totals and costs to this JSON file.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Go on after the fixed schedule until the result is proved optimal, or --max-blocks are spent.
+    #[arg(long)]
+    pub until_optimal: bool,
+    /// The cap of --until-optimal, as in a charter. The default costs about four fixed runs.
+    #[arg(long, value_name = "N", requires = "until_optimal", default_value_t = Limits::default().max_further_blocks)]
+    pub max_blocks: u32,
+    /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
+    #[arg(long)]
+    pub audit: bool,
+}
+
+impl Options {
+    /// Fails now, and not after the run, if a file has no folder to go to.
+    pub fn check(&self) -> anyhow::Result<()> {
+        for path in self.out.iter().chain(&self.report) {
+            let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+            anyhow::ensure!(folder.is_dir(), "cannot write {}. Make its folder first", path.display());
+        }
+        Ok(())
+    }
+
+    /// Writes the files that were asked for, and returns the report's text.
+    pub fn write(
+        &self,
+        economy: &Economy,
+        setoffs: &[u64],
+        report: &impl Serialize,
+    ) -> anyhow::Result<String> {
+        if let Some(path) = &self.out {
+            economy.write_setoffs(path, setoffs.iter().copied().enumerate())?;
+        }
+        let text = serde_json::to_string_pretty(report)? + "\n";
+        if let Some(path) = &self.report {
+            fs::write(path, &text).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(text)
+    }
+}
+
+/// The part of a report that is the same in the clear and on shares.
+#[derive(Serialize)]
+pub struct Outcome {
+    firms: usize,
+    invoices: usize,
+    confirmed_invoices: usize,
+    confirmed_cents: u128,
+    cleared_invoices: usize,
+    cleared_cents: u128,
+    /// No valid result is larger. Only an auditor learns this.
+    upper_bound_cents: Option<u128>,
+    /// Unknown after a run on shares without an auditor.
+    fell_back: Option<bool>,
+    /// Whether the run proved its result optimal. Only `--until-optimal` opens that.
+    certified: Option<bool>,
+    /// Blocks of rounds beyond the fixed schedule.
+    blocks: u32,
+    and_gates: u64,
+    and_gates_per_invoice: f64,
+    layers: u64,
+}
+
+/// What the circuit says of its own run.
+pub struct Circuit {
+    pub audit: Option<Audit>,
+    /// Whether the run worked out the audit's upper bound.
+    pub is_bounded: bool,
+    pub certified: Option<bool>,
+    pub blocks: u32,
+    pub and_gates: u64,
+    pub layers: u64,
+}
+
+impl Outcome {
+    /// Fails unless the circuit's audit agrees with the checked setoffs.
+    pub fn new(economy: &Economy, totals: Totals, circuit: Circuit) -> anyhow::Result<Self> {
+        let Totals { confirmed_invoices, confirmed_cents, cleared_invoices, cleared_cents } = totals;
+        let Circuit { audit, is_bounded, certified, blocks, and_gates, layers } = circuit;
+        let upper_bound_cents = audit.filter(|_| is_bounded).map(|audit| audit.upper_bound_cents);
+        anyhow::ensure!(
+            audit.is_none_or(|audit| audit.total_cents == cleared_cents)
+                && upper_bound_cents.is_none_or(|bound| bound >= cleared_cents),
+            "the statements add up to {cleared_cents} cents, but the audit says {audit:?}. Please report this bug"
+        );
+        let invoices = economy.rows().len();
+        Ok(Self {
+            firms: economy.firms().len(),
+            invoices,
+            confirmed_invoices,
+            confirmed_cents,
+            cleared_invoices,
+            cleared_cents,
+            upper_bound_cents,
+            fell_back: audit.map(|audit| audit.fell_back),
+            certified,
+            blocks,
+            and_gates,
+            and_gates_per_invoice: and_gates as f64 / invoices.max(1) as f64,
+            layers,
+        })
+    }
+
+    /// The sum of the setoffs.
+    pub fn cleared_cents(&self) -> u128 {
+        self.cleared_cents
+    }
+
+    /// Prints what was cleared, and how close that is to the best.
+    pub fn print(&self) {
+        println!(
+            "Cleared {} of the {} that both sides confirmed ({:.1}%), on {} of {} invoices.",
+            money(self.cleared_cents),
+            money(self.confirmed_cents),
+            100.0 * self.cleared_cents as f64 / self.confirmed_cents.max(1) as f64,
+            grouped(self.cleared_invoices as u128),
+            grouped(self.invoices as u128),
+        );
+        match self.upper_bound_cents.map(|bound| bound - self.cleared_cents) {
+            None => {}
+            Some(0) => println!("The run proved that no larger setoff exists."),
+            Some(gap) => println!("The run proved that at most {} more could be cleared.", money(gap)),
+        }
+    }
+
+    /// Says on stderr where the result falls short of what was asked for.
+    pub fn warn(&self) {
+        if self.certified == Some(false) {
+            eprintln!(
+                "warning: --until-optimal reached its cap of {} blocks. \
+                 The result is valid, but is not proved optimal. --max-blocks raises the cap.",
+                self.blocks
+            );
+        }
+        if self.fell_back == Some(true) {
+            let advice = if self.certified.is_none() { " --until-optimal goes on for longer." } else { "" };
+            eprintln!(
+                "warning: the solver fell back: it ran out of rounds, or met a long chain or a giant account. \
+                 The result is valid, but may be well short of the optimum.{advice}"
+            );
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! `gridlock rehearse`: the circuit that the servers run, in the clear and in one process.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Context;
+use gridlock_clearing::{Mode, rehearse};
+use gridlock_economies::{Books, Economy, check};
+use serde::Serialize;
+
+use crate::outcome::{Circuit, Options, Outcome};
+use crate::progress::Progress;
+use crate::words::grouped;
+
+/// What to rehearse.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The economy, as CSV: invoice,debtor,creditor,amount_cents.
+    #[arg(long, value_name = "FILE")]
+    invoices: PathBuf,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    outcome: Outcome,
+    slots: usize,
+    rehearsal_seconds: f64,
+    phases: Vec<Phase>,
+}
+
+#[derive(Serialize)]
+struct Phase {
+    name: String,
+    and_gates_per_invoice: f64,
+    /// The same, with every product in a sum of products counted apart.
+    products_per_invoice: f64,
+    layers: u64,
+}
+
+pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
+    options.check()?;
+    let progress = Progress::start("Rehearsing");
+    progress.describe("reading the invoices");
+    let economy = Economy::read(&invoices)?;
+    let books = Books::of(&economy);
+    let mode = if options.until_optimal {
+        Mode::UntilOptimal { max_blocks: options.max_blocks }
+    } else {
+        Mode::Fixed
+    };
+    let (job, input) = books.job(mode, options.audit)?;
+
+    let started = Instant::now();
+    let rehearsal = rehearse(&job, &input, |run| {
+        progress.set(run.progress());
+        progress.describe(run.phase());
+    })?;
+    let rehearsal_seconds = started.elapsed().as_secs_f64();
+    drop(input);
+
+    progress.describe("checking the result");
+    let setoffs = books.reconcile(&books.read_statements(&job, &rehearsal.statements)?)?;
+    let totals = check(&economy, &setoffs).context("the result is wrong. Please report this bug")?;
+    let cost = &rehearsal.cost;
+    let per_invoice = |and_gates: u64| and_gates as f64 / economy.rows().len().max(1) as f64;
+    let circuit = Circuit {
+        audit: Some(rehearsal.audit),
+        is_bounded: options.audit || options.until_optimal,
+        certified: rehearsal.certified,
+        blocks: rehearsal.blocks,
+        and_gates: cost.and_gates(),
+        layers: cost.layers(),
+    };
+    let report = Report {
+        outcome: Outcome::new(&economy, totals, circuit)?,
+        slots: job.slots(),
+        rehearsal_seconds,
+        phases: (cost.phases.iter())
+            .map(|(name, cost)| Phase {
+                name: name.clone(),
+                and_gates_per_invoice: per_invoice(cost.and_gates()),
+                products_per_invoice: per_invoice(cost.and_gates() - cost.gates + cost.products),
+                layers: cost.layers,
+            })
+            .collect(),
+    };
+    let text = options.write(&economy, &setoffs, &report)?;
+    drop(progress);
+
+    if json {
+        print!("{text}");
+    } else {
+        report.outcome.print();
+        print_costs(&report.phases);
+    }
+    report.outcome.warn();
+    Ok(())
+}
+
+fn print_costs(phases: &[Phase]) {
+    let total = Phase {
+        name: "in all".into(),
+        and_gates_per_invoice: phases.iter().map(|phase| phase.and_gates_per_invoice).sum(),
+        products_per_invoice: phases.iter().map(|phase| phase.products_per_invoice).sum(),
+        layers: phases.iter().map(|phase| phase.layers).sum(),
+    };
+    println!("\n{:<16} {:>16} {:>10} {:>10}", "Phase", "ANDs an invoice", "Unfused", "Layers");
+    for Phase { name, and_gates_per_invoice, products_per_invoice, layers } in phases.iter().chain([&total]) {
+        let [fused, apart] =
+            [and_gates_per_invoice, products_per_invoice].map(|n| grouped(n.round() as u128));
+        println!("{name:<16} {fused:>16} {apart:>10} {:>10}", grouped((*layers).into()));
+    }
+}

@@ -1,0 +1,170 @@
+//! `gridlock status`: what each server says of itself and of the run.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use gridlock_client::{Client, Trouble};
+use gridlock_protocol::{Charter, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
+use serde_json::json;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Which cooperative to ask.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cooperative's charter.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+}
+
+type Answer = (ServerId, Result<Status, Trouble>);
+
+pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
+    let charter = crate::charter::load(&charter)?;
+    let client = Client::new(charter.clone());
+    let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(PATIENCE).await) })?;
+    let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+    let serving = statuses().filter(|status| status.health == Health::Serving).count();
+    let summary = summarise(serving, statuses().collect());
+
+    if json {
+        let server = |(server, answer): &Answer| {
+            let (operator, error) =
+                (charter.operator(*server), answer.as_ref().err().map(Trouble::to_string));
+            json!({
+                "server": server.get(), "name": operator.name, "address": operator.address,
+                "status": answer.as_ref().ok(), "error": error,
+            })
+        };
+        let servers: Vec<_> = answers.iter().map(server).collect();
+        println!("{:#}", json!({ "serving": serving, "summary": summary, "servers": servers }));
+    } else {
+        println!("{}\n", charter.terms().name);
+        print_table(&charter, &answers);
+        println!();
+        summary.iter().for_each(|line| println!("{}", printable(line)));
+    }
+    ensure!(
+        statuses().count() > 0,
+        "no server answers. Check the charter's addresses, and that the servers run"
+    );
+    Ok(())
+}
+
+fn print_table(charter: &Charter, answers: &[Answer]) {
+    let width =
+        charter.terms().operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
+    println!("   {:<width$} {:>5} {:>9} {:>9} {:>9}  Health", "Operator", "Peers", "Log", "Firms", "Books");
+    for (server, answer) in answers {
+        let (counts, health) = match answer {
+            Ok(status) => {
+                let counts = [status.peers.len() as u64, status.log_height, status.firms, status.books];
+                (counts.map(|count| count.to_string()), health(status))
+            }
+            Err(trouble) => (["-"; 4].map(String::from), format!("unreachable: {trouble}")),
+        };
+        let ([peers, log, firms, books], name) = (counts, &charter.operator(*server).name);
+        println!(
+            "{server}  {name:<width$} {peers:>5} {log:>9} {firms:>9} {books:>9}  {}",
+            printable(&health)
+        );
+    }
+}
+
+fn health(status: &Status) -> String {
+    match (&status.health, status.books_missing) {
+        (Health::Serving, 0) => "serving".into(),
+        (Health::Serving, missing) => format!("serving, and still copying {missing} books"),
+        (Health::CatchingUp, _) => "catching up".into(),
+        (Health::Paused(reason), _) => format!("paused: {reason}"),
+    }
+}
+
+/// The cooperative as a whole, by the word of three servers: two liars can say anything, and two honest
+/// servers can be behind.
+fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
+    let mut lines = Vec::new();
+    if serving < QUORUM {
+        lines.push(format!(
+            "Paused: {serving} of 7 servers are serving ({} answer), and it takes {QUORUM}. Nothing is saved \
+             or published until more are back. It then resumes by itself.",
+            statuses.len()
+        ));
+    }
+    let run_of = |status: &Status| status.run.as_ref().map(|run| (run.run, (run.progress * 1e6) as u64));
+    statuses.sort_by_key(|status| (status.open_run, status.published, run_of(status)));
+    let is_confirmed =
+        |status: &&&Status| statuses.iter().filter(|other| agree(status, other)).count() >= WITNESSES;
+    let confirmed: Vec<_> = statuses.iter().filter(is_confirmed).collect();
+    let Some(status) = confirmed.get(confirmed.len() / 2) else {
+        lines.push("No three servers say the same of the runs just now. Ask again, or see --json.".into());
+        return lines;
+    };
+
+    if let Some(run) = &status.run {
+        lines.extend(describe_run(run, status.published >= Some(run.run)));
+    }
+    if let Some(run) = status.abandoned.filter(|&run| Some(run) > status.published) {
+        lines.push(format!("Run {run} was abandoned by the operators. Its books stay for the next."));
+    }
+    if let Some(open) = status.open_run {
+        let closes =
+            status.next_cutoff.map_or("when five operators ask".into(), |cutoff| format!("at {}", cutoff.at));
+        lines.push(format!("Run {open} is open, has {} books, and closes {closes}.", status.books));
+    }
+    lines
+}
+
+/// Whether both tell the same of what the log has decided.
+fn agree(one: &Status, other: &Status) -> bool {
+    fn decided(status: &Status) -> impl PartialEq {
+        let run = status.run.as_ref().map(|run| (run.run, &run.committee, &run.strikes, run.segments_redone));
+        (status.open_run, status.next_cutoff, status.published, status.abandoned, run)
+    }
+    decided(one) == decided(other)
+}
+
+fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
+    let RunStatus { run, phase, progress, segments_redone, .. } = view;
+    let mut lines = vec![if is_published {
+        let seconds = |(from, to): (jiff::Timestamp, _)| from.duration_until(to).as_secs_f64();
+        let took =
+            view.closed_at.zip(view.published_at).map(|times| format!(" It took {:.1} s.", seconds(times)));
+        format!("Run {run} is published.{}", took.unwrap_or_default())
+    } else {
+        let committee: Vec<_> = view.committee.iter().map(ServerId::to_string).collect();
+        let committee = (!committee.is_empty()).then(|| format!(" Committee: {}.", committee.join(", ")));
+        format!("Run {run} is {:.0}% done: {phase}.{}", 100.0 * progress, committee.unwrap_or_default())
+    }];
+    lines.extend((*segments_redone > 0).then(|| format!("  Segments done again: {segments_redone}.")));
+    lines.extend(view.strikes.iter().map(|strike| format!("  {strike}")));
+    lines
+}
+
+/// A server's words may hold anything, and must not drive the terminal.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::RunId;
+
+    use super::*;
+
+    #[test]
+    fn two_liars_cannot_choose_the_strikes_that_operators_see() {
+        let saying = |strike: &str| {
+            let run = RunStatus { strikes: vec![strike.into()], ..RunStatus::new(RunId::FIRST) };
+            Status { run: Some(run), ..Status::default() }
+        };
+        let (truth, lie) = (saying("the truth"), saying("a lie"));
+        for first_liar in 0..6 {
+            let mut statuses = vec![&truth; 7];
+            statuses[first_liar..][..2].fill(&lie);
+            assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
+        }
+        assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));
+    }
+}

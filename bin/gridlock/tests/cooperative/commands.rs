@@ -1,0 +1,46 @@
+//! `local`, `simulate` and `status`, one after another as in `docs/trying-it.md`.
+
+use gridlock_cluster::{Cluster, Lifetime};
+use gridlock_protocol::ServerId;
+use tempfile::TempDir;
+
+use crate::{BINARY, gridlock, json, read};
+
+#[test]
+fn a_local_cooperative_serves_firms_in_parts_and_survives_a_full_stop() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    gridlock(dir, "generate --economy market --firms 12 --invoices 150 --no-shows 0.1 --out e.csv");
+    gridlock(dir, "rehearse --invoices e.csv --out clear.csv");
+    let simulate =
+        |more: &str| gridlock(dir, &format!("simulate --charter d/charter.toml --invoices e.csv {more}"));
+
+    gridlock(dir, "local --dir d");
+    let cluster = Cluster::open(BINARY.as_ref(), &dir.join("d"), Lifetime::WithUs).unwrap();
+    simulate("--part 1/2");
+    let sent = json(&simulate("--part 2/2 --own-connections --rate 20 --history sent.jsonl --json"));
+    assert_eq!(sent["send"]["succeeded"], sent["firms"]);
+    assert_eq!(
+        read(dir, "sent.jsonl").lines().filter(|line| json(line)["got"]["run"] == 1).count(),
+        sent["firms"]
+    );
+
+    gridlock(dir, "local --dir d --stop");
+    assert!(!ServerId::ALL.into_iter().any(|server| cluster.is_running(server)));
+    gridlock(dir, "local --dir d");
+    simulate("--steps close");
+    simulate("--steps fetch --part 1/2 --out 1.csv");
+    simulate("--steps fetch --part 2/2 --out 2.csv");
+    let rows = |files: &[&str]| {
+        let texts: Vec<_> = files.iter().map(|file| read(dir, file)).collect();
+        let mut rows: Vec<_> = texts.iter().flat_map(|text| text.lines().skip(1)).map(String::from).collect();
+        rows.sort();
+        rows
+    };
+    assert_eq!(rows(&["1.csv", "2.csv"]), rows(&["clear.csv"]));
+    assert!(gridlock(dir, "status --charter d/charter.toml").contains("Run 2 is open"));
+
+    cluster.kill(&ServerId::ALL[..3]);
+    let status = gridlock(dir, "status --charter d/charter.toml");
+    assert!(status.contains("Paused") && status.contains("unreachable"), "{status}");
+}

@@ -1,0 +1,213 @@
+//! Disks that are lost, old, damaged or full, and what their operators see.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use gridlock_cluster::Crowd;
+use gridlock_cluster::Founding;
+use gridlock_economies::{Books, Economy, Row};
+use gridlock_protocol::{RunId, ScheduleMode, ServerId};
+use gridlock_server::Settings;
+
+use crate::{Cooperative, PATIENCE, files_under, get};
+
+pub fn triangle() -> Economy {
+    Economy::numbered(vec![Row::new(0, 1, 50), Row::new(1, 2, 60), Row::new(2, 0, 70)])
+}
+
+impl Cooperative {
+    async fn restart_the_dead(&self) {
+        self.cluster.start_all().unwrap();
+        self.until_all_seven_serve().await;
+    }
+
+    pub async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
+        let members = crowd.members(self.client.charter()).unwrap();
+        self.cluster.operators().enrol(&self.client, &members).await.unwrap();
+        crowd.send(&self.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+    }
+
+    pub async fn clear(&self, run: RunId) {
+        self.cluster.operators().close(&self.client, run, ScheduleMode::Fixed).await.unwrap();
+        self.until_published(run).await;
+    }
+}
+
+/// Changes every 500th byte of the first megabyte of every file.
+fn rot(dir: &Path) {
+    for path in files_under(dir) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().take(1 << 20).skip(100).step_by(500).for_each(|byte| *byte ^= 0x55);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_seven_disks_fail_in_turn_and_books_and_statements_survive() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy) = (&cooperative.cluster, triangle());
+    let [s1, s2, s3, s4, s5, s6, s7] = ServerId::ALL;
+    let data = |server| cooperative.server_dir(server).data_path();
+
+    let backup = cooperative.dir.path().join("backup");
+    cluster.kill(&[s3]);
+    assert!(Command::new("cp").arg("-R").args([&data(s3), &backup]).status().unwrap().success());
+    cooperative.restart_the_dead().await;
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    cooperative.clear(RunId::FIRST).await;
+
+    for pair in [[s1, s2], [s3, s4], [s5, s6], [s7, s1]] {
+        cluster.kill(&pair);
+        for server in pair {
+            if server == s3 {
+                fs::remove_dir_all(data(server)).unwrap();
+                fs::rename(&backup, data(server)).unwrap();
+            } else if [s2, s5].contains(&server) {
+                rot(&data(server));
+            } else {
+                cluster.wipe(server).unwrap();
+            }
+        }
+        cooperative.restart_the_dead().await;
+    }
+    cluster.kill(&ServerId::ALL);
+    cooperative.restart_the_dead().await;
+    cluster.kill(&[s4, s6]);
+
+    // The second run needs every book and the first run's statements, and finds nothing left to clear.
+    cooperative.clear(RunId(2)).await;
+    for (run, setoff) in [(RunId::FIRST, 50), (RunId(2), 0)] {
+        let fetch = crowd.fetch(&cooperative.client, run, |visit| {
+            assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [setoff; 2]);
+        });
+        fetch.await.unwrap();
+    }
+}
+
+/// The copies are taken while the server runs, as a virtual machine's snapshot would be. All seven then
+/// lose power, so none remembers more than its disk does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_from_mid_life_is_noticed_and_any_part_of_one_is_mended() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy) = (&cooperative.cluster, triangle());
+    let [s1, s2, s3, s4, s5, s6, s7] = ServerId::ALL;
+    let restored = [(s1, ""), (s2, "votes"), (s3, "log"), (s4, "books"), (s5, "runs")];
+    let live = |(server, part): (ServerId, &str)| cooperative.server_dir(server).data_path().join(part);
+    let copy = |server: ServerId| cooperative.dir.path().join(format!("snapshot-{server}"));
+    cooperative.until_all_seven_serve().await;
+    for (server, part) in restored {
+        // A file may vanish under the copy, which a restore must bear as well.
+        Command::new("cp").arg("-R").args([live((server, part)), copy(server)]).status().unwrap();
+    }
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    cooperative.clear(RunId::FIRST).await;
+    for pair in restored.chunks(2) {
+        cluster.kill(&ServerId::ALL);
+        for &(server, part) in pair {
+            fs::remove_dir_all(live((server, part))).unwrap();
+            fs::rename(copy(server), live((server, part))).unwrap();
+        }
+        cooperative.restart_the_dead().await;
+    }
+    let last_words = cluster.last_words(1000);
+    assert_eq!(last_words.matches("this disk is empty or old").count(), 2, "{last_words}");
+
+    cluster.kill(&[s6, s7]);
+    crowd.send(&cooperative.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+    cluster.kill(&[s1, s2, s3, s4]);
+    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+        assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
+    });
+    fetch.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_three_disks_are_lost_at_once_the_guide_brings_all_back() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, economy, lost) = (&cooperative.cluster, triangle(), &ServerId::ALL[..3]);
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    // A server that has started anew serves only with every book on its disk.
+    cluster.kill(&ServerId::ALL);
+    cooperative.restart_the_dead().await;
+
+    cluster.kill(lost);
+    lost.iter().for_each(|&server| cluster.wipe(server).unwrap());
+    crate::gridlock(&cluster.server_dir(lost[0]), "server recover --dir . --vote-at-once");
+    cooperative.restart_the_dead().await;
+    cooperative.clear(RunId::FIRST).await;
+    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+        assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
+    });
+    fetch.await.unwrap();
+}
+
+/// A limit on the size of files makes writes fail as they do on a full disk.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_cannot_write_gives_no_receipt_and_stops_with_a_reason() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    use std::process::Stdio;
+
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (full, economy) = (ServerId::ALL[0], triangle());
+    cooperative.cluster.kill(&[full]);
+    let mut server = Command::new("sh")
+        .args(["-c", r#"trap '' XFSZ; exec "$0" server run --exit-with-stdin --dir "$1""#, crate::BINARY])
+        .arg(cooperative.cluster.server_dir(full))
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    cooperative.until_all_seven_serve().await;
+    let no_room = Rlimit { current: Some(0), maximum: Some(0) };
+    prlimit(Some(Pid::from_child(&server)), Resource::Fsize, no_room).unwrap();
+
+    let books = Books::of(&economy);
+    let crowd = Crowd::everyone(&books);
+    cooperative.enrol_and_save(&crowd).await;
+    let unsigned_by_it = |saved: gridlock_protocol::Saved| saved.receipts.iter().all(|it| it.server != full);
+    crowd.send(&cooperative.client, |visit| assert!(unsigned_by_it(visit.outcome.unwrap()))).await.unwrap();
+
+    let _held_open = server.stdin.take();
+    let ended = server.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && said.contains("the disk failed"), "{said}");
+    cooperative.restart_the_dead().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sample_settings_give_a_status_page_metrics_and_a_health_check() {
+    let guide = include_str!("../../../../docs/run-under-systemd.md");
+    let sample = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let dir = cooperative.server_dir(ServerId::ALL[0]);
+    fs::write(dir.settings_path(), sample).unwrap();
+    assert!(dir.settings().unwrap().monitor.unwrap().ip().is_loopback());
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    dir.write_settings(&Settings { monitor: Some(address), ..Settings::default() }).unwrap();
+    cooperative.cluster.kill(&ServerId::ALL[..1]);
+    cooperative.restart_the_dead().await;
+    let get = |path| get(address, path);
+    assert!(get("/").contains("<th>Open run<td>1"));
+    assert!(get("/metrics").contains("\ngridlock_open_run 1\n"));
+
+    cooperative.cluster.kill(&ServerId::ALL[4..]);
+    let paused = async {
+        while !get("/health").contains("paused: only 4 of the 7 servers") {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, paused).await.unwrap();
+    assert!(get("/health").starts_with("HTTP/1.0 503"));
+}

@@ -1,0 +1,136 @@
+//! `gridlock firm` as accounting software would drive it, against seven real servers.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use gridlock_cluster::{Cluster, Founding, Lifetime};
+use gridlock_protocol::{Limits, ServerId};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
+const CHARTER: &str = "--charter coop/charter.toml";
+
+struct Office<'a>(&'a Path);
+
+impl Office<'_> {
+    /// What a command printed as JSON, or its error.
+    fn run(&self, line: &str) -> Result<Value, String> {
+        let mut command = Command::new(BINARY);
+        let output = command.arg("--json").args(line.split(' ')).current_dir(self.0).output().unwrap();
+        if output.status.success() {
+            Ok(serde_json::from_slice(&output.stdout).unwrap())
+        } else {
+            Err(String::from_utf8_lossy(&output.stderr).into_owned())
+        }
+    }
+
+    fn as_operators(&self, line: &str) {
+        let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
+        self.run(&format!("charter {line} {CHARTER}{keys}")).unwrap();
+    }
+
+    /// Starts seven servers, and enrols these firms.
+    fn found(&self, limits: Limits, firms: &[&str]) -> Cluster {
+        let coop = self.0.join("coop");
+        Cluster::found(&coop, &Founding { limits, ..Founding::default() }).unwrap();
+        let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
+        cluster.start_all().unwrap();
+        for firm in firms {
+            let made = self.run(&format!("firm init --dir {firm} --id {firm} {CHARTER}")).unwrap();
+            self.as_operators(&format!("enrol --id {firm} --firm-key {}", made["key"].as_str().unwrap()));
+        }
+        cluster
+    }
+
+    /// The setoffs of a firm's payables in each statement that `status` lists.
+    fn to_book(&self, firm: &str) -> Vec<Value> {
+        let status = self.run(&format!("firm status --dir {firm}")).unwrap();
+        let statement = |run| self.run(&format!("firm statement --dir {firm} --run {run}")).unwrap();
+        let runs = status["statements"].as_array().unwrap().iter();
+        runs.map(|run| statement(run)["payables"]["setoff_cents"].clone()).collect()
+    }
+
+    fn send(&self, firm: &str, rows: &str, flags: &str) -> Result<Value, String> {
+        std::fs::write(self.0.join("open.csv"), format!("side,counterparty,number,amount\n{rows}")).unwrap();
+        self.run(&format!("firm send --dir {firm} open.csv{flags}"))
+    }
+
+    /// Closes a run, and returns the totals of a firm's payables in it.
+    fn clear(&self, firm: &str, run: u64) -> Value {
+        self.as_operators(&format!("close --run {run}"));
+        for _ in 0..1200 {
+            if let Ok(statement) = self.run(&format!("firm statement --dir {firm} --run {run}")) {
+                return statement["payables"].clone();
+            }
+            std::thread::sleep(Duration::from_millis(250));
+        }
+        panic!("run {run} was not published");
+    }
+}
+
+/// A owes B 100, of which 30 is set off. A pays the other 70, and neither books the setoff. Both
+/// ledgers now show 30, and no amount can tell that this 30 is gone.
+#[test]
+fn an_unbooked_setoff_is_not_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let office = Office(dir.path());
+    let _cluster = office.found(Limits::default(), &["A", "B"]);
+
+    let first = "payable,b,INV-001,100.00\nreceivable,b,7,30.00";
+    let error = office.send("A", &format!("{first}\npayable,b,8,ten"), "").unwrap_err();
+    assert!(error.contains("nothing was sent"), "{error}");
+    assert_eq!(office.run("firm receipts --dir A").unwrap(), json!([]));
+    assert_eq!(office.send("A", first, "").unwrap()["saved"]["run"], 1);
+    office.send("B", "receivable,a,1,100.00\npayable,a,#7,30.00", "").unwrap();
+    assert_eq!(
+        office.clear("A", 1),
+        json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000})
+    );
+
+    let error = office.send("A", first, " --booked-through 1").unwrap_err();
+    assert!(error.contains("has not been booked"), "{error}");
+    let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
+    let error = office.send("A", second, "").unwrap_err();
+    assert!(error.contains("--booked-through"), "{error}");
+    let asked = office.send("A", second, " --booked-through 0").unwrap();
+    assert_eq!(asked["held_back"][0]["code"], "unconfirmed");
+    office.send("A", second, " --booked-through 0 --as-stated").unwrap();
+    office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0 --as-stated").unwrap();
+    assert_eq!(office.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
+}
+
+/// A and B stay away until every run of their books is erased. C only watches the runs go by.
+#[test]
+fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
+    let dir = tempfile::tempdir().unwrap();
+    let office = Office(dir.path());
+    let limits = Limits { book_expiry_runs: 2, statement_retention_runs: 1, ..Limits::default() };
+    let cluster = office.found(limits, &["A", "B", "C"]);
+    let night = |run| {
+        office.send("C", "payable,d,1,1.00", "").unwrap();
+        office.clear("C", run);
+    };
+    office.send("A", "payable,b,1,1000.00\nreceivable,b,2,600.00", "").unwrap();
+    office.send("B", "receivable,a,1,1000.00\npayable,a,2,600.00", "").unwrap();
+    (1..=3).for_each(night);
+
+    assert_eq!(office.to_book("A"), [60_000, 0]);
+    let error = office.send("A", "payable,b,1,400.00", " --booked-through 0").unwrap_err();
+    assert!(error.contains("seems to have been booked"), "{error}");
+    let stale = office.send("A", "payable,b,1,1000.00", " --booked-through 2").unwrap();
+    assert_eq!(stale["held_back"][0]["code"], "looks_unbooked");
+    let raised = office.send("A", "payable,b,1,450.00", " --booked-through 2").unwrap();
+    assert_eq!(raised["held_back"], json!([]));
+
+    // The old statements survive the loss of two disks, one of which is replaced.
+    let [rebuilt, down, ..] = ServerId::ALL;
+    cluster.wipe(rebuilt).unwrap();
+    cluster.start(rebuilt).unwrap();
+    cluster.kill(&[down]);
+    night(4);
+    assert_eq!(office.to_book("B"), [60_000, 0]);
+    assert_eq!(office.to_book("A"), [60_000, 0, 0]);
+    let statement = office.run("firm statement --dir A --run 4").unwrap();
+    assert_eq!(statement["payables"]["open_cents"], 45_000);
+}

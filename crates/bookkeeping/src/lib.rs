@@ -1,0 +1,42 @@
+//! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
+//! the statements that it books.
+//!
+//! Reading has two stages. A reader for each format turns a file into *records*, which say no more
+//! than the file does. One review then decides, by the same rules for all formats, which records
+//! become invoices. Whatever does not is a [`Finding`], with its file and line.
+//!
+//! ```
+//! use gridlock_bookkeeping::{Firm, Settings, Source, import};
+//!
+//! let file = "side,counterparty,number,amount\n\
+//!             payable,DE 811 111 111,INV-0042,1250.00\n\
+//!             receivable,DE822222222,CN-7,-80.00\n";
+//! let firm = Firm { id: "DE800000000", currency: "EUR" };
+//! let import = import(&[Source::new("open.csv", file.into())], firm, &Settings::default());
+//!
+//! assert_eq!(import.items[0].invoice.amount_cents, 125_000);
+//! assert!(import.findings[0].to_string().starts_with("open.csv:3: "));
+//! ```
+
+mod date;
+mod einvoice;
+mod finding;
+mod import;
+mod meaning;
+mod money;
+mod record;
+mod review;
+mod settings;
+mod source;
+mod statement;
+mod table;
+
+pub use date::DateOrder;
+pub use finding::{Finding, Place, Problem, Severity};
+pub use import::{FileSummary, Firm, Import, Item, Total, import};
+pub use meaning::{Question, Scope};
+pub use money::{DecimalMark, Money};
+pub use settings::{Field, Mapping, Settings, SettingsError};
+pub use source::{Source, SourceError};
+pub use statement::{Heading, Row, Statement, StatementError, Sums};
+pub use table::{Preview, read_contacts};

@@ -1,0 +1,358 @@
+//! Files as accounting packages write them, and as people damage them.
+
+use std::path::Path;
+
+use gridlock_book::Side;
+use gridlock_bookkeeping::{
+    Field, Firm, Import, Mapping, Question, Scope, Settings, Source, import, read_contacts,
+};
+use proptest::prelude::*;
+
+const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR" };
+
+fn settings() -> Settings {
+    let mut settings = Settings::default();
+    for (name, id) in [
+        ("EIFEL MILL", Some("DE 811 111 111")),
+        ("Cafe Morgenrot", Some("DE822222222")),
+        ("Hotel Rheinblick", Some("DE833333333")),
+        ("Molkerei Süd", Some("DE844444444")),
+        ("Total Energy Services", None),
+    ] {
+        settings.set_contact(name, id).unwrap();
+    }
+    settings
+}
+
+fn fixture(name: &str) -> Vec<Source> {
+    Source::gather(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)).unwrap()
+}
+
+fn text(name: &str) -> String {
+    String::from_utf8_lossy(&fixture(name)[0].bytes).into_owned()
+}
+
+fn read(text: &str) -> Import {
+    import(&[Source::new("file", text.into())], FIRM, &settings())
+}
+
+fn invoices(import: &Import) -> Vec<String> {
+    let show = |i: &gridlock_book::Invoice| {
+        format!("{:?} {} {} {} {}", i.side, i.counterparty, i.number, i.amount_cents, i.issued)
+    };
+    import.items.iter().map(|item| show(&item.invoice).trim().to_owned()).collect()
+}
+
+fn findings(import: &Import) -> String {
+    let mut found: Vec<_> = import.findings.iter().map(|f| (f.place.line, f.problem.code())).collect();
+    found.sort();
+    found.iter().map(|(line, code)| format!("{line} {code}")).collect::<Vec<_>>().join(", ")
+}
+
+#[test]
+fn xero_export_with_a_row_for_each_item() {
+    let import = read(&text("xero-invoices.csv"));
+    assert_eq!(
+        invoices(&import),
+        [
+            "Receivable DE822222222 INV-0311 214000 2026-11-16",
+            "Receivable DE833333333 INV-0318 381500 2026-12-02",
+            "Receivable DE822222222 INV-0324 128400 2026-12-21",
+        ]
+    );
+    assert_eq!(findings(&import), "6 settled, 7 credit_note, 8 other_currency, 10 not_approved");
+}
+
+#[test]
+fn xero_aged_report_with_contacts_as_headings() {
+    let import = read(&text("xero-aged-payables.csv"));
+    assert_eq!(
+        invoices(&import),
+        [
+            "Payable DE811111111 2026/0877 189040 2026-11-09",
+            "Payable DE811111111 2026/0954 230575 2026-12-14"
+        ]
+    );
+    assert_eq!(findings(&import), "11 credit_note, 15 not_a_member");
+}
+
+#[test]
+fn quickbooks_reports() {
+    let payables = read(&text("quickbooks-ap-aging.csv"));
+    assert_eq!(invoices(&payables), ["Payable DE811111111 2026-0877 189040 2026-11-09"]);
+    assert_eq!(findings(&payables), "8 not_a_member, 11 credit_note, 12 not_an_invoice");
+
+    let receivables = read(&text("quickbooks-open-invoices.csv"));
+    assert_eq!(invoices(&receivables), ["Receivable DE833333333 318 381500 2026-12-02"]);
+    assert_eq!(findings(&receivables), "7 unknown_contact, 10 not_an_invoice");
+    assert_eq!(receivables.unknown_contacts.keys().collect::<Vec<_>>(), ["Terrace"]);
+}
+
+#[test]
+fn a_report_that_lost_a_row_disagrees_with_its_total() {
+    let edited: String =
+        text("xero-aged-payables.csv").split_inclusive('\n').filter(|row| !row.contains("0954")).collect();
+    assert!(findings(&read(&edited)).contains("17 wrong_total"));
+}
+
+#[test]
+fn unknown_columns_are_asked_for_once() {
+    let (mut sources, mut settings) = (fixture("offene-posten.csv"), settings());
+    let first = import(&sources, FIRM, &settings);
+    assert_eq!(findings(&first), "2 unknown_columns");
+    assert_eq!(first.files[0].preview.as_ref().unwrap().header[3], "Fällig");
+
+    let columns = [
+        (Field::Name, "Lieferant"),
+        (Field::Number, "beleg nr"),
+        (Field::Amount, "Offen"),
+        (Field::Issued, "Datum"),
+    ];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    let settings = serde_json::from_str(&serde_json::to_string(&settings).unwrap()).unwrap();
+    let last = import(&sources, FIRM, &settings);
+    assert_eq!(findings(&last), "3 unknown_side");
+
+    sources[0].side = Some(Side::Payable);
+    let last = import(&sources, FIRM, &settings);
+    assert_eq!(
+        invoices(&last),
+        ["Payable DE844444444 RE 4471 125000 2026-12-03", "Payable DE844444444 RE 4502 103480 2026-12-17"]
+    );
+    assert_eq!(findings(&last), "");
+}
+
+#[test]
+fn every_bad_row_is_reported_at_its_line() {
+    let rows = [
+        "side,counterparty,number,amount",
+        "payable,DE1,A-1,10.00",
+        "",
+        "payable,de 1,a 001,10.00",
+        "payable,DE1,A-2,10.00",
+        "payable,DE1,A2,11.00",
+        "receivable,DE1,A-1,1,234.50",
+        "owed,DE1,A-3,10.00",
+        "payable,DE1,,10.00",
+        "payable,,A-4,10.00",
+        "payable,DE1,A-5,ten",
+        "payable,DE1,A-6,0.005",
+        "payable,DE1,A-7,99999999999.00",
+        "payable,DE800000000,A-8,10.00",
+        "payable,DE1,2.0261E+11,10.00",
+        "payable,DE1,A-9,$10.00",
+        "receivable,812345678,A-1,5.00",
+        "payable,DE1,\"A-10,10.00",
+        "payable,DE1,A-11,10.00",
+    ];
+    for line_break in ["\n", "\r\n", "\r"] {
+        let import = read(&rows.join(line_break));
+        assert_eq!(invoices(&import), ["Payable DE1 A-1 1000", "Receivable 812345678 A-1 500"]);
+        assert_eq!(
+            findings(&import),
+            "4 duplicate, 5 conflict, 6 conflict, 7 bad_row, 8 bad_row, 9 missing_field, 10 missing_field, \
+             11 bad_amount, 12 bad_amount, 13 bad_amount, 14 own_id, 15 damaged_number, 16 other_currency, \
+             17 no_country, 18 bad_row"
+        );
+    }
+}
+
+#[test]
+fn utf16_with_tabs() {
+    let file = "\u{feff}side\tcounterparty\tnumber\tamount\npayable\tDE1\tÄ1\t1.234,50\n";
+    let source = Source::new("file", file.encode_utf16().flat_map(u16::to_le_bytes).collect());
+    assert_eq!(invoices(&import(&[source], FIRM, &settings())), ["Payable DE1 Ä1 123450"]);
+}
+
+#[test]
+fn a_folder_of_einvoices() {
+    let import = import(&fixture("einvoices"), FIRM, &settings());
+    assert_eq!(
+        invoices(&import),
+        [
+            "Payable DE855555555 P-2026-118 64790 2026-12-10",
+            "Receivable DE833333333 INV-0322 42800 2026-12-15"
+        ]
+    );
+    assert_eq!(findings(&import), "7 payments_unknown");
+}
+
+#[test]
+fn one_firms_einvoice_matches_the_others_ledger() {
+    let seller = Firm { id: "DE855555555", ..FIRM };
+    let sent = import(&fixture("einvoices/ubl.xml"), seller, &settings()).items[0].invoice.entry();
+    let booked = read("side;counterparty;number;amount\npayable;de 855.555.555;p 2026/118;647,90").items[0]
+        .invoice
+        .entry();
+    assert!(sent.side != booked.side && sent.reference == booked.reference);
+    assert_eq!(sent.amount_cents, booked.amount_cents);
+    assert_eq!(booked.counterparty, gridlock_book::FirmTag::of(seller.id));
+}
+
+#[test]
+fn einvoices_that_are_not_simply_owed() {
+    let sources: Vec<_> = ["einvoices/ubl.xml", "credit-note.xml"].into_iter().flat_map(fixture).collect();
+    let credited = import(&sources, FIRM, &settings());
+    assert_eq!(findings(&credited), "6 amended, 6 credit_note, 6 payments_unknown");
+    assert!(credited.items.is_empty());
+
+    let ubl = text("einvoices/ubl.xml");
+    let payee = "<cac:PayeeParty><cac:PartyName><cbc:Name>A Bank</cbc:Name></cac:PartyName></cac:PayeeParty></Invoice>";
+    for (old, new, code) in [
+        ("</Invoice>", payee, "assigned"),
+        (">380<", ">381<", "credit_note"),
+        (">EUR<", ">USD<", "other_currency"),
+        ("DE800000000", "DE899999999", "not_ours"),
+        ("647.9", "647,90", "bad_amount"),
+    ] {
+        let import = read(&ubl.replace(old, new));
+        assert!(import.items.is_empty() && findings(&import).contains(code), "{code}");
+    }
+}
+
+#[test]
+fn hostile_xml_is_refused() {
+    let entity = r#"<!DOCTYPE a [<!ENTITY x SYSTEM "file:///etc/passwd">]><Invoice><ID>&x;</ID></Invoice>"#;
+    assert_eq!(findings(&read(entity)), "1 bad_xml");
+    assert_eq!(findings(&read(&"<Invoice>".repeat(1_000_000))), "1 bad_xml");
+}
+
+#[test]
+fn a_list_of_contacts() {
+    let list = "*ContactName,EmailAddress,TaxNumber\nEifel Mill,,DE 811111111\nWalk-in,,\n";
+    let contacts = read_contacts(&Source::new("file", list.into())).unwrap();
+    assert_eq!(contacts, [("Eifel Mill".into(), "DE 811111111".into()), ("Walk-in".into(), String::new())]);
+}
+
+/// The page asks this of every file that is dropped on it, and other firms write some of those.
+#[test]
+fn a_suppliers_document_is_never_a_list_of_contacts() {
+    let list = "\nName,VAT id\nEifel Mill,DE855555555\n";
+    let einvoice = text("einvoices/ubl.xml").replacen("<Invoice", &format!("<!--{list}--><Invoice"), 1);
+    assert_eq!(read(&einvoice).items.len(), 1);
+    for file in [einvoice, format!("%PDF-1.7{list}"), format!("PK\x03\x04{list}")] {
+        assert_eq!(read_contacts(&Source::new("file", file.into())), None);
+    }
+}
+
+#[test]
+fn a_supplier_cannot_fill_the_book_with_a_number_or_an_id() {
+    for text_of_theirs in ["P-2026-118", "DE 855 555 555"] {
+        let import = read(&text("einvoices/ubl.xml").replace(text_of_theirs, &"7".repeat(65)));
+        assert!(import.items.is_empty() && findings(&import).contains("too_long"), "{text_of_theirs}");
+    }
+}
+
+proptest! {
+    /// However a file is damaged, nothing panics, and no line with a cell in it goes unmentioned.
+    #[test]
+    fn damage_drops_nothing_silently(
+        name in prop::sample::select(&["xero-aged-payables.csv", "quickbooks-ap-aging.csv", "quickbooks-open-invoices.csv"]),
+        edits in prop::collection::vec((any::<prop::sample::Index>(), "[,;\n0-9a-z.(€ ]{0,2}"), 1..6),
+    ) {
+        // Without quotation marks, rows and lines are the same thing.
+        let original = text(name);
+        let unquoted = original.split('"').zip(["", ","].into_iter().cycle()).map(|(part, comma)| part.replace(comma, ""));
+        let mut chars: Vec<String> = unquoted.collect::<String>().chars().map(String::from).collect();
+        for (at, new) in edits {
+            *at.get_mut(&mut chars) = new;
+        }
+        let file = chars.concat();
+        let import = read(&file);
+        let is_about_a_row = |code| !["bad_date", "wrong_total", "no_country"].contains(&code);
+        let reported = import.findings.iter().filter(|finding| is_about_a_row(finding.problem.code())).count();
+        let filled = file.split(['\r', '\n']).filter(|line| !line.trim_matches([',', ' ']).is_empty()).count();
+        let accounted = import.items.len() + reported + import.files[0].other_lines.len();
+        // These two are reported once for the whole file.
+        let is_refused = ["unknown_side", "unknown_columns"].iter().any(|code| findings(&import).contains(code));
+        prop_assert!(accounted == filled || is_refused, "{file}");
+    }
+}
+
+#[test]
+fn the_guides_sample() {
+    let guide = include_str!("../../../docs/bookkeeper.md");
+    let import = read(guide.split("```csv").nth(1).unwrap().split("```").next().unwrap());
+    assert_eq!((import.items.len(), findings(&import)), (2, String::new()));
+}
+
+/// Reads a file with the columns `Partner`, `Ref` and `amount` chosen, after these answers on payables.
+fn read_own(text: &str, amount: &str, side: Side, answers: &[(&str, &str, bool)]) -> Import {
+    let mut settings = settings();
+    let columns = [(Field::Counterparty, "Partner"), (Field::Number, "Ref"), (Field::Amount, amount)];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    for &(column, value, is_debt) in answers {
+        let question = Question { among: Scope::Payables, column: column.into(), value: value.into() };
+        settings.set_meaning(question, Some(is_debt));
+    }
+    let settings = serde_json::from_str(&serde_json::to_string(&settings).unwrap()).unwrap();
+    import(&[Source { side: Some(side), ..Source::new("file", text.into()) }], FIRM, &settings)
+}
+
+#[test]
+fn an_unknown_type_or_status_is_left_out_until_the_firm_says_what_it_means() {
+    let file = "Type,Partner,Ref,Open,Status\n\
+                H,DE1,1,10.00,\nS,DE1,2,10.00,\n,DE1,3,10.00,\nDobropis,DE1,4,10.00,\nSales order,DE1,5,10.00,\n\
+                Bill,DE1,6,10.00,storniert\nBill,DE1,7,10.00,Cancelled\nBill,DE1,8,10.00,Not paid\nX,DE1,9,0.00,X\n";
+    let unasked = read_own(file, "Open", Side::Payable, &[]);
+    assert_eq!(invoices(&unasked), ["Payable DE1 8 1000"]);
+    let asked: Vec<_> = unasked.questions().iter().map(|(question, _)| &*question.value).collect();
+    assert_eq!(asked, ["storniert", "", "H", "S", "Sales order"]);
+
+    let answers = [("type", "h", true), ("Type", "S", false), ("Status", "storniert", false)];
+    let answered = read_own(file, "Open", Side::Payable, &answers);
+    assert_eq!(invoices(&answered), ["Payable DE1 1 1000", "Payable DE1 8 1000"]);
+    assert_eq!(
+        findings(&answered),
+        "3 not_an_invoice, 4 unknown_meaning, 5 credit_note, 6 unknown_meaning, 7 not_approved, 8 not_approved, \
+         10 settled"
+    );
+    // Among receivables, H is a credit.
+    assert_eq!(invoices(&read_own(file, "Open", Side::Receivable, &answers)), ["Receivable DE1 8 1000"]);
+}
+
+#[test]
+fn a_void_row_is_left_out_in_every_layout() {
+    for header in ["Vendor,Num,Open Balance,Type,Status", "counterparty,number,amount,type,status"] {
+        let import = read(&format!("{header}\nDE1,1,10.00,Bill,Voided\nDE1,2,10.00,Vendor Credit,Open\n"));
+        assert_eq!(findings(&import), "2 not_approved, 3 credit_note");
+    }
+}
+
+#[test]
+fn the_sign_of_a_debt_is_asked_where_it_is_in_doubt() {
+    let read = |amount, rows: &str, answers: &[_]| {
+        invoices(&read_own(&format!("Partner,Ref,{amount}\n{rows}"), amount, Side::Payable, answers))
+    };
+    let (bill, refund) = ("DE1,1,-90.00\n", "DE1,2,10.00\n");
+    let both = format!("{bill}{refund}");
+    assert!(read("Due", &both, &[]).is_empty() && read("Amount Due Signed", refund, &[]).is_empty());
+    assert_eq!(read("Due", &both, &[("Due", "negative", true)]), ["Payable DE1 1 9000"]);
+    assert!(read("Due", refund, &[("Due", "negative", true)]).is_empty());
+    assert_eq!(read("Due", &both, &[("Due", "negative", false)]), ["Payable DE1 2 1000"]);
+    assert_eq!(read("Due", refund, &[]), ["Payable DE1 2 1000"]);
+}
+
+#[test]
+fn an_einvoice_of_an_unknown_type_is_asked_about() {
+    // A pro forma invoice, a reversal, and no code at all.
+    for code in ["325", "457", ""] {
+        let sources =
+            [Source::new("file", text("einvoices/ubl.xml").replace(">380<", &format!(">{code}<")).into())];
+        let mut settings = settings();
+        let unasked = import(&sources, FIRM, &settings);
+        assert!(unasked.items.is_empty());
+        settings.set_meaning(unasked.questions()[0].0.clone(), Some(true));
+        assert_eq!(import(&sources, FIRM, &settings).items.len(), 1);
+    }
+}
+
+#[test]
+fn numbers_with_the_same_digits_stay_apart() {
+    let rows = ["1-1-11,50.00", "1-11-1,50.00", "12/1/1,70.00", "1/21/1,90.00"]
+        .map(|row| format!("payable,DE1,{row}\n"));
+    let import = read(&format!("side,counterparty,number,amount\n{}", rows.concat()));
+    assert_eq!((import.items.len(), findings(&import)), (4, String::new()));
+}

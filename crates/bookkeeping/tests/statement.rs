@@ -1,0 +1,56 @@
+//! The three forms of a statement, with a supplier who has chosen its name and number with care.
+
+use gridlock_book::{Invoice, Line, Side};
+use gridlock_bookkeeping::{Heading, Statement, StatementError};
+
+fn statement(setoffs_cents: [u64; 3]) -> Result<Statement, StatementError> {
+    let invoices = [
+        (Side::Receivable, "Café Morgenrot", "INV-0311", 214_000),
+        (Side::Payable, "<script>alert(1)</script>", "=HYPERLINK(\"x\")", 189_040),
+        (Side::Payable, "Mill;@SUM(A1)", "-7", 5000),
+    ];
+    let lines = invoices.into_iter().zip(setoffs_cents).map(|((side, name, number, cents), setoff_cents)| {
+        let [counterparty, name, number, issued, due] = ["DE1", name, number, "", ""].map(String::from);
+        let invoice = Invoice { side, counterparty, number, amount_cents: cents, name, issued, due };
+        (invoice, Line { open_cents: cents, setoff_cents })
+    });
+    let [cooperative, firm, currency, date] = ["Rhine", "DE800000000", "EUR", "2027-01-04"].map(String::from);
+    Statement::new(Heading { cooperative, firm, currency, run: 7, summed_from: None, date }, lines)
+}
+
+#[test]
+fn figures_that_break_a_promise_are_not_shown() {
+    assert_eq!(statement([100, 99, 0]).err(), Some(StatementError::Unbalanced));
+    assert_eq!(statement([5001, 0, 5001]).err(), Some(StatementError::TooMuch("-7".into())));
+}
+
+#[test]
+fn csv_holds_no_formula() {
+    let mut csv = Vec::new();
+    statement([189_050, 189_040, 10]).unwrap().write_csv(&mut csv).unwrap();
+    assert_eq!(
+        String::from_utf8(csv).unwrap().lines().skip(1).collect::<Vec<_>>(),
+        [
+            r#""2027-01-04","payable","DE1","<script>alert(1)</script>","'=HYPERLINK(""x"")","EUR",1890.40,1890.40,0.00,"Gridlock run 7""#,
+            r#""2027-01-04","payable","DE1","Mill;'@SUM(A1)","'-7","EUR",50.00,0.10,49.90,"Gridlock run 7""#,
+            r#""2027-01-04","receivable","DE1","Café Morgenrot","INV-0311","EUR",2140.00,1890.50,249.50,"Gridlock run 7""#,
+        ]
+    );
+}
+
+#[test]
+fn the_page_holds_no_script() {
+    let page = statement([189_040, 189_040, 0]).unwrap().to_html();
+    assert!(!page.contains("<script") && page.contains("EUR 1,890.40"));
+}
+
+#[test]
+fn json_has_equal_totals_and_untouched_text() {
+    let json = serde_json::to_value(statement([189_040, 189_040, 0]).unwrap()).unwrap();
+    assert_eq!(
+        json["payables"],
+        serde_json::json!({"open_cents": 194_040, "setoff_cents": 189_040, "remainder_cents": 5000})
+    );
+    assert_eq!(json["receivables"]["setoff_cents"], 189_040);
+    assert_eq!((&json["run"], &json["invoices"][1]["number"]), (&7.into(), &"-7".into()));
+}

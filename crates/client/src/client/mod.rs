@@ -1,0 +1,354 @@
+//! The protocol, from the outside: how many servers must say what before it is believed.
+
+mod operator;
+mod poll;
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    net::IpAddr,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridlock_net::{Link, NetError};
+use gridlock_protocol::{
+    Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt,
+    Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
+};
+use gridlock_sharing::Seeds;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout, timeout_at},
+};
+
+use self::poll::{Poll, Reach, SETTLE};
+use crate::{Error, Owner, SealedBook, Trouble};
+
+/// How many saved books may still be on their way to slow servers. Peers repair the rest.
+const MAX_LINGERING: u32 = 4096;
+/// How many verified signatures are remembered.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+/// How a [`Client`] behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long an operation is tried before it fails. A large book gets longer.
+    pub patience: Duration,
+    /// Connections to each server. One is enough for one firm.
+    pub connections: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { patience: Duration::from_secs(60), connections: 1 }
+    }
+}
+
+/// Is shown each request that was answered or failed: the server, the time it took, and the outcome.
+/// A question is shown with a signature that is good on no connection. A deposit holds seeds, so what
+/// it is shown is as secret as the books.
+pub type Observer = dyn Fn(ServerId, &Request, Duration, &Result<Response, NetError>) + Send + Sync;
+
+/// Speaks to one cooperative. Clones share their connections, which are made when first needed.
+/// It needs a Tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    options: Options,
+    /// About how long the answers to questions may be.
+    download_bytes: usize,
+    observer: Option<Arc<Observer>>,
+}
+
+struct Shared {
+    charter: Charter,
+    links: [Vec<Arc<Link>>; SERVERS],
+    /// Counts requests, so that a server's connections take turns.
+    turn: [AtomicUsize; SERVERS],
+    /// Whether a server failed or kept silent when last asked.
+    suspect: [AtomicBool; SERVERS],
+    /// A permit is held for each saved book that is still on its way to a slow server.
+    lingering: Arc<Semaphore>,
+    /// Signatures found good. Many receipts share one, and all statements of a run share five.
+    verified: Mutex<HashSet<Digest>>,
+}
+
+/// What the servers say of a firm.
+#[derive(Clone, Debug)]
+pub(crate) enum Survey {
+    /// Five said the same. That includes every book that was saved before they were asked.
+    Agreed(Box<Account>),
+    /// Fewer did. These are the accounts heard, any of which may be false.
+    Hearsay(Vec<Account>),
+}
+
+impl Client {
+    /// A client with the usual options.
+    pub fn new(charter: Charter) -> Self {
+        Self::with_options(charter, Options::default())
+    }
+
+    /// A client with other options.
+    pub fn with_options(charter: Charter, options: Options) -> Self {
+        Self::with_source(charter, options, None)
+    }
+
+    fn with_source(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
+        let links = ServerId::ALL.map(|server| {
+            (0..options.connections.max(1))
+                .map(|_| Arc::new(Link::to_api(&charter, server).with_source(source)))
+                .collect()
+        });
+        let shared = Shared {
+            charter,
+            links,
+            turn: Default::default(),
+            suspect: Default::default(),
+            lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
+            verified: Mutex::default(),
+        };
+        Self { shared: Arc::new(shared), options, download_bytes: 0, observer: None }
+    }
+
+    /// The same connections with another patience.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { options: Options { patience, ..self.options }, ..self.clone() }
+    }
+
+    /// The same connections, showing `observer` what each server answers, retries included. It is not
+    /// shown requests for a status, which are one server's answer already.
+    pub fn observed_by(&self, observer: Arc<Observer>) -> Self {
+        Self { observer: Some(observer), ..self.clone() }
+    }
+
+    /// The same connections, allowing time to download a book or a statement as large as this book.
+    pub(crate) fn expecting(&self, book: &BookHeader) -> Self {
+        Self {
+            download_bytes: book.shape.book_bytes().saturating_add(book.annex_bytes as usize),
+            ..self.clone()
+        }
+    }
+
+    /// How long an operation is tried before it fails.
+    pub(crate) fn patience(&self) -> Duration {
+        self.options.patience
+    }
+
+    /// A client with the same patience and connections of its own.
+    pub fn on_new_connections(&self) -> Self {
+        Self::with_options(self.charter().clone(), Options { connections: 1, ..self.options })
+    }
+
+    /// The same, but calling from this address of the machine.
+    pub fn on_new_connections_from(&self, source: IpAddr) -> Self {
+        Self::with_source(self.charter().clone(), Options { connections: 1, ..self.options }, Some(source))
+    }
+
+    /// The cooperative.
+    pub fn charter(&self) -> &Charter {
+        &self.shared.charter
+    }
+
+    /// Sends a book to all seven, and returns as soon as five have signed receipts that name the same
+    /// run. The other two go on receiving it in the background: see [`Self::linger`].
+    pub async fn save(&self, book: &SealedBook) -> Result<Saved, Error> {
+        self.save_watching(book, |_| {}).await
+    }
+
+    /// [`Self::save`], showing each valid receipt as it arrives.
+    pub(crate) async fn save_watching(
+        &self,
+        book: &SealedBook,
+        mut watch: impl FnMut(&Receipt),
+    ) -> Result<Saved, Error> {
+        let (header, id, copy) = (book.header(), book.id(), book.clone());
+        let bytes = book.body.blob.len() + book.body.annex.len();
+        let mut poll =
+            Poll::start(self, Reach::All, bytes, move |server, _| Request::Save(copy.deposit(server).into()));
+        let mut by_run = BTreeMap::<RunId, Vec<Receipt>>::new();
+        loop {
+            let (server, response) = poll.next().await?;
+            let Response::Receipt(receipt) = response else {
+                poll.reject(server, Invalid::Mismatch.into());
+                continue;
+            };
+            let admission = Admission {
+                firm: header.firm,
+                book: id,
+                sequence: header.sequence,
+                run: receipt.admission.run,
+            };
+            if let Err(invalid) = self.check_receipt(&receipt, server, admission) {
+                poll.reject(server, invalid.into());
+                continue;
+            }
+            watch(&receipt);
+            let alike = by_run.entry(admission.run).or_default();
+            alike.push(*receipt);
+            if alike.len() == QUORUM {
+                poll.linger();
+                return Ok(Saved { admission, receipts: std::mem::take(alike) });
+            }
+        }
+    }
+
+    /// Waits, for `at_most`, until saved books have reached the slower servers too. A program may call
+    /// this before it exits. It only spares those servers a download from their peers.
+    pub async fn linger(&self, at_most: Duration) {
+        timeout(at_most, self.shared.lingering.acquire_many(MAX_LINGERING)).await.ok();
+    }
+
+    /// Fetches and verifies a firm's statement, from whichever server first gives a true one. It is
+    /// `None` if the firm had no book in that run. [`SealedBook::read`] reads it.
+    pub async fn statement(&self, owner: &Owner, run: RunId) -> Result<Option<StatementBundle>, Error> {
+        let mut poll =
+            self.ask(Reach::OneByOne(owner.tag.0), &owner.key, Question::Statement(owner.tag, run));
+        loop {
+            let (server, response) = match poll.next().await {
+                Err(Error::Refused(Refusal::NotInRun)) => return Ok(None),
+                answer => answer?,
+            };
+            match response {
+                Response::Statement(bundle) if bundle.run() == run && bundle.slice.firm == owner.tag => {
+                    match self.check_bundle(&bundle) {
+                        Ok(()) => return Ok(Some(*bundle)),
+                        Err(invalid) => poll.reject(server, invalid.into()),
+                    }
+                }
+                _ => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+    }
+
+    /// Fetches one of a firm's books. One honest server is enough if the book was sealed under the
+    /// firm's present key. Otherwise it takes the seeds of three.
+    pub async fn book(&self, owner: &Owner, id: BookId) -> Result<SealedBook, Error> {
+        let mut poll = self.ask(Reach::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
+        let mut held = Vec::new();
+        loop {
+            let (server, response) = poll.next().await?;
+            let checked = match response {
+                Response::Book(deposit) if deposit.signed.header.id() == id => {
+                    deposit.check(server).map(|()| deposit)
+                }
+                _ => Err(Invalid::Mismatch),
+            };
+            let Deposit { signed, body, seeds } = match checked {
+                Ok(deposit) => *deposit,
+                Err(invalid) => {
+                    poll.reject(server, invalid.into());
+                    continue;
+                }
+            };
+            let book = SealedBook { seeds: owner.seeds(signed.header.salt), signed, body };
+            if book.check().is_ok() {
+                return Ok(book);
+            }
+            held.push(seeds);
+            match Seeds::collect(|pair| held.iter().find_map(|seeds| seeds.get(pair)).cloned()) {
+                Some(seeds) => return Ok(SealedBook { seeds, ..book }),
+                None => poll.ask_another(),
+            }
+        }
+    }
+
+    /// Where a firm stands, once five servers say the same.
+    pub async fn account(&self, owner: &Owner) -> Result<Account, Error> {
+        let mut poll = self.ask(Reach::All, &owner.key, Question::Account(owner.tag));
+        let mut heard = BTreeMap::new();
+        loop {
+            if let Some(account) = hear_account(&mut poll, &mut heard).await? {
+                return Ok(account);
+            }
+        }
+    }
+
+    /// Like [`Self::account`], but it soon settles for what it has heard.
+    pub(crate) async fn survey(&self, owner: &Owner) -> Result<Survey, Error> {
+        let mut poll = self.ask(Reach::All, &owner.key, Question::Account(owner.tag));
+        let mut heard = BTreeMap::new();
+        let mut agreed = hear_account(&mut poll, &mut heard).await?;
+        let deadline = Instant::now() + SETTLE;
+        while agreed.is_none()
+            && let Ok(outcome) = timeout_at(deadline, hear_account(&mut poll, &mut heard)).await
+        {
+            match outcome {
+                Err(Error::NoQuorum(_)) => break,
+                outcome => agreed = outcome?,
+            }
+        }
+        Ok(agreed
+            .map(Box::new)
+            .map_or_else(|| Survey::Hearsay(heard.into_values().collect()), Survey::Agreed))
+    }
+
+    fn ask(&self, reach: Reach, key: &SecretKey, question: Question) -> Poll<'_> {
+        let (charter, key) = (self.charter().id(), key.clone());
+        Poll::start(self, reach, self.download_bytes, move |server, session| {
+            Request::Ask(SignedQuestion::new(charter, server, session, question, &key))
+        })
+    }
+
+    fn link(&self, server: ServerId) -> Arc<Link> {
+        let links = &self.shared.links[server.index()];
+        links[self.shared.turn[server.index()].fetch_add(1, Relaxed) % links.len()].clone()
+    }
+
+    fn check_receipt(
+        &self,
+        receipt: &Receipt,
+        server: ServerId,
+        admission: Admission,
+    ) -> Result<(), Invalid> {
+        if receipt.server != server || receipt.admission != admission {
+            return Err(Invalid::Mismatch);
+        }
+        let signed = Digest::of("receipt", &(server, receipt.root(), receipt.signature));
+        self.verify_once(signed, || receipt.verify(self.charter()))
+    }
+
+    fn check_bundle(&self, bundle: &StatementBundle) -> Result<(), Invalid> {
+        let signed = Digest::of("certificate", &bundle.certificate);
+        self.verify_once(signed, || bundle.certificate.verify(self.charter(), QUORUM).map(drop))?;
+        bundle.check_against_certificate()
+    }
+
+    fn verify_once(
+        &self,
+        signed: Digest,
+        verify: impl FnOnce() -> Result<(), Invalid>,
+    ) -> Result<(), Invalid> {
+        let verified = || self.shared.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        if !verified().contains(&signed) {
+            verify()?;
+            let mut verified = verified();
+            if verified.len() >= MAX_REMEMBERED {
+                verified.clear();
+            }
+            verified.insert(signed);
+        }
+        Ok(())
+    }
+}
+
+/// Waits for one more account, and returns it if five now agree on it. Each server is asked again and
+/// again, since honest ones differ while one is behind.
+async fn hear_account(
+    poll: &mut Poll<'_>,
+    heard: &mut BTreeMap<ServerId, Account>,
+) -> Result<Option<Account>, Error> {
+    loop {
+        match poll.next().await? {
+            (server, Response::Account(account)) => {
+                heard.insert(server, (*account).clone());
+                poll.reject(server, Trouble::Alone);
+                let alike = heard.values().filter(|&other| *other == *account).count();
+                return Ok((alike >= QUORUM).then_some(*account));
+            }
+            (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What operators, the auditor and onlookers ask.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlock_book::FirmTag;
+use gridlock_protocol::{
+    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, QUORUM, Question,
+    Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
+};
+use tokio::task::JoinSet;
+
+use super::{
+    Client,
+    poll::{Poll, Reach},
+};
+use crate::{Error, Trouble};
+
+impl Client {
+    /// Submits an enrolment, and returns the places of the records that are not in force: they do not
+    /// name the record that is. Five servers know the rest on return.
+    pub async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Vec<u32>, Error> {
+        batch.check(self.charter())?;
+        let batch = batch.clone();
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Enrol(batch.clone()));
+        let mut heard = Vec::new();
+        loop {
+            match poll.next().await? {
+                (_, Response::Enrolled { rejected }) => {
+                    heard.push(rejected.clone());
+                    if heard.iter().filter(|&other| *other == rejected).count() == QUORUM {
+                        return Ok(rejected);
+                    }
+                }
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+    }
+
+    /// The record in force under `firm`, as five servers state it to an operator.
+    pub async fn member(&self, firm: FirmTag, operator: &SecretKey) -> Result<Member, Error> {
+        let mut lookup = Endorsed::new(Lookup { firm });
+        lookup.endorse(self.charter(), operator)?;
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Member(lookup.clone()));
+        let mut heard = BTreeMap::new();
+        loop {
+            match poll.next().await? {
+                (server, Response::Member(member)) => {
+                    heard.insert(server, member.clone());
+                    if heard.values().filter(|&other| *other == member).count() >= QUORUM {
+                        return Ok(*member);
+                    }
+                    // It may have been behind, so it is asked again until five agree.
+                    poll.reject(server, Invalid::Mismatch.into());
+                }
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+    }
+
+    /// Closes a run early, and returns once five servers say that it is closed.
+    pub async fn close(&self, wish: &Endorsed<EarlyClose>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        self.have_confirmed(Request::Close(wish.clone()), |response| matches!(response, Response::Closed))
+            .await
+    }
+
+    /// Gives up the run in progress, and returns once five servers say that it is abandoned.
+    pub async fn abandon(&self, wish: &Endorsed<Abandonment>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        self.have_confirmed(Request::Abandon(wish.clone()), |response| {
+            matches!(response, Response::Abandoned)
+        })
+        .await
+    }
+
+    /// Sets the open run's cutoff, and returns once five servers say that it is set.
+    pub async fn reschedule(&self, wish: &Endorsed<Rescheduling>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        let confirms = |response: &Response| matches!(response, Response::Rescheduled);
+        self.have_confirmed(Request::Reschedule(wish.clone()), confirms).await
+    }
+
+    async fn have_confirmed(&self, request: Request, confirms: fn(&Response) -> bool) -> Result<(), Error> {
+        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| request.clone());
+        let mut confirmed = 0;
+        while confirmed < QUORUM {
+            match poll.next().await? {
+                (_, response) if confirms(&response) => confirmed += 1,
+                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches, verifies and opens a run's audit, from three honest servers.
+    pub async fn audit(&self, auditor: &SecretKey, run: RunId) -> Result<Vec<u8>, Error> {
+        let mut poll = self.ask(Reach::All, auditor, Question::Audit(run));
+        let mut shares = Vec::new();
+        loop {
+            let (server, response) = poll.next().await?;
+            let checked = match response {
+                Response::Audit(share) if share.certificate.message.run == run => {
+                    share.verify(self.charter()).map(|()| *share)
+                }
+                _ => Err(Invalid::Mismatch),
+            };
+            match checked {
+                Ok(share) => shares.push(share),
+                Err(invalid) => poll.reject(server, invalid.into()),
+            }
+            if let Some(audit) = AuditShare::combine(&shares) {
+                return Ok(audit);
+            }
+        }
+    }
+
+    /// Asks one server how it is, once.
+    pub async fn status(&self, server: ServerId, patience: Duration) -> Result<Status, Trouble> {
+        match self.link(server).request(patience, |_| Request::Status).await? {
+            Response::Status(status) => Ok(*status),
+            Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
+            _ => Err(Invalid::Mismatch.into()),
+        }
+    }
+
+    /// Asks all seven at once. The answers are in the servers' order.
+    pub async fn statuses(&self, patience: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
+        let ask = |server| {
+            let client = self.clone();
+            async move { (server, client.status(server, patience).await) }
+        };
+        let mut answers = ServerId::ALL.map(ask).into_iter().collect::<JoinSet<_>>().join_all().await;
+        answers.sort_by_key(|&(server, _)| server);
+        answers
+    }
+}

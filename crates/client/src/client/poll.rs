@@ -1,0 +1,220 @@
+//! Asking the seven until enough has been heard: retries, hedging, and when to give up.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use gridlock_net::NetError;
+use gridlock_protocol::{QUORUM, Refusal, Request, Response, SERVERS, ServerId, Session, WITNESSES};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::Client;
+use crate::{Error, Trouble, Troubles};
+
+/// How long one attempt may take, bulk data aside. Servers hold a request for 20 s at most.
+const ATTEMPT: Duration = Duration::from_secs(25);
+/// The slowest upload for which we allow, to each of seven servers at once.
+const BYTES_A_SECOND: u64 = 100_000;
+/// How long one server has to itself, bulk data aside, before the next is asked as well.
+const HEDGE: Duration = Duration::from_secs(1);
+/// How long a refusal by only three or four must stand. One of them may be honest and merely behind.
+pub const SETTLE: Duration = Duration::from_secs(2);
+/// How long the slowest servers may go on receiving a book that is already saved.
+const LINGER: Duration = Duration::from_secs(5);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LAST_BACKOFF: Duration = Duration::from_secs(5);
+
+/// Whom to ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// All at once.
+    All,
+    /// One, then another whenever those asked are slow or no help. The number spreads the load.
+    OneByOne(u64),
+}
+
+type Build = dyn Fn(ServerId, Session) -> Request + Send + Sync;
+
+/// One request, put to some or all of the servers. Dropping it abandons what is under way.
+pub struct Poll<'a> {
+    client: &'a Client,
+    build: Arc<Build>,
+    /// Time allowed on top of the usual, for bulk data.
+    extra: Duration,
+    deadline: Instant,
+    attempts: JoinSet<(ServerId, Result<Response, NetError>)>,
+    /// Those not asked yet, the next one last.
+    unasked: Vec<ServerId>,
+    hedge_at: Instant,
+    servers: [Standing; SERVERS],
+    /// When a refusal that three have given becomes final.
+    settles_at: Option<Instant>,
+    reach: Reach,
+}
+
+#[derive(Clone, Default)]
+struct Standing {
+    asked: u32,
+    heard: bool,
+    trouble: Option<Trouble>,
+}
+
+impl<'a> Poll<'a> {
+    /// Starts asking. `bulk_bytes` is about what has to travel.
+    pub fn start(
+        client: &'a Client,
+        reach: Reach,
+        bulk_bytes: usize,
+        build: impl Fn(ServerId, Session) -> Request + Send + Sync + 'static,
+    ) -> Self {
+        let (now, extra) = (Instant::now(), Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
+        let mut unasked = ServerId::ALL.to_vec();
+        if let Reach::OneByOne(spread) = reach {
+            unasked.rotate_left((spread % SERVERS as u64) as usize);
+            unasked.sort_by_cached_key(|server| !client.shared.suspect[server.index()].load(Relaxed));
+        }
+        let mut poll = Self {
+            client,
+            build: Arc::new(build),
+            extra,
+            deadline: now + client.options.patience + extra,
+            attempts: JoinSet::new(),
+            unasked,
+            hedge_at: now,
+            servers: Default::default(),
+            settles_at: None,
+            reach,
+        };
+        (0..if reach == Reach::All { SERVERS } else { 1 }).for_each(|_| poll.ask_another());
+        poll
+    }
+
+    /// The next answer that is not a refusal. Servers that fail or refuse are asked again meanwhile.
+    pub async fn next(&mut self) -> Result<(ServerId, Response), Error> {
+        loop {
+            if let Some(refusal) = self.final_refusal() {
+                return Err(Error::Refused(refusal));
+            }
+            let hedge_at = Some(self.hedge_at).filter(|_| !self.unasked.is_empty());
+            let wake_at = hedge_at.into_iter().chain(self.settles_at).fold(self.deadline, Instant::min);
+            tokio::select! {
+                Some(Ok((server, answer))) = self.attempts.join_next() => {
+                    self.servers[server.index()].heard = true;
+                    self.client.shared.suspect[server.index()].store(answer.is_err(), Relaxed);
+                    match answer {
+                        Ok(Response::Refused(refusal)) => self.reject(server, Trouble::Refused(refusal)),
+                        Err(error) => self.reject(server, error.into()),
+                        Ok(response) => {
+                            self.servers[server.index()].trouble = None;
+                            return Ok((server, response));
+                        }
+                    }
+                }
+                () = sleep_until(wake_at) => {
+                    if wake_at == self.deadline {
+                        return Err(Error::NoQuorum(self.troubles()));
+                    }
+                    if Some(wake_at) == hedge_at {
+                        self.suspect_the_silent();
+                        self.ask_another();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Notes that a server's answer will not do, and asks it again after a pause.
+    pub fn reject(&mut self, server: ServerId, trouble: Trouble) {
+        let standing = &mut self.servers[server.index()];
+        standing.trouble = Some(trouble);
+        let ceiling = FIRST_BACKOFF.saturating_mul(1 << standing.asked.min(16)).min(LAST_BACKOFF);
+        // Jitter keeps firms that were turned away together from coming back together.
+        let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
+        self.ask(server, ceiling.mul_f64(0.5 + jitter / 2.0));
+        self.ask_another();
+    }
+
+    /// Asks one more server, if any is left.
+    pub fn ask_another(&mut self) {
+        if let Some(server) = self.unasked.pop() {
+            self.hedge_at = Instant::now() + HEDGE + self.extra / 20;
+            self.ask(server, Duration::ZERO);
+        }
+    }
+
+    /// Lets attempts under way finish in the background, unless too many are doing so already.
+    pub fn linger(mut self) {
+        if !self.has_heard_all()
+            && let Ok(permit) = self.client.shared.lingering.clone().try_acquire_owned()
+        {
+            tokio::spawn(timeout(LINGER + self.extra, async move {
+                while self.attempts.join_next().await.is_some() {}
+                drop(permit);
+            }));
+        }
+    }
+
+    fn ask(&mut self, server: ServerId, pause: Duration) {
+        self.servers[server.index()].asked += 1;
+        let (link, build, patience) = (self.client.link(server), self.build.clone(), ATTEMPT + self.extra);
+        let observer = self.client.observer.clone();
+        self.attempts.spawn(async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let asked_at = Instant::now();
+            let answer = link.request(patience, |session| build(server, session)).await;
+            if let Some(observer) = observer {
+                observer(server, &build(server, Session([0; 32])), asked_at.elapsed(), &answer);
+            }
+            (server, answer)
+        });
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.servers.iter().all(|standing| standing.heard)
+    }
+
+    /// Later polls ask these last.
+    fn suspect_the_silent(&self) {
+        for (standing, suspect) in self.servers.iter().zip(&self.client.shared.suspect) {
+            suspect.fetch_or(standing.asked > 0 && !standing.heard, Relaxed);
+        }
+    }
+
+    /// The refusal that ends the poll, if any. It takes three alike, so two liars cannot end it, and
+    /// they must stand for [`SETTLE`]. Five alike end it at once, unless a server that has yet to answer
+    /// could settle the matter alone, as with a statement.
+    fn final_refusal(&mut self) -> Option<Refusal> {
+        let refusals = || {
+            self.servers.iter().filter_map(|standing| match &standing.trouble {
+                Some(Trouble::Refused(refusal)) if !refusal.is_temporary() => Some(refusal),
+                _ => None,
+            })
+        };
+        let counted =
+            refusals().map(|refusal| (refusal, refusals().filter(|&other| other == refusal).count()));
+        let Some((refusal, alike)) =
+            counted.max_by_key(|&(_, alike)| alike).filter(|&(_, alike)| alike >= WITNESSES)
+        else {
+            self.settles_at = None;
+            return None;
+        };
+        let now = Instant::now();
+        let is_hopeless = alike >= QUORUM && (self.reach == Reach::All || self.has_heard_all());
+        let settled = now >= *self.settles_at.get_or_insert(now + SETTLE);
+        (settled || is_hopeless).then(|| refusal.clone())
+    }
+
+    fn troubles(&self) -> Troubles {
+        let trouble = |(server, standing): (ServerId, &Standing)| {
+            let silence = (!standing.heard).then_some(NetError::TimedOut.into());
+            Some((server, standing.trouble.clone().or(silence)?))
+        };
+        Troubles(ServerId::ALL.into_iter().zip(&self.servers).filter_map(trouble).collect())
+    }
+}

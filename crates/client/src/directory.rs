@@ -1,0 +1,222 @@
+//! A firm's files. Each is replaced whole and synced, and only its owner can read it.
+//!
+//! ```text
+//! charter.toml               the cooperative
+//! firm.key                   the key: the one file that cannot be fetched again
+//! firm.json                  the id, and the padding
+//! invoices.json              the list, as last edited
+//! books/<id>.book            every book sent, with its seeds
+//! receipts/<sequence>.json   five receipts for each book saved
+//! statements/<run>.statement each statement, as certified
+//! lock                       empty; locked by the program that is changing the rest
+//! ```
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use gridlock_book::Padding;
+use gridlock_protocol::{
+    BookId, Charter, FirmId, Invalid, RunId, Saved, SecretKey, StatementBundle, VERSION, decode, encode,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Error, Listed, SealedBook};
+
+const CHARTER: &str = "charter.toml";
+const KEY: &str = "firm.key";
+const PROFILE: &str = "firm.json";
+const INVOICES: &str = "invoices.json";
+const LOCK: &str = "lock";
+const BOOKS: &str = "books";
+const RECEIPTS: &str = "receipts";
+const STATEMENTS: &str = "statements";
+
+/// Who the firm is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Profile {
+    pub id: FirmId,
+    pub padding: Padding,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u8,
+    contents: T,
+}
+
+#[derive(Clone)]
+pub struct Directory(pub PathBuf);
+
+fn book_file(id: BookId) -> String {
+    format!("{BOOKS}/{id}.book")
+}
+
+fn receipts_file(sequence: u64) -> String {
+    format!("{RECEIPTS}/{sequence}.json")
+}
+
+fn statement_file(run: RunId) -> String {
+    format!("{STATEMENTS}/{run}.statement")
+}
+
+/// Adds to a failure the path at which it happened.
+fn at<T>(path: &Path, outcome: io::Result<T>) -> Result<T, Error> {
+    outcome.map_err(|problem| Error::File { path: path.into(), problem })
+}
+
+fn damaged(problem: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem)
+}
+
+impl Directory {
+    /// Sets up a firm's files. It never overwrites a key, nor another firm's profile.
+    pub fn create(&self, charter: &Charter, profile: &Profile, key: &SecretKey) -> Result<(), Error> {
+        if self.0.join(PROFILE).exists() {
+            return at(
+                &self.0,
+                Err(io::Error::new(io::ErrorKind::AlreadyExists, "there is a firm here already")),
+            );
+        }
+        for folder in [BOOKS, RECEIPTS, STATEMENTS] {
+            at(&self.0, fs::create_dir_all(self.0.join(folder)))?;
+        }
+        if !self.key().is_ok_and(|present| present.public() == key.public()) {
+            at(&self.0.join(KEY), key.save(&self.0.join(KEY)))?;
+        }
+        self.write(CHARTER, charter.to_toml().as_bytes())?;
+        self.write_profile(profile)
+    }
+
+    /// Keeps other programs from changing the directory until the file is dropped.
+    pub fn lock(&self) -> Result<File, Error> {
+        let path = self.0.join(LOCK);
+        let file = at(&path, File::create(&path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(self.0.clone())),
+            Err(TryLockError::Error(problem)) => at(&path, Err(problem)),
+        }
+    }
+
+    pub fn charter(&self) -> Result<Charter, Error> {
+        let path = self.0.join(CHARTER);
+        Charter::load(&path).map_err(|problem| Error::Charter { path, problem: problem.into() })
+    }
+
+    pub fn key(&self) -> Result<SecretKey, Error> {
+        at(&self.0.join(KEY), SecretKey::load(&self.0.join(KEY)))
+    }
+
+    pub fn profile(&self) -> Result<Profile, Error> {
+        self.read_json(PROFILE)
+    }
+
+    pub fn write_profile(&self, profile: &Profile) -> Result<(), Error> {
+        self.write_json(PROFILE, profile)
+    }
+
+    /// Empty if there has never been a list here.
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        if self.0.join(INVOICES).exists() { self.read_json(INVOICES) } else { Ok(Vec::new()) }
+    }
+
+    pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
+        self.write_json(INVOICES, &invoices)
+    }
+
+    pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {
+        self.list(BOOKS)
+    }
+
+    /// The book, checked against its name.
+    pub fn book(&self, id: BookId) -> Result<SealedBook, Error> {
+        let name = book_file(id);
+        let book: SealedBook = self.read(&name)?;
+        let checked = if book.id() == id { book.check() } else { Err(Invalid::Mismatch) };
+        at(&self.0.join(name), checked.map(|()| book).map_err(damaged))
+    }
+
+    pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
+        self.write(&book_file(book.id()), &encode(book))
+    }
+
+    /// All receipts, verified, oldest first.
+    pub fn receipts(&self, charter: &Charter) -> Result<Vec<Saved>, Error> {
+        let read = |sequence: u64| {
+            let name = receipts_file(sequence);
+            let saved: Saved = self.read_json(&name)?;
+            at(&self.0.join(name), saved.verify(charter).map(|()| saved).map_err(damaged))
+        };
+        self.list(RECEIPTS)?.into_iter().map(read).collect()
+    }
+
+    pub fn write_receipts(&self, saved: &Saved) -> Result<(), Error> {
+        self.write_json(&receipts_file(saved.admission.sequence), saved)
+    }
+
+    /// Oldest first.
+    pub fn runs(&self) -> Result<Vec<RunId>, Error> {
+        Ok(self.list(STATEMENTS)?.into_iter().map(RunId).collect())
+    }
+
+    /// The statement, verified.
+    pub fn statement(&self, charter: &Charter, run: RunId) -> Result<StatementBundle, Error> {
+        let name = statement_file(run);
+        let bundle: StatementBundle = self.read(&name)?;
+        let checked = if bundle.run() == run { bundle.verify(charter) } else { Err(Invalid::Mismatch) };
+        at(&self.0.join(name), checked.map(|()| bundle).map_err(damaged))
+    }
+
+    pub fn write_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {
+        self.write(&statement_file(bundle.run()), &encode(bundle))
+    }
+
+    /// The names in a folder that are a `T` and an extension, in order.
+    fn list<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>, Error> {
+        let path = self.0.join(folder);
+        let files = at(&path, fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
+        let mut names: Vec<T> = files
+            .iter()
+            .filter_map(|file| file.file_name().to_str()?.split_once('.')?.0.parse().ok())
+            .collect();
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        let path = self.0.join(name);
+        at(&path, fs::read(&path).and_then(|bytes| decode(&bytes).map_err(damaged)))
+    }
+
+    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        let path = self.0.join(name);
+        let parse = |bytes: Vec<u8>| match serde_json::from_slice(&bytes)? {
+            Versioned { version: VERSION, contents } => Ok(contents),
+            Versioned { version, .. } => Err(damaged(gridlock_protocol::DecodeError::Version(version))),
+        };
+        at(&path, fs::read(&path).and_then(parse))
+    }
+
+    fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        let json = serde_json::to_vec(&Versioned { version: VERSION, contents });
+        self.write(name, &at(&self.0.join(name), json.map_err(damaged))?)
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.0.join(name);
+        let folder = path.parent().unwrap_or(&self.0);
+        let replace = || {
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            file.write_all(bytes)?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
+        };
+        at(&path, replace())
+    }
+}

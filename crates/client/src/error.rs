@@ -1,0 +1,103 @@
+//! What can go wrong, in words that say what to do about it.
+
+use std::{fmt, io, path::PathBuf};
+
+use gridlock_book::BookError;
+use gridlock_net::NetError;
+use gridlock_protocol::{CharterError, Invalid, Refusal, RunId, ServerId};
+
+/// Why something could not be done.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// At least three servers, and so an honest one, gave this reason.
+    #[error("the servers refused: {0}")]
+    Refused(Refusal),
+    /// Time ran out. A book that was being sent is not saved, though the servers may yet admit it.
+    #[error("too few servers answered, so try again later{0}")]
+    NoQuorum(Troubles),
+    /// A receipt, a book or a statement does not check.
+    #[error("verification failed: {0}")]
+    Invalid(#[from] Invalid),
+    /// The invoices do not make a book.
+    #[error(transparent)]
+    Book(#[from] BookError),
+    /// A certified statement breaks the rules of a setoff. That takes more than two faulty servers.
+    #[error("the statement of run {0} does not add up: do not book it, and tell the operators")]
+    Unbalanced(RunId),
+    /// The servers could not tell two invoices apart.
+    #[error("invoice {number} with {counterparty} is listed twice")]
+    Duplicate {
+        /// The other firm.
+        counterparty: String,
+        /// The invoice's number.
+        number: String,
+    },
+    /// Amounts were said to show the setoffs of a run that is yet to come.
+    #[error("amounts cannot show the setoffs of run {0}, which has not been published")]
+    NotPublished(RunId),
+    /// The directory has no statement for this run.
+    #[error("there is no statement for run {0}")]
+    NoStatement(RunId),
+    /// An invoice may have been set off in a run whose statement is gone.
+    #[error(
+        "invoice {number} with {counterparty} may have been set off in runs up to {run}, whose statements \
+         are no longer kept: agree the open amounts with the other firms, and list them as after run {run}"
+    )]
+    StatementsLost {
+        /// The other firm.
+        counterparty: String,
+        /// The invoice's number.
+        number: String,
+        /// The last such run.
+        run: RunId,
+    },
+    /// Numbers and ids do not fit in the annex.
+    #[error("the invoices' numbers and ids are too long to store: leave out the longest")]
+    Annex,
+    /// A file of the firm's cannot be read or written.
+    #[error("{}: {problem}", path.display())]
+    File {
+        /// Which.
+        path: PathBuf,
+        /// Why.
+        problem: io::Error,
+    },
+    /// The firm's copy of the charter is bad.
+    #[error("{}: {problem}", path.display())]
+    Charter {
+        /// Where it is.
+        path: PathBuf,
+        /// Why.
+        problem: Box<CharterError>,
+    },
+    /// Another program is changing the firm's directory.
+    #[error("another program is using {}: wait until it is done", .0.display())]
+    InUse(PathBuf),
+}
+
+/// Why one server was of no help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// It gave no answer.
+    #[error(transparent)]
+    Net(#[from] NetError),
+    /// It said no.
+    #[error("refused: {}", .0.to_string().replace(char::is_control, " "))]
+    Refused(Refusal),
+    /// Its answer does not check.
+    #[error("sent an answer that does not check: {0}")]
+    Invalid(#[from] Invalid),
+    /// Its answer checks, but too few others said the same.
+    #[error("answered, but too few others said the same")]
+    Alone,
+}
+
+/// What each server did instead of helping.
+#[derive(Clone, Debug)]
+pub struct Troubles(pub Vec<(ServerId, Trouble)>);
+
+impl fmt::Display for Troubles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(server, trouble)| write!(f, "\n  server {server}: {trouble}"))
+    }
+}

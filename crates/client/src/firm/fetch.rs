@@ -1,0 +1,105 @@
+//! Bringing statements and books from the servers into the directory.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gridlock_protocol::{Account, BookId, Refusal, RunId};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use super::Firm;
+use crate::{Error, annex::OpenBook, client::Survey};
+
+/// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
+const HEARSAY_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How many of a firm's statements to look for on hearsay, beyond those that retention keeps. Servers
+/// keep the last of each book that no later book accounts for, which is one or two.
+const MOST_BEYOND_RETENTION: usize = 16;
+
+/// The outcome of [`Firm::fetch_statements`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Fetched {
+    /// What is new among [`Firm::runs`], oldest first.
+    pub new: Vec<RunId>,
+    /// Whether five servers confirmed that there are no others to fetch.
+    pub complete: bool,
+}
+
+impl Firm {
+    /// Fetches and verifies the statements that are not here yet. One honest server is enough.
+    pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
+        let before = self.directory.runs()?;
+        let survey = self.client.survey(&self.owner).await?;
+        match &survey {
+            Survey::Agreed(account) => self.catch_up(account).await?,
+            Survey::Hearsay(accounts) => self.follow_hearsay(accounts).await?,
+        }
+        let mut new: Vec<RunId> = self.directory.runs()?;
+        new.retain(|run| !before.contains(run));
+        if !new.is_empty() {
+            let summed = self.history()?.0.runs().into_iter().filter(|run| Some(run) > before.last());
+            new = summed.chain(new).collect::<BTreeSet<_>>().into_iter().collect();
+        }
+        Ok(Fetched { new, complete: matches!(survey, Survey::Agreed(_)) })
+    }
+
+    /// Fetches all that the servers keep for the firm, and makes its newest book the list. This is for
+    /// a directory that holds only a key, be it the old one or its replacement. The choice of padding
+    /// is not among what the servers keep.
+    pub async fn recover(&self) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        let account = self.account().await?;
+        self.catch_up(&account).await?;
+        if let Some(newest) = &account.book {
+            let rows = OpenBook::of(&self.directory.book(newest.id())?)?.rows;
+            self.directory.write_invoices(&rows.into_iter().map(|row| row.listed).collect::<Vec<_>>())?;
+        }
+        Ok(())
+    }
+
+    /// Fetches whatever an agreed account mentions and the directory lacks.
+    pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
+        let newest = account.book.as_ref();
+        let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
+        let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
+        for &run in account.statements.iter().filter(|run| !here.contains(run)) {
+            firm.fetch_statement(run).await?;
+        }
+        match newest {
+            Some(newest) => firm.fetch_book(newest.id()).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Tries every statement that any server mentions. A liar can waste a few seconds by this.
+    async fn follow_hearsay(&self, accounts: &[Account]) -> Result<(), Error> {
+        let here = self.directory.runs()?;
+        let kept = self.charter().limits().statement_retention_runs as usize + MOST_BEYOND_RETENTION;
+        let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
+        let fetch = |run| {
+            let firm = self.clone().with_patience(HEARSAY_PATIENCE.min(self.client.patience()));
+            async move { firm.fetch_statement(run).await }
+        };
+        let wanted: BTreeSet<RunId> = mentioned.copied().filter(|run| !here.contains(run)).collect();
+        let outcomes = wanted.into_iter().map(fetch).collect::<JoinSet<_>>().join_all().await;
+        outcomes.into_iter().try_for_each(|outcome| match outcome {
+            Err(Error::Refused(_) | Error::NoQuorum(_)) => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    /// The book is written first, so that no statement is ever here without it.
+    async fn fetch_statement(&self, run: RunId) -> Result<(), Error> {
+        let bundle =
+            self.client.statement(&self.owner, run).await?.ok_or(Error::Refused(Refusal::NotInRun))?;
+        self.fetch_book(bundle.slice.book).await?;
+        self.directory.write_statement(&bundle)
+    }
+
+    async fn fetch_book(&self, id: BookId) -> Result<(), Error> {
+        if !self.directory.book_ids()?.contains(&id) {
+            self.directory.write_book(&self.client.book(&self.owner, id).await?)?;
+        }
+        Ok(())
+    }
+}

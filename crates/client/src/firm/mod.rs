@@ -1,0 +1,285 @@
+//! One firm's nightly round, on its directory.
+
+mod fetch;
+mod send;
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    time::Duration,
+};
+
+use gridlock_book::{Invoice, Line, Padding};
+use gridlock_protocol::{
+    Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey,
+};
+use serde::Serialize;
+
+pub use self::fetch::Fetched;
+use crate::{
+    Basis, Client, Doubt, Error, Listed, Owner,
+    annex::OpenBook,
+    directory::{Directory, Profile},
+    history::{History, key},
+};
+
+const EVERY_RUN: Basis = Basis::AfterRun(RunId(u64::MAX));
+
+/// A firm and its files. Edits change only the list on this machine, until [`Self::send`].
+#[derive(Clone)]
+pub struct Firm {
+    directory: Directory,
+    id: FirmId,
+    owner: Owner,
+    client: Client,
+}
+
+/// What one run did for one firm. It has been verified against the charter.
+#[derive(Clone)]
+pub struct Statement {
+    /// The run.
+    pub run: RunId,
+    /// Present if this is the sum of erased statements, from that run up to `run`, as later statements
+    /// and books show it. It is booked like any other, and has only the invoices with a setoff.
+    pub summed_from: Option<RunId>,
+    /// The book that the firm had in it, or for a sum in the next run with a statement.
+    pub book: BookId,
+    /// Whether the result was proved optimal, where the run's mode says.
+    pub certified: Option<bool>,
+    /// Each invoice as it was listed, with what was open and what was set off.
+    pub lines: Vec<(Invoice, Line)>,
+}
+
+/// What [`Firm::verify`] found in order.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verified {
+    /// The books with five receipts.
+    pub saved_books: usize,
+    /// The runs with a statement.
+    pub statements: Vec<RunId>,
+}
+
+impl Firm {
+    /// Sets up a directory for a firm. `id` must be spelt as it is enrolled, which for
+    /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
+    pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
+        Directory(path.into()).create(charter, &Profile { id, padding: Padding::default() }, key)?;
+        Self::open(path)
+    }
+
+    /// Opens a firm's directory.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let directory = Directory(path.into());
+        let id = directory.profile()?.id;
+        let owner = Owner { tag: id.tag(), key: directory.key()? };
+        Ok(Self { client: Client::new(directory.charter()?), directory, id, owner })
+    }
+
+    /// Sets how long the servers are tried before an operation fails.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { client: self.client.with_patience(patience), ..self }
+    }
+
+    /// The firm's id.
+    pub fn id(&self) -> &FirmId {
+        &self.id
+    }
+
+    /// The key to be enrolled.
+    pub fn public_key(&self) -> PublicKey {
+        self.owner.key.public()
+    }
+
+    /// Its cooperative.
+    pub fn charter(&self) -> &Charter {
+        self.client.charter()
+    }
+
+    /// Its connections.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// How much of its size the firm hides.
+    pub fn padding(&self) -> Result<Padding, Error> {
+        Ok(self.directory.profile()?.padding)
+    }
+
+    /// Sets how much of its size the firm hides, from the next book on.
+    pub fn set_padding(&self, padding: Padding) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_profile(&Profile { id: self.id.clone(), padding })
+    }
+
+    /// The list, with amounts as they were given.
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        self.directory.invoices()
+    }
+
+    /// The list, with amounts less the setoffs in all statements fetched so far, and without [`Self::doubts`].
+    pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
+        let list = self.invoices()?;
+        let offers = self.history()?.0.review(&list, EVERY_RUN)?;
+        let certain = list.into_iter().zip(offers).filter(|(_, offer)| offer.doubt.is_none());
+        Ok(certain
+            .map(|(listed, offer)| Invoice { amount_cents: offer.entry.amount_cents, ..listed.invoice })
+            .collect())
+    }
+
+    /// The listed invoices whose amounts do not fit their basis, by the statements fetched so far.
+    /// [`Self::send`] holds them back until they are corrected or [confirmed](Self::confirm_invoices).
+    pub fn doubts(&self) -> Result<Vec<Doubt>, Error> {
+        self.doubts_about(&self.invoices()?)
+    }
+
+    /// The same for a list that is not the firm's yet.
+    pub fn doubts_about(&self, list: &[Listed]) -> Result<Vec<Doubt>, Error> {
+        let offers = self.history()?.0.review(list, EVERY_RUN)?;
+        Ok(offers.into_iter().filter_map(|offer| offer.doubt).collect())
+    }
+
+    /// Says that the amount and basis of these listed invoices are right, whatever speaks against them.
+    pub fn confirm_invoices(&self, mut is_right: impl FnMut(&Invoice) -> bool) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        list.iter_mut().for_each(|listed| listed.is_confirmed |= is_right(&listed.invoice));
+        self.directory.write_invoices(&list)
+    }
+
+    /// The runs that set something off against any of these invoices, oldest first.
+    pub fn runs_with_setoffs<'a>(
+        &self,
+        invoices: impl Iterator<Item = &'a Invoice>,
+    ) -> Result<Vec<RunId>, Error> {
+        Ok(self.history()?.0.runs_with_setoffs(invoices))
+    }
+
+    /// Makes these the whole list, oldest first. Whatever is left out is withdrawn.
+    pub fn replace_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        self.replace_list(with_basis(invoices, basis))
+    }
+
+    /// Adds invoices. One with the side, counterparty and number of a listed one corrects that one.
+    pub fn add_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        self.extend_list(with_basis(invoices, basis))
+    }
+
+    /// [`Self::replace_invoices`], with a basis for each.
+    pub fn replace_list(&self, list: Vec<Listed>) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_invoices(&merge(Vec::new(), list)?)
+    }
+
+    /// [`Self::add_invoices`], with a basis for each.
+    pub fn extend_list(&self, more: Vec<Listed>) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_invoices(&merge(self.invoices()?, more)?)
+    }
+
+    /// Takes invoices off the list, and says how many.
+    pub fn withdraw_invoices(&self, mut unwanted: impl FnMut(&Invoice) -> bool) -> Result<usize, Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        let withdrawn = list.extract_if(.., |listed| unwanted(&listed.invoice)).count();
+        self.directory.write_invoices(&list)?;
+        Ok(withdrawn)
+    }
+
+    /// The receipts of every book saved from here, verified, oldest first.
+    pub fn receipts(&self) -> Result<Vec<Saved>, Error> {
+        self.directory.receipts(self.charter())
+    }
+
+    /// Where the firm stands, by the word of five servers.
+    pub async fn account(&self) -> Result<Account, Error> {
+        self.client.account(&self.owner).await
+    }
+
+    /// The runs with a [statement](Self::statement) here, oldest first. Together those show every setoff.
+    pub fn runs(&self) -> Result<Vec<RunId>, Error> {
+        Ok(self.history()?.0.runs())
+    }
+
+    /// Verifies and reads the statement of one of [`Self::runs`]. It needs no network.
+    pub fn statement(&self, run: RunId) -> Result<Statement, Error> {
+        if !self.directory.runs()?.contains(&run) {
+            let (first_run, lines) = self.history()?.0.summary(run).ok_or(Error::NoStatement(run))?;
+            let book = self.directory.statement(self.charter(), self.certified_by(run)?)?.slice.book;
+            return Ok(Statement { run, summed_from: Some(first_run), book, certified: None, lines });
+        }
+        let bundle = self.directory.statement(self.charter(), run)?;
+        let book = self.directory.book(bundle.slice.book)?;
+        if bundle.slice.firm != self.owner.tag {
+            return Err(Invalid::Mismatch.into());
+        }
+        let lines = OpenBook::of(&book)?.describe(book.read(&bundle)?);
+        let certified = bundle.certificate.message.certified;
+        Ok(Statement { run, summed_from: None, book: book.id(), certified, lines })
+    }
+
+    /// The first run from `run` on whose own statement is here.
+    fn certified_by(&self, run: RunId) -> Result<RunId, Error> {
+        self.directory.runs()?.into_iter().find(|&later| later >= run).ok_or(Error::NoStatement(run))
+    }
+
+    /// What five servers signed of one of [`Self::runs`], such as its [date](Publication::date). For a sum
+    /// of erased statements it is that of the next run with a statement.
+    pub fn publication(&self, run: RunId) -> Result<Publication, Error> {
+        Ok(self.directory.statement(self.charter(), self.certified_by(run)?)?.certificate.message)
+    }
+
+    /// Verifies every receipt and statement here against the charter. It needs no network.
+    pub fn verify(&self) -> Result<Verified, Error> {
+        self.history()?;
+        Ok(Verified { saved_books: self.receipts()?.len(), statements: self.directory.runs()? })
+    }
+
+    /// Verifies and reads all books and statements here. The books' headers come too, oldest first.
+    fn history(&self) -> Result<(History, Vec<BookHeader>), Error> {
+        let mut runs_of: HashMap<_, _> =
+            self.directory.book_ids()?.into_iter().map(|id| (id, Vec::new())).collect();
+        for run in self.directory.runs()? {
+            runs_of.entry(self.directory.statement(self.charter(), run)?.slice.book).or_default().push(run);
+        }
+        let header = |&id| Ok(self.directory.book(id)?.header().clone());
+        let mut headers = runs_of.keys().map(header).collect::<Result<Vec<_>, Error>>()?;
+        headers.sort_by_key(|header| header.sequence);
+
+        let mut history = History::default();
+        for id in headers.iter().map(BookHeader::id) {
+            let sealed = self.directory.book(id)?;
+            let book = OpenBook::of(&sealed)?;
+            history.add_book(&book);
+            for &run in &runs_of[&id] {
+                history.add_statement(
+                    run,
+                    &book,
+                    &sealed.read(&self.directory.statement(self.charter(), run)?)?,
+                );
+            }
+        }
+        Ok((history, headers))
+    }
+}
+
+fn with_basis(invoices: Vec<Invoice>, basis: Basis) -> Vec<Listed> {
+    invoices.into_iter().map(|invoice| Listed { invoice, basis, is_confirmed: false }).collect()
+}
+
+/// Corrects in place, and adds at the end.
+fn merge(mut list: Vec<Listed>, more: Vec<Listed>) -> Result<Vec<Listed>, Error> {
+    let places: HashMap<_, usize> = list.iter().map(|listed| key(&listed.invoice.entry())).zip(0..).collect();
+    let mut seen = HashSet::new();
+    for listed in more {
+        let key = key(&listed.invoice.entry());
+        if !seen.insert(key) {
+            let Invoice { counterparty, number, .. } = listed.invoice;
+            return Err(Error::Duplicate { counterparty, number });
+        }
+        match places.get(&key) {
+            Some(&place) => list[place] = listed,
+            None => list.push(listed),
+        }
+    }
+    Ok(list)
+}

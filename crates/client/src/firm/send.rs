@@ -1,0 +1,107 @@
+//! Turning the list into a book that offers no cent twice, and saving it.
+
+use std::collections::HashSet;
+
+use gridlock_book::{Book, Entry};
+use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId, Saved};
+
+use super::Firm;
+use crate::{
+    Draft, Error, Listed, SealedBook,
+    annex::{self, OpenBook, Row},
+    history::{History, Offer, key},
+};
+
+/// How many books are made in all, if a run is published, or another book saved, while one is on its way.
+const SEND_ATTEMPTS: usize = 3;
+
+impl Firm {
+    /// Sends the list as the firm's book, in place of the one before, and shows receipts as they come.
+    /// On success five of them are on disk. After a failure, just call it again.
+    ///
+    /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those
+    /// of a run that is still in progress are taken off by the servers, on shares. An invoice that is
+    /// among [`Self::doubts`] is held back.
+    pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
+        let _lock = self.directory.lock()?;
+        let mut attempts = 1..SEND_ATTEMPTS;
+        loop {
+            let account = self.client.account(&self.owner).await?;
+            self.catch_up(&account).await?;
+            let book = self.next_book(&account)?;
+            self.directory.write_book(&book)?;
+            match self.client.save_watching(&book, &mut watch).await {
+                Ok(saved) => return self.directory.write_receipts(&saved).map(|()| saved),
+                Err(Error::Refused(Refusal::Superseded { .. } | Refusal::TooFarBehind { .. }))
+                    if attempts.next().is_some() => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The list as a book that accounts for every published run.
+    fn next_book(&self, account: &Account) -> Result<SealedBook, Error> {
+        let (mut history, headers) = self.history()?;
+        let (list, receipts) = (self.invoices()?, self.receipts()?);
+        self.note_losses(&mut history, account, &receipts, &headers)?;
+
+        let now = account.published.into();
+        let offers = history.review(&list, now)?;
+        let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
+        // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
+        let Book { shape, bytes, slot_of, .. } = Book::lay_out(&entries, self.directory.profile()?.padding)?;
+        let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
+            let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
+            Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
+        };
+        let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
+        let annex = annex::pack(shape, rows)?;
+
+        // Books whose fate is unknown count too, so that none of them can overtake this one.
+        let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);
+        let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, annex };
+        let seal = |draft| SealedBook::seal(self.charter().id(), &self.owner, draft);
+        // The same book again is a retry, if it is not admitted yet or was saved for the open run.
+        let again = seal(draft.clone());
+        let is_current =
+            |saved: &Saved| saved.admission.book == again.id() && saved.admission.run >= account.open_run;
+        let is_retry = headers.contains(again.header())
+            && (newest > account.sequence || receipts.iter().any(is_current));
+        Ok(if is_retry { again } else { seal(Draft { sequence: newest + 1, ..draft }) })
+    }
+
+    /// Finds books whose last statement is gone. Servers keep it until a later book accounts for it, so
+    /// this takes a book that was sent from another copy of the directory.
+    ///
+    /// A book stands from the run on its receipts until it expires or its successor begins. Only the
+    /// last of those runs matters, since that statement covers the ones before it.
+    fn note_losses(
+        &self,
+        history: &mut History,
+        account: &Account,
+        receipts: &[Saved],
+        headers: &[BookHeader],
+    ) -> Result<(), Error> {
+        let (limits, here) = (self.charter().limits(), self.directory.runs()?);
+        let last_erased =
+            account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
+        let mut successor: Option<&Admission> = None;
+        for Saved { admission, .. } in receipts.iter().rev() {
+            let expiry = limits.expiry(admission.run, &account.abandoned);
+            let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
+            let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
+            if last.0 <= last_erased && !here.contains(&last) {
+                // A later book carries the totals of its own invoices.
+                let mut carried = HashSet::new();
+                let sequences = admission.sequence + 1..=account.sequence;
+                for later in headers.iter().filter(|header| sequences.contains(&header.sequence)) {
+                    carried.extend(OpenBook::of(&self.directory.book(later.id())?)?.slots.iter().map(key));
+                }
+                let slots = OpenBook::of(&self.directory.book(admission.book)?)?.slots;
+                history.add_loss(last, slots.into_iter().filter(|slot| !carried.contains(&key(slot))));
+            }
+            successor = Some(admission);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,290 @@
+//! Compares a list with the firm's own history, and decides what each invoice offers.
+//!
+//! An amount does not prove which setoffs it shows, since a payment looks like a booked setoff and a
+//! raise like an unbooked one. So the stated basis is never replaced by a guess. Where the amounts speak
+//! against it, or an amount has changed and no other invoice confirms it, the invoice is held back until
+//! the firm answers, and the rest of the book goes ahead.
+
+use std::collections::HashMap;
+use std::fmt;
+
+use gridlock_book::{Entry, Invoice, Side};
+use gridlock_protocol::RunId;
+use serde::Serialize;
+
+use super::{Basis, History, Listed, Past, key};
+use crate::Error;
+
+/// An invoice whose amount does not fit what it is said to show. It offers nothing, and is in no statement.
+#[derive(Clone, Debug)]
+pub struct Doubt {
+    /// As it is listed.
+    pub invoice: Invoice,
+    /// The run whose setoff may or may not be in the amount.
+    pub run: RunId,
+    /// What speaks against it.
+    pub reason: Reason,
+}
+
+/// Why an amount is doubted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The setoff is said not to be booked. But the amount is just its remainder, or it was said to be before.
+    LooksBooked,
+    /// The setoff is said to be booked, but the amount is just what it was without it.
+    LooksUnbooked,
+    /// The setoff is said to be booked, but the amount is above the remainder, and no other invoice confirms it.
+    Raised,
+    /// The amount fits the setoff being booked as well as its not being booked, and the others do not settle it.
+    Unconfirmed,
+    /// The basis lies among erased statements, so it is not known which of their setoffs the amount shows.
+    PartlyBooked,
+    /// The number was set off in full and withdrawn, and is back with another amount that is said not to show that.
+    Reused,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::LooksBooked => "seems to have been booked already",
+            Self::LooksUnbooked => {
+                "has not been booked, unless the invoice is new or was raised by just as much"
+            }
+            Self::Raised => "has not been booked, unless the invoice is new or was raised",
+            Self::Unconfirmed => "may or may not have been booked, for all that the amounts show",
+            Self::PartlyBooked => "is a sum over several runs, and has to be booked whole",
+            Self::Reused => "may belong to an earlier invoice with this number",
+        })
+    }
+}
+
+/// What one listed invoice brings to a book.
+pub struct Offer {
+    /// With the amount that is open, or 0 if it is in doubt.
+    pub entry: Entry,
+    /// The last run with a setoff against its number, and the total by then.
+    pub set_off: Option<(RunId, u64)>,
+    /// How much of that total is not to be taken from the listed amount.
+    pub shown_cents: u64,
+    /// The last run whose setoffs belong to an earlier invoice with this number.
+    pub reused_after: Option<RunId>,
+    /// Why it is held back.
+    pub doubt: Option<Doubt>,
+}
+
+/// What the invoices that nothing but setoffs has changed say of how far the firm has booked.
+/// Statements are booked whole and in order, so one invoice speaks for all that have its basis.
+#[derive(Default)]
+struct Evidence {
+    /// The last run that left some invoice as it is now, or set it off in full if it is gone.
+    booked: Option<RunId>,
+    /// For each side, the first run before which some invoice was just as it is now.
+    unbooked: HashMap<Side, RunId>,
+}
+
+impl Evidence {
+    fn is_booked(&self, run: RunId) -> bool {
+        Some(run) <= self.booked
+    }
+
+    /// On how many sides `run` looks unbooked.
+    fn unbooked_sides(&self, run: RunId) -> usize {
+        self.unbooked.values().filter(|&&first| first <= run).count()
+    }
+
+    fn note_unbooked(&mut self, side: Side, run: RunId) {
+        let first = self.unbooked.entry(side).or_insert(run);
+        *first = run.min(*first);
+    }
+}
+
+impl History {
+    /// What each invoice of a whole list offers after the runs up to `now`.
+    pub fn review(&self, list: &[Listed], now: Basis) -> Result<Vec<Offer>, Error> {
+        let mut offers = list.iter().map(|listed| self.offer(listed, now)).collect::<Result<Vec<_>, _>>()?;
+        let evidence = self.evidence(list, &offers, now);
+        for (listed, offer) in list.iter().zip(&mut offers) {
+            if offer.doubt.is_none()
+                && let Some(past) = self.past_in_question(listed, offer)
+            {
+                let doubt = past.unconfirmed(listed, now, &evidence[&listed.basis]);
+                offer.doubt =
+                    doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
+            }
+            if offer.doubt.is_some() {
+                offer.entry.amount_cents = 0;
+            }
+        }
+        Ok(offers)
+    }
+
+    /// The setoffs that an amount may or may not show: none if the invoice is new, or the firm has answered.
+    fn past_in_question(&self, listed: &Listed, offer: &Offer) -> Option<&Past> {
+        let past = self.invoices.get(&key(&offer.entry))?;
+        (!listed.is_confirmed && past.reused_after == offer.reused_after).then_some(past)
+    }
+
+    /// One invoice, judged on its own.
+    fn offer(&self, listed: &Listed, now: Basis) -> Result<Offer, Error> {
+        let Listed { invoice, basis, is_confirmed } = listed;
+        let entry = invoice.entry();
+        if let Basis::AfterRun(run) = *basis
+            && *basis > now
+        {
+            return Err(Error::NotPublished(run));
+        }
+        if let Some(&run) = self.lost.get(&key(&entry)).filter(|&&run| *basis < Basis::AfterRun(run)) {
+            let (counterparty, number) = (invoice.counterparty.clone(), invoice.number.clone());
+            return Err(Error::StatementsLost { counterparty, number, run });
+        }
+        let Some(past) = self.invoices.get(&key(&entry)) else {
+            return Ok(Offer { entry, set_off: None, shown_cents: 0, reused_after: None, doubt: None });
+        };
+        let is_new = past.is_another_invoice(listed, now);
+        let reused_after = if is_new { past.last_setoff(now) } else { past.reused_after };
+        let basis = (*basis).max(reused_after.into());
+        let doubt = if is_new || *is_confirmed { None } else { past.doubt(entry.amount_cents, basis, now) };
+        let (total_cents, shown_cents) = (past.total(now), past.total(basis.min(now)));
+        Ok(Offer {
+            entry: Entry {
+                amount_cents: entry.amount_cents.saturating_sub(total_cents - shown_cents),
+                ..entry
+            },
+            set_off: past.last_setoff(now).map(|run| (run, total_cents)),
+            shown_cents,
+            reused_after,
+            doubt: doubt.map(|(run, reason)| Doubt { invoice: invoice.clone(), run, reason }),
+        })
+    }
+
+    fn evidence(&self, list: &[Listed], offers: &[Offer], now: Basis) -> HashMap<Basis, Evidence> {
+        let mut gone: HashMap<_, _> = self.invoices.iter().collect();
+        for offer in offers {
+            gone.remove(&key(&offer.entry));
+        }
+        let booked = gone.values().filter_map(|past| past.left_by(0)).max();
+        let mut evidence = HashMap::new();
+        for (Listed { invoice, basis, .. }, offer, past) in list
+            .iter()
+            .zip(offers)
+            .filter_map(|(listed, offer)| Some((listed, offer, self.past_in_question(listed, offer)?)))
+        {
+            let of_basis =
+                evidence.entry(*basis).or_insert_with(|| Evidence { booked, ..Evidence::default() });
+            let left_by = past.left_by(invoice.amount_cents);
+            of_basis.booked = of_basis.booked.max(left_by);
+            let shown = Basis::from(left_by.or(past.reused_after));
+            if invoice.amount_cents > 0
+                && past.remainder(past.total(shown)) == Some(invoice.amount_cents)
+                && let Some(run) = past.next_setoff(shown, now)
+            {
+                of_basis.note_unbooked(invoice.side, run);
+            }
+            if let Some(Doubt { run, reason: Reason::LooksUnbooked, .. }) = offer.doubt {
+                of_basis.note_unbooked(invoice.side, run);
+            }
+        }
+        evidence
+    }
+}
+
+impl Past {
+    /// What the amount would be with this total booked, if nothing else had happened since it was listed.
+    fn remainder(&self, total_cents: u64) -> Option<u64> {
+        Some(self.gross_cents.last()?.saturating_sub(total_cents))
+    }
+
+    /// The first run whose setoff left just `cents` of this invoice.
+    fn left_by(&self, cents: u64) -> Option<RunId> {
+        let own = self.totals.iter().filter(|total| Some(total.run) > self.reused_after);
+        own.filter(|total| self.remainder(total.cents) == Some(cents)).map(|total| total.run).min()
+    }
+
+    /// The first run after `basis` and up to `now` in which the total rose.
+    fn next_setoff(&self, basis: Basis, now: Basis) -> Option<RunId> {
+        let later = self.total(basis) + 1..=self.total(now);
+        self.totals.iter().filter(|total| later.contains(&total.cents)).map(|total| total.run).min()
+    }
+
+    /// Whether `cents` is an amount that it had before it showed as much as `shown_cents`.
+    fn is_stale(&self, cents: u64, shown_cents: u64) -> bool {
+        let lesser = self.total(self.reused_after.into())..shown_cents;
+        let mut totals = self.totals.iter().map(|total| total.cents).chain([0]);
+        totals.any(|total| lesser.contains(&total) && self.explains(cents, total))
+    }
+
+    /// The run of which the amounts do not confirm what is said.
+    ///
+    /// A basis makes two claims: that the last setoff up to it is booked, and that the next one is not.
+    /// If either is wrong, so is the open amount.
+    fn unconfirmed(&self, listed: &Listed, now: Basis, evidence: &Evidence) -> Option<(RunId, Reason)> {
+        let (cents, basis) = (listed.invoice.amount_cents, listed.basis.max(self.reused_after.into()));
+        let shown_cents = self.total(basis);
+        let expected_cents = self.remainder(shown_cents).filter(|_| cents > 0)?;
+        let is_changed = cents != expected_cents;
+        let was_said = |run| Some(Basis::AfterRun(run)) <= self.basis;
+        if let Some(run) = self.last_setoff(basis).filter(|&run| is_changed && Some(run) > self.reused_after)
+        {
+            let is_supported =
+                evidence.is_booked(run) || (was_said(run) && !self.is_stale(cents, shown_cents));
+            if !is_supported || evidence.unbooked_sides(run) > 0 {
+                return Some((
+                    run,
+                    if cents > expected_cents { Reason::Raised } else { Reason::Unconfirmed },
+                ));
+            }
+        }
+        let run = self.next_setoff(basis, now)?;
+        // One unchanged amount may have been raised by just its setoff, but hardly one on each side.
+        let sides_needed = if evidence.is_booked(run) || was_said(run) { Side::BOTH.len() } else { 1 };
+        (evidence.unbooked_sides(run) < sides_needed).then_some((run, Reason::Unconfirmed))
+    }
+
+    /// Whether some amount with which it was listed comes to `cents` with this total booked.
+    fn explains(&self, cents: u64, total_cents: u64) -> bool {
+        self.gross_cents.contains(&cents.saturating_add(total_cents))
+    }
+
+    /// Another date of issue makes another invoice, unless it may be this one with its date corrected.
+    fn is_another_invoice(&self, Listed { invoice, basis, .. }: &Listed, now: Basis) -> bool {
+        let (cents, total_cents) = (invoice.amount_cents, self.total(now));
+        let remainder_cents = self.remainder(total_cents).unwrap_or(0);
+        let has_ended =
+            self.is_withdrawn || (remainder_cents == 0 && !self.explains(cents, self.total(*basis)));
+        let is_above_booked = self.total(*basis) == total_cents && cents > remainder_cents;
+        let are_dated = !self.issued.is_empty() && !invoice.issued.is_empty();
+        are_dated && self.issued != invoice.issued && (has_ended || is_above_booked)
+    }
+
+    /// What speaks against `cents` showing the setoffs up to `basis`, and which run it concerns.
+    fn doubt(&self, cents: u64, basis: Basis, now: Basis) -> Option<(RunId, Reason)> {
+        let (shown_cents, total_cents) = (self.total(basis), self.total(now));
+        let expected_cents = self.remainder(shown_cents)?;
+        if cents == expected_cents || cents == 0 {
+            return None;
+        }
+        if cents > expected_cents && self.is_stale(cents, shown_cents) {
+            return Some((self.last_setoff(basis)?, Reason::LooksUnbooked));
+        }
+
+        let later =
+            || self.totals.iter().filter(|total| (shown_cents + 1..=total_cents).contains(&total.cents));
+        let is_explained = self.explains(cents, shown_cents);
+        let was_said = |run| !is_explained && Some(Basis::AfterRun(run)) <= self.basis;
+        let booked =
+            later().filter(|total| self.remainder(total.cents) == Some(cents) || was_said(total.run));
+        if let Some(run) = booked.map(|total| total.run).max() {
+            return Some((run, Reason::LooksBooked));
+        }
+        let is_straddled = |first_run| Basis::AfterRun(first_run) <= basis;
+        if let Some(total) =
+            later().find(|total| total.erased.as_ref().is_some_and(|it| is_straddled(it.first_run)))
+        {
+            return Some((total.run, Reason::PartlyBooked));
+        }
+        let has_ended = self.is_withdrawn && self.remainder(total_cents) == Some(0);
+        let run = self.last_setoff(now)?;
+        (has_ended && !is_explained && shown_cents < total_cents).then_some((run, Reason::Reused))
+    }
+}

@@ -1,0 +1,147 @@
+//! Amounts that change between setoffs, and firms that are wrong about what they have booked.
+
+use gridlock_book::Invoice;
+use gridlock_client::{Basis, Firm, Reason};
+use gridlock_protocol::{Limits, RunId, SecretKey};
+
+use crate::{
+    cooperative::Cooperative,
+    figures, mutual,
+    nights::{SHORT_MEMORY, open_amounts},
+    send, two_firms,
+};
+
+const BOOKED: Basis = Basis::AfterRun(RunId(1));
+
+fn reasons(firm: &Firm) -> Vec<Reason> {
+    firm.doubts().unwrap().iter().map(|doubt| doubt.reason).collect()
+}
+
+#[tokio::test]
+async fn an_amount_is_taken_as_stated_only_if_it_or_another_invoice_confirms_the_basis() {
+    use Reason::{LooksBooked, LooksUnbooked, Raised, Unconfirmed};
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    a.fetch_statements().await.unwrap();
+    let cases: [(_, _, &[u64], &[Reason]); 15] = [
+        ([70, 120], BOOKED, &[70, 120], &[]),
+        ([60, 120], BOOKED, &[60, 120], &[]),
+        ([60, 10], BOOKED, &[], &[Unconfirmed; 2]),
+        ([60, 150], BOOKED, &[], &[Unconfirmed, LooksUnbooked]),
+        ([100, 150], Basis::AsIssued, &[70, 120], &[]),
+        ([75, 125], Basis::AsIssued, &[], &[Unconfirmed; 2]),
+        ([75, 120], Basis::AsIssued, &[], &[Unconfirmed, LooksBooked]),
+        ([90, 150], Basis::AsIssued, &[60, 120], &[]),
+        ([75, 120], BOOKED, &[75, 120], &[]),
+        ([75, 100], BOOKED, &[], &[Raised, Unconfirmed]),
+        ([500, 120], BOOKED, &[500, 120], &[]),
+        ([70, 120], Basis::AsIssued, &[], &[LooksBooked; 2]),
+        ([100, 120], BOOKED, &[120], &[LooksUnbooked]),
+        ([95, 150], BOOKED, &[], &[Raised, LooksUnbooked]),
+        ([95, 145], BOOKED, &[], &[Raised; 2]),
+    ];
+    for ([owes, is_owed], basis, open, doubts) in cases {
+        a.replace_invoices(mutual(&a, owes, is_owed), basis).unwrap();
+        assert_eq!((&*open_amounts(&a), &*reasons(&a)), (open, doubts), "{owes}, {is_owed}, {basis:?}");
+    }
+}
+
+/// Of 150, 100 are set off, against an invoice that is now gone or still listed in full.
+#[tokio::test]
+async fn an_invoice_that_was_set_off_in_full_tells_whether_its_run_is_booked() {
+    use Reason::{LooksBooked, LooksUnbooked, Raised, Unconfirmed};
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(100);
+    a.fetch_statements().await.unwrap();
+    let (gone, listed) = (1, 0);
+    // What is offered or asked if the amount is the old one, the remainder, below it, between them, or above both.
+    let table = [
+        (BOOKED, gone, [Err(LooksUnbooked), Ok(50), Ok(40), Ok(120), Ok(200)]),
+        (BOOKED, listed, [Err(LooksUnbooked), Ok(50), Err(Unconfirmed), Err(Raised), Err(Raised)]),
+        (
+            Basis::AsIssued,
+            gone,
+            [Err(Unconfirmed), Err(LooksBooked), Err(Unconfirmed), Err(Unconfirmed), Err(Unconfirmed)],
+        ),
+        (Basis::AsIssued, listed, [Ok(50), Err(LooksBooked), Ok(0), Ok(20), Ok(100)]),
+    ];
+    for (basis, first, outcomes) in table {
+        for (cents, expected) in [150, 50, 40, 120, 200].into_iter().zip(outcomes) {
+            a.replace_invoices(mutual(&a, 100, cents)[first..].into(), basis).unwrap();
+            let doubt = a.doubts().unwrap().into_iter().find(|doubt| doubt.invoice.number == "2");
+            let outcome =
+                doubt.map_or_else(|| Ok(*open_amounts(&a).last().unwrap()), |doubt| Err(doubt.reason));
+            assert_eq!(outcome, expected, "{cents}, {basis:?}, {first}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_doubted_invoice_is_in_no_statement_until_it_is_confirmed() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    for run in [2, 3] {
+        for firm in &firms {
+            send(firm, mutual(firm, 100, 120), BOOKED).await;
+        }
+        assert_eq!(cooperative.night(1000), 0);
+        firms[0].fetch_statements().await.unwrap();
+        assert_eq!(figures(&firms[0], run), [(120, 0)]);
+    }
+    for firm in &firms {
+        firm.confirm_invoices(|invoice| invoice.number == "1").unwrap();
+        firm.send(|_| {}).await.unwrap();
+    }
+    assert_eq!(cooperative.night(40), 40);
+    for firm in &firms {
+        send(firm, mutual(firm, 100, 120), BOOKED).await;
+    }
+    assert_eq!(cooperative.night(1000), 60);
+}
+
+#[tokio::test]
+async fn a_number_used_again_does_not_inherit_the_old_setoffs() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    assert_eq!(cooperative.night(1000), 100);
+    let next_year = |firm| {
+        let mut invoices = mutual(firm, 40, 150);
+        invoices[0] = Invoice { issued: "2028-01-04".into(), ..invoices[0].clone() };
+        invoices
+    };
+    for expected in [30, 10, 0] {
+        for firm in &firms {
+            send(firm, next_year(firm), Basis::AsIssued).await;
+        }
+        assert_eq!(cooperative.night(30), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    for cents in [30, 20, 0, 0, 0] {
+        cooperative.night(cents);
+        for firm in &firms {
+            send(firm, mutual(firm, 70, 120), BOOKED).await;
+        }
+    }
+    let heir = cooperative.enrol("A", &SecretKey::generate());
+    heir.recover().await.unwrap();
+    assert_eq!(heir.runs().unwrap(), [2, 4, 5].map(RunId));
+    assert_eq!(figures(&heir, 2), [(70, 20), (120, 20)]);
+    assert_eq!(open_amounts(&heir), [50, 100]);
+}
+
+#[tokio::test]
+async fn a_basis_among_erased_statements_is_not_guessed_at() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    assert_eq!([20; 5].map(|cents| cooperative.night(cents))[0], 20);
+    send(&a, mutual(&a, 80, 130), BOOKED).await;
+    assert_eq!(reasons(&a), [Reason::PartlyBooked; 2]);
+}

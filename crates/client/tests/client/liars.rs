@@ -1,0 +1,155 @@
+//! Servers that lie, or say nothing.
+
+use std::{fs, time::Duration};
+
+use gridlock_client::{Basis, Error, Owner};
+use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
+
+use crate::{
+    cooperative::{
+        Conduct::{self, Honest, Liar, Mute, WrongRun},
+        Cooperative,
+    },
+    figures, mutual, send, two_firms,
+};
+
+/// Long enough only for tests in which waiting longer could not help.
+const BRIEFLY: Duration = Duration::from_millis(700);
+
+/// Alters what it can of any answer.
+const FORGER: Conduct = Liar(|mut response| {
+    match &mut response {
+        Response::Receipt(receipt) => receipt.signature.0[0] ^= 1,
+        Response::Account(account) => (account.sequence, account.statements) = (u64::MAX, vec![RunId(99)]),
+        Response::Statement(bundle) => bundle.slice.sealed[8] ^= 1,
+        Response::Book(deposit) => {
+            deposit.seeds = gridlock_sharing::Seeds::deal().held_by(deposit.seeds.server())
+        }
+        _ => {}
+    }
+    response
+});
+const DENIER: Conduct = Liar(|_| Refusal::NotInRun.into());
+
+#[tokio::test]
+async fn two_faulty_servers_of_any_kind_change_nothing() {
+    let off_topic = Liar(|_| Response::Closed);
+    let superseded = Liar(|_| Refusal::Superseded { newest: u64::MAX }.into());
+    for (i, fault) in [Mute, WrongRun, FORGER, DENIER, off_topic, superseded].into_iter().enumerate() {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        cooperative.model().conduct[i..i + 2].fill(fault);
+        let ([a, _], _) = two_firms(&cooperative).await;
+        let saved = a.receipts().unwrap().remove(0);
+        assert_eq!((saved.admission.run, saved.admission.sequence), (RunId(1), 1));
+        assert!(saved.receipts.iter().all(|receipt| !(i..i + 2).contains(&receipt.server.index())));
+
+        cooperative.night(1000);
+        let heir = cooperative.enrol("A", &SecretKey::generate());
+        heir.recover().await.unwrap();
+        assert_eq!(figures(&heir, 1), [(100, 100), (150, 100)]);
+    }
+}
+
+#[tokio::test]
+async fn four_receipts_are_not_saved_and_the_retry_is_the_same_book() {
+    let forged_receipt = Liar(|mut response| {
+        if let Response::Receipt(receipt) = &mut response {
+            receipt.signature.0[9] ^= 1;
+        }
+        response
+    });
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    firm.replace_invoices(mutual(&firm, 1, 2), Basis::AsIssued).unwrap();
+    cooperative.model().conduct[..3].copy_from_slice(&[Mute, WrongRun, forged_receipt]);
+    let outcome = firm.clone().with_patience(BRIEFLY).send(|_| {}).await;
+    assert!(
+        matches!(&outcome, Err(error @ Error::NoQuorum(_)) if error.to_string().contains("server 1: did not"))
+    );
+    assert!(firm.receipts().unwrap().is_empty());
+
+    cooperative.model().conduct.fill(Honest);
+    let saved = firm.send(|_| {}).await.unwrap();
+    assert_eq!(firm.send(|_| {}).await.unwrap().admission, saved.admission);
+    assert_eq!(firm.receipts().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn the_slowest_two_still_get_the_book() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    let saved = send(&firm, mutual(&firm, 1, 2), Basis::AsIssued).await;
+    firm.client().linger(Duration::from_secs(60)).await;
+    assert_eq!(cooperative.holders(saved.admission.book), 7);
+}
+
+#[tokio::test]
+async fn busy_servers_are_asked_again() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    cooperative.model().conduct.fill(Liar(|_| Refusal::Busy.into()));
+    let relent = async {
+        tokio::time::sleep(BRIEFLY).await;
+        cooperative.model().conduct.fill(Honest);
+    };
+    tokio::join!(send(&firm, mutual(&firm, 1, 2), Basis::AsIssued), relent);
+}
+
+#[tokio::test]
+async fn one_honest_server_is_enough_for_a_statement() {
+    let short_certificate = Liar(|mut response| {
+        if let Response::Statement(bundle) = &mut response {
+            bundle.certificate.signatures.pop();
+        }
+        response
+    });
+    let wrong_release = Liar(|mut response| {
+        if let Response::Statement(bundle) = &mut response {
+            bundle.release = gridlock_sharing::Seeds::deal();
+        }
+        response
+    });
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], [key, _]) = two_firms(&cooperative).await;
+    cooperative.night(1000);
+    let owner = Owner { tag: a.id().tag(), key };
+    assert!(matches!(
+        a.client().statement(&owner, RunId(2)).await,
+        Err(Error::Refused(Refusal::NotPublished))
+    ));
+
+    let mut conduct = [Honest, FORGER, DENIER, DENIER, short_certificate, wrong_release, FORGER];
+    for _ in 0..7 {
+        conduct.rotate_left(1);
+        cooperative.model().conduct = conduct;
+        a.client().statement(&owner, RunId(1)).await.unwrap().unwrap().verify(a.charter()).unwrap();
+    }
+    cooperative.model().conduct =
+        [Mute, DENIER, Liar(|_| Refusal::Busy.into()), Honest, DENIER, Mute, Liar(|_| Response::Closed)];
+    let fetched = a.fetch_statements().await.unwrap();
+    assert_eq!((fetched.new, fetched.complete), (vec![RunId(1)], false));
+    assert_eq!(figures(&a, 1), [(100, 100), (150, 100)]);
+}
+
+#[tokio::test]
+async fn offline_verification_finds_any_altered_file() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(1000);
+    a.fetch_statements().await.unwrap();
+    cooperative.model().conduct.fill(Mute);
+
+    let book = format!("books/{}.book", a.statement(RunId(1)).unwrap().book);
+    for name in ["statements/1.statement", "receipts/1.json", &book] {
+        let path = cooperative.scratch.path().join("A-0").join(name);
+        let original = fs::read(&path).unwrap();
+        for at in (1..10).map(|tenth| original.len() * tenth / 10) {
+            let mut altered = original.clone();
+            altered[at] ^= 1;
+            fs::write(&path, altered).unwrap();
+            assert!(a.verify().is_err_and(|error| error.to_string().contains(name)), "byte {at} of {name}");
+        }
+        fs::write(&path, original).unwrap();
+    }
+    a.verify().unwrap();
+}

@@ -1,0 +1,165 @@
+//! Runs a whole committee in one process, with every message open to a test.
+//!
+//! ```
+//! use gridlock_circuit::Backend;
+//! use gridlock_mpc::testing::{And, Harness, Secret};
+//!
+//! let (x, y) = (Secret::new(4, &[0b1100]), Secret::new(4, &[0b1010]));
+//! let opened = Harness::new(1).run_honestly(|me, member| {
+//!     let product = member.lanes()[0].and(&[(&x.share(me), &y.share(me))])?;
+//!     member.open(&product[0])
+//! });
+//! assert_eq!(opened, [0b1000]);
+//! ```
+
+mod network;
+mod shortcuts;
+
+use std::fmt::Debug;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use gridlock_circuit::{Abort, Column};
+use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
+
+pub use self::network::{Fate, Message};
+use self::network::{Network, Tap};
+pub use self::shortcuts::{And, Exchange};
+pub use crate::keys::KeyUse;
+use crate::keys::Keys;
+use crate::{Committee, Fault, Member, PLANES, Transport, Tuning};
+
+/// Bits that a test has sealed, as a firm would, so that any server can derive its share.
+pub struct Secret {
+    len: usize,
+    seeds: Seeds,
+    blob: Vec<u8>,
+}
+
+impl Secret {
+    /// The first `len` bits of `words`.
+    pub fn new(len: usize, words: &[u64]) -> Self {
+        let (seeds, mut blob) = (Seeds::deal(), bytemuck::cast_slice(&words[..len.div_ceil(64)]).to_vec());
+        seeds.seal(&Self::label(), &mut blob);
+        Self { len, seeds, blob }
+    }
+
+    /// One server's share.
+    pub fn share(&self, server: ServerId) -> Column {
+        let mut share = Column::zeros(PLANES, self.len);
+        let planes = planes_of(share.words_mut(), 0..self.blob.len());
+        self.seeds.held_by(server).add_share(&Self::label(), &self.blob, planes);
+        share.clear_tail();
+        share
+    }
+
+    fn label() -> Label {
+        Label::new("a test's secret", &[])
+    }
+}
+
+/// A committee, and what happens to its messages.
+#[derive(Clone)]
+pub struct Harness {
+    /// Who takes part.
+    pub committee: Committee,
+    /// The attempt id that they are all given.
+    pub attempt: [u8; 32],
+    /// How they divide their work.
+    pub tuning: Tuning,
+    /// How long every message takes to arrive.
+    pub delay: Duration,
+    tap: Option<Tap>,
+}
+
+impl Harness {
+    /// The first committee with the usual tuning, on a faultless network.
+    pub fn new(lanes: usize) -> Self {
+        let committee = Committee::all().next().expect("there are 21");
+        Self {
+            committee,
+            attempt: [0; 32],
+            tuning: Tuning::for_lanes(lanes),
+            delay: Duration::ZERO,
+            tap: None,
+        }
+    }
+
+    /// Shows every message to `tap` as it is sent, on the sender's thread. It may record the
+    /// message, rewrite it or withhold it.
+    pub fn tap(mut self, tap: impl Fn(&mut Message) -> Fate + Send + Sync + 'static) -> Self {
+        self.tap = Some(Arc::new(tap));
+        self
+    }
+
+    /// Runs `script` on all five members at once, and returns how it ended for each, in order.
+    ///
+    /// A member hangs up when its script ends, and the others need it until their gates are
+    /// verified. So a script should end by opening or sealing something.
+    pub fn run<T: Send>(
+        &self,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> [Result<T, Fault>; Committee::SIZE] {
+        self.run_with(
+            |me, transport| Member::new(me, self.committee, &self.attempt, self.tuning, transport),
+            script,
+        )
+    }
+
+    /// A member whose keys the test chooses, given their holders, so that it can run twice with the
+    /// same ones.
+    pub fn member_with_keys(
+        &self,
+        me: ServerId,
+        transport: Arc<dyn Transport>,
+        key: impl Fn(KeyUse, &[ServerId]) -> Seed,
+    ) -> Result<Member, Fault> {
+        Member::with_keys(me, self.committee, self.tuning, transport, |wire| {
+            let seating = wire.seating();
+            Ok(Keys::from_fn(seating.me(), |key_use, seats| {
+                key(key_use, &seats.iter().map(|&seat| seating.server(seat)).collect::<Vec<_>>())
+            }))
+        })
+    }
+
+    /// Like [`Harness::run`], with members that `seat` makes.
+    pub fn run_with<T: Send>(
+        &self,
+        seat: impl Fn(ServerId, Arc<dyn Transport>) -> Result<Member, Fault> + Sync,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> [Result<T, Fault>; Committee::SIZE] {
+        let network = Network::new(self.tuning.channels(), self.delay, self.tap.clone());
+        let take_part = |me| {
+            let mut member = seat(me, network.join(me))?;
+            script(me, &mut member).map_err(|abort| abort.cause::<Fault>().expect("a typed fault").clone())
+        };
+        thread::scope(|scope| {
+            let members = self.committee.members().map(|me| scope.spawn(move || take_part(me)));
+            members.map(|member| member.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
+    /// Runs a script that must give all five members the same result, and returns that.
+    pub fn run_honestly<T: Send + PartialEq + Debug>(
+        &self,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> T {
+        let outcomes = self.run(script);
+        let faults: Vec<&Fault> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+        assert!(faults.is_empty(), "committee {} failed: {faults:?}", self.committee);
+        assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "the members disagree");
+        outcomes.into_iter().flatten().next().expect("no faults")
+    }
+}
+
+static WATCHER: OnceLock<fn(&[u64])> = OnceLock::new();
+
+/// Shows `watcher` all that any circuit in this process opens. Only the first call counts.
+pub fn watch_openings(watcher: fn(&[u64])) {
+    WATCHER.get_or_init(|| watcher);
+}
+
+pub(crate) fn opened(words: &[u64]) {
+    WATCHER.get().inspect(|watcher| watcher(words));
+}

@@ -1,0 +1,106 @@
+//! Shuffles and exchanges among honest members give what a plain permutation gives.
+
+mod tables;
+
+use gridlock_circuit::{Backend, Parcel};
+use gridlock_mpc::testing::{And, Exchange, Harness};
+use gridlock_mpc::{Committee, Fault};
+use tables::{Table, moved, noise, open, permutation};
+
+fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths: &[usize]) {
+    let destinations = permutation(rows);
+    let index = Table::index(&destinations);
+    let values: Vec<Vec<u64>> = widths.iter().map(|&width| noise(width, rows)).collect();
+    let tables: Vec<Table> =
+        widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
+    let opened = harness.run_honestly(|me, member| {
+        let route = member.route(index.share(me))?;
+        let parcels = tables.iter().map(|table| Parcel { route, table: table.share(me) });
+        let arrived = member.exchange(parcels.collect())?;
+        arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
+    });
+    let expected: Vec<_> = values.iter().map(|values| moved(values, &destinations)).collect();
+    assert!(opened == expected, "{rows} rows on committee {}", harness.committee);
+}
+
+#[test]
+fn every_committee_exchanges_alike() {
+    for committee in Committee::all() {
+        let mut harness = Harness::new(1);
+        harness.committee = committee;
+        exchange_matches_the_plain_permutation(&harness, 131, &[1, 11]);
+    }
+}
+
+#[test]
+fn any_size_will_do() {
+    for rows in [0, 1, 2, 63, 64, 65, 2049, 65_536, 140_001] {
+        exchange_matches_the_plain_permutation(&Harness::new(1), rows, &[1, 2, 3, 8, 9, 41]);
+    }
+}
+
+#[test]
+fn any_number_of_couriers_will_do() {
+    for couriers in [1, 2, 7] {
+        let mut harness = Harness::new(1);
+        harness.tuning.couriers = couriers;
+        exchange_matches_the_plain_permutation(&harness, 100, &[64, 1, 30]);
+    }
+}
+
+#[test]
+fn shuffles_keep_rows_whole_and_differ_from_each_other() {
+    let values = noise(50, 1000);
+    let table = Table::new(50, &values);
+    let [mut first, mut second] = Harness::new(1).run_honestly(|me, member| {
+        let (first, second) = (member.shuffle(table.share(me))?, member.shuffle(table.share(me))?);
+        assert!(member.shuffle(Vec::new())?.is_empty());
+        Ok([open(member, &first)?, open(member, &second)?])
+    });
+    assert!(first != values && second != values && first != second);
+    let mut sorted = values;
+    [&mut first, &mut second, &mut sorted].into_iter().for_each(|values| values.sort());
+    assert!(first == sorted && second == sorted);
+}
+
+/// Five routes cover every turn of the path, and 70 exchanges cross the end of a batch.
+#[test]
+fn routes_serve_many_exchanges_with_gates_between() {
+    let (there, values) = (permutation(300), noise(1, 300));
+    let back = moved(&(0..300).collect::<Vec<_>>(), &there);
+    let (there, back, table) = (Table::index(&there), Table::index(&back), Table::new(1, &values));
+    let opened = Harness::new(1).run_honestly(|me, member| {
+        let (mut table, mut outward) = (table.share(me), member.route(there.share(me))?);
+        let homeward = member.route(back.share(me))?;
+        for _ in 0..4 {
+            for route in [outward, homeward].repeat(70) {
+                table = member
+                    .exchange(vec![Parcel { route, table }, Parcel { route, table: Vec::new() }])?
+                    .remove(0);
+                table = member.lanes()[0].and(&[(&table[0], &table[0])])?;
+            }
+            member.forget(outward);
+            outward = member.route(there.share(me))?;
+        }
+        open(member, &table)
+    });
+    assert_eq!(opened, values);
+}
+
+#[test]
+fn destinations_must_be_a_permutation() {
+    for index in
+        [Table::new(2, &[0, 2, 2]), Table::new(2, &[0, 1, 3]), Table::new(40, &[0, 1, 2 + (1 << 35)])]
+    {
+        let outcomes = Harness::new(1).run(|me, member| member.route(index.share(me)));
+        assert!(outcomes.iter().all(Result::is_err));
+        assert!(outcomes.contains(&Err(Fault::NotAPermutation)));
+    }
+}
+
+/// Long tables go in narrower batches, and their sheets are larger than a sender may send unasked.
+#[test]
+#[ignore = "takes a minute of CPU and 8 GB"]
+fn nine_million_rows() {
+    exchange_matches_the_plain_permutation(&Harness::new(1), 9_000_001, &[1, 40]);
+}

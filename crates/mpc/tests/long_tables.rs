@@ -1,0 +1,104 @@
+//! A long table is padded and checked block by block. A pad or a weight that repeated from one block to
+//! the next would still give the right result, and the other tests' tables fit in a single block.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+
+use gridlock_circuit::{Backend, Column};
+use gridlock_mpc::testing::{Fate, Harness, Message};
+use gridlock_mpc::{Fault, PLANES, Step};
+
+const BLOCK_ROWS: usize = 1 << 16;
+
+/// Shuffles shares that are all zero, so that a message holds nothing but masks, and then verifies.
+fn shuffle_zeros(
+    rows: usize,
+    width: usize,
+    tap: impl Fn(&mut Message) + Send + Sync + 'static,
+) -> Vec<Result<Vec<u64>, Fault>> {
+    let mut harness = Harness::new(1).tap(move |message| {
+        tap(message);
+        Fate::Deliver
+    });
+    harness.tuning.couriers = 1;
+    let outcomes = harness.run(|_, member| {
+        member.shuffle(vec![Column::zeros(PLANES, rows); width])?;
+        member.open(&Column::zeros(PLANES, 1))
+    });
+    outcomes.into()
+}
+
+fn fails_the_check(outcomes: &[Result<Vec<u64>, Fault>]) -> bool {
+    outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongExchange))
+}
+
+/// Whether it is of this step, and goes from one seat to another.
+fn is_on(message: &Message, step: Step, (from, to): (usize, usize)) -> bool {
+    let members = Harness::new(1).committee.members();
+    (message.tag, message.from, message.to) == (step.into(), members[from], members[to])
+}
+
+/// Whether it holds one whole column. The tags and the probe go eight columns at a time.
+fn is_data(message: &Message, rows: usize) -> bool {
+    message.payload.len() == 8 * rows.div_ceil(64)
+}
+
+#[test]
+fn no_pad_repeats_in_any_block_column_or_pass() {
+    let words = Arc::new(Mutex::new(Vec::new()));
+    let sink = words.clone();
+    let outcomes = shuffle_zeros(2 * BLOCK_ROWS, 10, move |message| {
+        if matches!(message.tag.step, Step::ExchangeHop | Step::ExchangeReturn) {
+            // A king gives two members the same answer.
+            let hearer = message.tag.from_king.then_some(message.to);
+            let sample = message.payload.as_chunks::<16>().0.iter().step_by(16);
+            sink.lock().unwrap().extend(sample.map(|&pad| (hearer, pad)));
+        }
+    });
+    assert!(outcomes.iter().all(Result::is_ok));
+    let words = words.lock().unwrap();
+    assert_eq!(words.len(), 13 * (64 + 64 + 10) * 2 * BLOCK_ROWS / 8 / 256);
+    assert_eq!(words.iter().collect::<HashSet<_>>().len(), words.len());
+}
+
+/// The table arrives undamaged, so only the offsets of the hop in between can give this away.
+#[test]
+fn flipping_every_row_before_a_hop_and_after_it_is_caught() {
+    const ROWS: usize = 2 * BLOCK_ROWS;
+    assert!(fails_the_check(&shuffle_zeros(ROWS, 1, |message| {
+        let is_around = [(0, 4), (1, 3)].iter().any(|&seats| is_on(message, Step::ExchangeHop, seats));
+        if is_around && is_data(message, ROWS) {
+            message.payload.iter_mut().for_each(|byte| *byte = !*byte);
+        }
+    })));
+}
+
+#[test]
+fn errors_in_the_output_do_not_cancel_and_the_last_row_counts() {
+    const ROWS: usize = 2 * BLOCK_ROWS + 3;
+    for rows in [&[5, 5 + 2048][..], &[5, 5 + BLOCK_ROWS], &[ROWS - 1]] {
+        let outcomes = shuffle_zeros(ROWS, 1, move |message| {
+            if is_on(message, Step::ExchangeReturn, (2, 0)) && is_data(message, ROWS) {
+                rows.iter().for_each(|row| message.payload[row / 8] ^= 1 << (row % 8));
+            }
+        });
+        assert!(fails_the_check(&outcomes), "rows {rows:?}");
+    }
+}
+
+/// Beyond 2²³ rows, the claim about the tags is made in two halves of 32 columns.
+#[test]
+#[ignore = "takes a minute of CPU and 8 GB"]
+fn the_same_error_in_both_halves_of_the_probe_is_caught() {
+    const ROWS: usize = (1 << 23) + 2 * BLOCK_ROWS;
+    const MESSAGES_A_PASS: usize = ROWS / (2 * BLOCK_ROWS);
+    let sent = Mutex::new(0);
+    assert!(fails_the_check(&shuffle_zeros(ROWS, 1, move |message| {
+        // Tags return by other links, so the first eight passes on this one are the probe's.
+        if is_on(message, Step::ExchangeReturn, (3, 0)) {
+            let mut sent = sent.lock().unwrap();
+            message.payload[0] ^= u8::from([0, 4 * MESSAGES_A_PASS].contains(&*sent));
+            *sent += 1;
+        }
+    })));
+}

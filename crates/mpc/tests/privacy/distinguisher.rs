@@ -1,0 +1,104 @@
+//! Tells which of two reference runs a third is more like.
+//!
+//! All three runs share the coalition's keys. So whatever it could take off a message with those keys
+//! cancels when two runs are compared, without this file knowing how they are used.
+//!
+//! For every move of every member of the coalition, and every XOR of that move's bit-planes, it looks
+//! at the positions where the two references differ, and counts with which of them the third run
+//! agrees. If the view hides the input, each position is the toss of a coin.
+
+use gridlock_mpc::{PLANES, Step};
+use gridlock_sharing::ServerId;
+
+use crate::world::{Move, World};
+
+/// The best clue in a view.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clue {
+    /// In standard deviations. It is positive if it points to the first reference.
+    pub score: f64,
+    /// Where it was found, unless in a blob.
+    pub step: Option<Step>,
+}
+
+impl Clue {
+    /// By Hoeffding's bound, one count in 4·10¹³ gets this far by chance. A view has some millions.
+    pub fn is_proof(self) -> bool {
+        self.score.abs() > 8.0
+    }
+
+    pub fn stronger(self, other: Self) -> Self {
+        if other.score.abs() > self.score.abs() { other } else { self }
+    }
+}
+
+/// The best clue in the blobs, which every server stores.
+pub fn in_blobs(worlds: [&World; 3]) -> Clue {
+    let score = |i: usize| best_score(worlds.map(|world| vec![words(&world.blobs[i])]), 1)[0];
+    (0..worlds[0].blobs.len())
+        .map(|i| Clue { score: score(i), step: None })
+        .fold(Clue::default(), Clue::stronger)
+}
+
+/// The best clue in the messages, and the best in those that the coalition itself sent.
+/// `sorted_rows` is the length of the table that is sorted, if any.
+pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usize) -> [Clue; 2] {
+    let mut best = [Clue::default(); 2];
+    for place in worlds[0].moves.keys().filter(|(member, ..)| coalition.contains(member)) {
+        let logs = worlds.map(|world| &world.moves[place]);
+        for moves in (0..logs[0].len()).map(|i| logs.map(|log| &log[i])) {
+            let (step, planes) = (moves[0].tag.step, moves.map(planes));
+            let is_foreign = planes[0].iter().map(|(sender, _)| !coalition.contains(sender));
+            let foreign = is_foreign.rfold(0, |set, is_foreign| set << 1 | u32::from(is_foreign));
+            let planes = planes.map(|planes| planes.into_iter().map(|(_, plane)| plane).collect::<Vec<_>>());
+            // The outcomes of comparing all pairs of n rows are far from independent. By the variance of
+            // Kendall's tau, their count strays √(n/3) times as far at most.
+            let comparisons = sorted_rows * sorted_rows.saturating_sub(1) / 2;
+            let is_sort = step == Step::OpenShares && planes[0][0].len() == comparisons.div_ceil(64);
+            let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
+            for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
+                *best = best.stronger(Clue { score: score / spread, step: Some(step) });
+            }
+        }
+    }
+    best
+}
+
+/// The planes of a move, with their senders. Of five Shamir shares, three say it all.
+fn planes(Move { tag, payloads }: &Move) -> Vec<(ServerId, Vec<u64>)> {
+    let is_opening =
+        matches!(tag.step, Step::OpenShares | Step::OpenError | Step::ClaimOpening | Step::ExchangeVerdict);
+    let (payloads, count) = if is_opening { (&payloads[..3], PLANES) } else { (&payloads[..], 1) };
+    let cut = payloads.iter().map(|(sender, payload)| (*sender, payload.chunks(payload.len() / count)));
+    cut.flat_map(|(sender, planes)| planes.map(move |plane| (sender, words(plane)))).collect()
+}
+
+fn words(bytes: &[u8]) -> Vec<u64> {
+    let mut words = vec![0; bytes.len().div_ceil(8)];
+    bytemuck::cast_slice_mut(&mut words)[..bytes.len()].copy_from_slice(bytes);
+    words
+}
+
+/// Goes through all XORs of the planes, in the order of a Gray code.
+///
+/// The first score is of those that include one of the `foreign` planes, and the second of the others.
+/// In what the coalition itself sent, one coin toss may be copied to thousands of positions. So the size
+/// of the second proves nothing, but its sign must still be a matter of chance.
+fn best_score([first, second, third]: [Vec<Vec<u64>>; 3], foreign: u32) -> [f64; 2] {
+    let (mut sums, mut best) = (vec![(0, 0); first[0].len()], [0_f64; 2]);
+    for count in 1_u32..1 << first.len() {
+        let (plane, chosen) = (count.trailing_zeros() as usize, count ^ count >> 1);
+        let (mut differing, mut like_first) = (0, 0);
+        for ((sum, first), (second, third)) in
+            sums.iter_mut().zip(&first[plane]).zip(second[plane].iter().zip(&third[plane]))
+        {
+            *sum = (sum.0 ^ first ^ second, sum.1 ^ third ^ second);
+            differing += sum.0.count_ones();
+            like_first += (sum.0 & sum.1).count_ones();
+        }
+        let score = (2.0 * f64::from(like_first) - f64::from(differing)) / f64::from(differing.max(1)).sqrt();
+        let best = &mut best[usize::from(chosen & foreign == 0)];
+        *best = if score.abs() > best.abs() { score } else { *best };
+    }
+    best
+}

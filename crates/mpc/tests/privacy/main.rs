@@ -1,0 +1,161 @@
+//! Can two servers tell which of two economies was cleared?
+//!
+//! The coalition is given a reference run of each economy, and then a third run of one of them. Every
+//! key and seed that it holds is the same in all three, and every other is drawn anew for the third.
+//! It sees all messages to its members, and all blobs. A stand-by brings its seeds.
+//!
+//! Leaks are planted by handing it more keys, since a mask that it knows is as good as none. So the
+//! code under test is the code that operators run. All keys follow from constants, and so do the results.
+
+mod distinguisher;
+mod nights;
+mod world;
+
+use std::sync::LazyLock;
+use std::thread;
+
+use distinguisher::{Clue, in_blobs, in_messages};
+use gridlock_mpc::{Committee, Step, Tag};
+use gridlock_sharing::{Pair, Prg, ServerId};
+use nights::{SLOTS, night, squares};
+use world::{Keyring, Kind, World};
+
+/// A script, and a reference run of it for each of its two inputs.
+struct Game {
+    script: Box<dyn Fn(bool, Keyring) -> World + Send + Sync>,
+    references: [World; 2],
+}
+
+/// What a coalition found. Scores are positive where they point to the truth.
+#[derive(Debug)]
+struct Findings {
+    messages: Clue,
+    own_messages: Clue,
+    blobs: Clue,
+}
+
+impl Findings {
+    fn best(&self) -> Clue {
+        self.messages.stronger(self.blobs)
+    }
+}
+
+impl Game {
+    fn new(script: impl Fn(bool, Keyring) -> World + Send + Sync + 'static) -> Self {
+        let references = [true, false].map(|input| script(input, Keyring::default()));
+        assert!(outline(&references[0]) == outline(&references[1]), "steps or lengths depend on the input");
+        Self { script: Box::new(script), references }
+    }
+
+    fn play(&self, coalition: &[ServerId], leak: Option<Kind>, draw: u64) -> Findings {
+        let truth = Prg::new(blake3::hash(&draw.to_le_bytes()).as_bytes()).words(1)[0] & 1 == 1;
+        let world = (self.script)(truth, Keyring { coalition: coalition.to_vec(), leak, draw });
+        assert!(outline(&world) == outline(&self.references[0]), "steps or lengths depend on the keys");
+        let worlds = [&self.references[usize::from(!truth)], &self.references[usize::from(truth)], &world];
+        let [messages, own_messages] = in_messages(coalition, worlds, SLOTS);
+        Findings { messages, own_messages, blobs: in_blobs(worlds) }
+    }
+
+    /// Lets each of the 21 pairs guess once, and returns how many were right.
+    fn every_pair_guesses(&self, round: u64) -> usize {
+        let guess = |(draw, pair): (u64, Pair)| (pair, self.play(&pair.members(), None, draw));
+        let games: Vec<_> = (1 + 21 * round..).zip(Pair::all()).collect();
+        let findings: Vec<_> = thread::scope(|scope| {
+            let play = |games: &[_]| games.iter().copied().map(guess).collect::<Vec<_>>();
+            let players: Vec<_> = games.chunks(6).map(|games| scope.spawn(move || play(games))).collect();
+            players.into_iter().flat_map(|player| player.join().unwrap()).collect()
+        });
+        let own = findings.iter().map(|(_, found)| found.own_messages.score).filter(|&score| score != 0.0);
+        let (right, guesses) = (own.clone().filter(|&score| score > 0.0).count(), own.count());
+        println!("from their own messages, {right} of {guesses} guesses were right");
+        assert_is_chance(right, guesses);
+
+        let clues: Vec<_> = findings.iter().map(|(pair, found)| (pair, found.best())).collect();
+        let proofs: Vec<_> = clues.iter().filter(|(_, clue)| clue.is_proof()).collect();
+        assert!(proofs.is_empty(), "these pairs can tell: {proofs:?}");
+        let right = clues.iter().filter(|(_, clue)| clue.score > 0.0).count();
+        let best = clues.iter().map(|(_, clue)| *clue).fold(Clue::default(), Clue::stronger);
+        println!("{right} of 21 guesses were right; the best clue was {best:.1?}");
+        right
+    }
+}
+
+/// Who received what in which order, and how long it and every blob was.
+fn outline(world: &World) -> impl PartialEq {
+    let moves = |log: &Vec<world::Move>| -> Vec<(Tag, usize, usize)> {
+        log.iter().map(|step| (step.tag, step.payloads.len(), step.payloads[0].1.len())).collect()
+    };
+    let logs: Vec<_> = world.moves.iter().map(|(&place, log)| (place, moves(log))).collect();
+    (logs, world.blobs.iter().map(Vec::len).collect::<Vec<_>>())
+}
+
+/// Within four standard deviations of a half.
+fn assert_is_chance(right: usize, guesses: usize) {
+    assert!((2 * right).abs_diff(guesses).pow(2) <= 16 * guesses, "{right} of {guesses} guesses were right");
+}
+
+fn servers<const N: usize>(numbers: [u8; N]) -> [ServerId; N] {
+    numbers.map(|number| ServerId::new(number).unwrap())
+}
+
+fn without(numbers: [u8; 2]) -> Committee {
+    let [a, b] = servers(numbers);
+    Committee::without(Pair::new(a, b).unwrap())
+}
+
+/// Every pair has a member in two of these at least.
+static NIGHT: LazyLock<Game> = LazyLock::new(|| {
+    Game::new(|is_busy, keyring| night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false))
+});
+
+#[test]
+fn no_two_servers_can_tell_two_economies_apart() {
+    assert_is_chance(NIGHT.every_pair_guesses(0), 21);
+}
+
+#[test]
+fn three_servers_can() {
+    let findings = NIGHT.play(&servers([2, 5, 7]), None, 1);
+    println!("{findings:.1?}");
+    assert!([findings.messages, findings.blobs].iter().all(|clue| clue.is_proof() && clue.score > 0.0));
+}
+
+#[test]
+fn planted_leaks_are_found() {
+    for (draw, leak) in (1..).zip([Kind::Seeds, Kind::Mask, Kind::ZeroSharing, Kind::Hop]) {
+        let clue = NIGHT.play(&servers([5, 7]), Some(leak), draw).best();
+        println!("{leak:?}: {clue:.1?}");
+        assert!(clue.is_proof() && clue.score > 0.0, "{leak:?} went unnoticed");
+    }
+}
+
+/// A member sees whole polynomials when something is opened, and a stand-by knows a sixth point on
+/// every mask. In each committee there are two such pairs that would read sealed values, if the
+/// polynomials were not blinded.
+#[test]
+fn a_member_and_a_stand_by_cannot_read_what_is_sealed() {
+    for (draw, committee) in (1..).zip(Committee::all()) {
+        let game = Game::new(move |ones, keyring| squares(ones, keyring, committee));
+        let stand_bys = committee.standing_by().members();
+        let point = (stand_bys[0].point().inverse() + stand_bys[1].point().inverse()).inverse();
+        let member = committee.members().into_iter().find(|member| member.point() == point).unwrap();
+        for stand_by in stand_bys {
+            let clue = game.play(&[member, stand_by], None, draw).best();
+            assert!(!clue.is_proof(), "{member} and {stand_by} read a seal of {committee}: {clue:.1?}");
+            let clue = game.play(&[member, stand_by], Some(Kind::Blinding), draw).best();
+            assert!(clue.is_proof() && clue.score > 0.0 && clue.step == Some(Step::OpenShares));
+        }
+    }
+}
+
+#[test]
+#[ignore = "441 games, and then whole nights for every pair, take minutes"]
+fn no_pair_can_tell_in_any_committee_or_in_a_whole_night() {
+    let in_committee = |(round, committee)| {
+        Game::new(move |ones, keyring| squares(ones, keyring, committee)).every_pair_guesses(round)
+    };
+    assert_is_chance((1..).zip(Committee::all()).map(in_committee).sum(), 21 * 21);
+    let whole =
+        Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true));
+    assert_is_chance(whole.every_pair_guesses(22), 21);
+}

@@ -1,0 +1,120 @@
+//! What is run: the real clearing circuit on two economies, and a bare layer of gates.
+
+use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTag, Side};
+use gridlock_circuit::{Abort, Backend, Clear, Column};
+use gridlock_clearing::{Job, Mode, PartId, Participant, Run, rehearse};
+use gridlock_mpc::Committee;
+use gridlock_mpc::testing::{And, Harness};
+use gridlock_sharing::Prg;
+
+use crate::world::{Keyring, Sealed, Seat, World};
+
+const FIRMS: u64 = 4;
+const SLOTS_A_SIDE: u64 = 16;
+/// Few enough that the sort compares all pairs at once, so that its lengths too follow from the shape.
+pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
+
+/// Either no invoices at all, or full books in which everybody owes everybody large sums.
+fn economy(is_busy: bool) -> (Job, Vec<u8>) {
+    let (mut entries, mut dice) = (vec![Vec::new(); FIRMS as usize], Prg::new(&[1; 32]));
+    for invoice in 0..u64::from(is_busy) * FIRMS * SLOTS_A_SIDE {
+        let (debtor, noise) = (invoice % FIRMS, dice.words(2));
+        let creditor = (debtor + 1 + invoice / FIRMS % (FIRMS - 1)) % FIRMS;
+        let (reference, amount_cents) = (ReferenceTag(noise[0]), noise[1] & MAX_AMOUNT_CENTS);
+        for (side, owner, other) in [(Side::Payable, debtor, creditor), (Side::Receivable, creditor, debtor)]
+        {
+            entries[owner as usize].push(Entry { side, counterparty: tag(other), reference, amount_cents });
+        }
+    }
+    let padding = Padding { min_slots_a_side: SLOTS_A_SIDE as u32, hide_partners: true };
+    let books: Vec<Book> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
+    let firm = |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm), book.shape);
+    let job = Job { firms: (0..).zip(&books).map(firm).collect(), mode: Mode::Fixed, audited: true };
+    assert_eq!(job.slots(), SLOTS);
+    (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
+}
+
+fn tag(firm: u64) -> FirmTag {
+    FirmTag((firm + 1) * 0x1e37_79b9_7f4a_7c15)
+}
+
+struct Checkpoint {
+    cursor: Vec<u8>,
+    parts: Vec<(PartId, Sealed)>,
+}
+
+impl Checkpoint {
+    fn seal(seat: &mut Seat, run: &Run, name: &str) -> Result<Self, Abort> {
+        let seal = |id: PartId| seat.seal(&format!("{name} {id:?}"), &run.part(&id)).map(|part| (id, part));
+        Ok(Self { cursor: run.cursor(), parts: run.parts().into_iter().map(seal).collect::<Result<_, _>>()? })
+    }
+
+    fn resume(&self, seat: &Seat, job: &Job) -> Run {
+        let parts = self.parts.iter().map(|(id, sealed)| (id.clone(), seat.unseal(sealed)));
+        Run::resume(job, &self.cursor, parts.collect()).unwrap()
+    }
+}
+
+/// A night of three committees. The first reads and shuffles, the second goes from the sort to the
+/// descent's first window, and the third distributes, checks and seals the result. Unless the night is
+/// `whole`, the rest of the solver is worked out in the clear and handed to the third as a checkpoint.
+pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole: bool) -> World {
+    let ((job, input), mut world) = (economy(is_busy), World::new(keyring));
+    let [first, mut second, third] = committees.map(|committee| {
+        let mut harness = Harness::new(1);
+        (harness.committee, harness.tuning.couriers) = (committee, 1);
+        harness
+    });
+    // So that wide layers and openings, which go through kings, are seen as well.
+    (second.tuning.one_trip_words, second.tuning.direct_words) = (128, 128);
+
+    let books = world.deposit("books", &Column::from_bytes(&input));
+    let shuffled = world.attempt(&first, |seat| {
+        let mut run = Run::start(&job, seat.unseal(&books)).unwrap();
+        (0..2).for_each(|_| run.step(seat.member).unwrap());
+        Checkpoint::seal(seat, &run, "first")
+    });
+    let begun = world.attempt(&second, |seat| {
+        let mut run = shuffled.resume(seat, &job);
+        while !run.is_iterating() {
+            run.step(seat.member).unwrap();
+        }
+        Checkpoint::seal(seat, &run, "second")
+    });
+    let last = if whole { begun } else { after_the_solver(&mut world, &job, &input) };
+    let statements = world.attempt(&third, |seat| {
+        let mut run = last.resume(seat, &job);
+        while !run.is_done() {
+            run.step(seat.member).unwrap();
+        }
+        let output = run.finish();
+        seat.seal("audit", &output.audit)?;
+        seat.seal("statements", &output.statements)
+    });
+    assert_eq!(world.read(&statements), rehearse(&job, &input, |_| {}).unwrap().statements);
+    world
+}
+
+fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
+    let (mut run, mut clear) = (Run::start(job, Column::from_bytes(input)).unwrap(), Clear::new(1));
+    while run.phase() != "distribution" {
+        run.step(&mut clear).unwrap();
+    }
+    let deposit = |id: PartId| (id.clone(), world.deposit(&format!("{id:?}"), &run.part(&id)));
+    Checkpoint { cursor: run.cursor(), parts: run.parts().into_iter().map(deposit).collect() }
+}
+
+/// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.
+pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
+    let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
+    (harness.committee, harness.tuning.couriers, harness.tuning.batch_words) = (committee, 1, 512);
+    harness.tuning.term_layers = 1;
+    let input = world.deposit("input", &(0..1024).map(|_| ones).collect());
+    world.attempt(&harness, |seat| {
+        let input = seat.unseal(&input);
+        let square = |_| seat.member.lanes()[0].and(&[(&input, &input)]).unwrap().remove(0);
+        let products: Vec<Column> = (0..Committee::SIZE).map(square).collect();
+        (0..).zip(&products).try_for_each(|(i, product)| seat.seal(&format!("square {i}"), product).map(drop))
+    });
+    world
+}

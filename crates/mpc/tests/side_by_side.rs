@@ -1,0 +1,110 @@
+//! Exchanges that run beside the gates: timing changes no message, and any lie stops every thread.
+
+mod lies;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use gridlock_circuit::{Abort, Bits, Column, Frozen, Int, Machine, Span};
+use gridlock_mpc::testing::{Fate, Harness, Message};
+use gridlock_mpc::{Fault, Member, PLANES, Step};
+use lies::{Lie, address, in_parallel};
+use tables::{Table, moved, noise, open, permutation};
+
+const ROWS: usize = 192;
+/// Two parcels.
+const WIDTH: usize = 10;
+/// More parcels than couriers.
+const ROUNDS: usize = 3;
+
+/// Each round adds what arrives to three times what stayed, so that gates both feed the parcels,
+/// run beside them and wait for them.
+fn circuit(member: &mut Member, index: Vec<Column>, values: Vec<Column>) -> Result<Vec<u64>, Abort> {
+    let mut machine = Machine::new(member)?;
+    let span = Span::even(machine.lanes(), ROWS);
+    let thaw = |table: Vec<Column>| {
+        let frozen = Frozen::split(&Column::concat(PLANES, table.iter()), table.len());
+        Int::unsigned(&frozen.into_iter().map(|mut bits| bits.thaw(&span)).collect::<Vec<Bits>>())
+    };
+    let (route, mut values) = (machine.route(&thaw(index), &span)?, thaw(values));
+    for _ in 0..ROUNDS {
+        let sum = machine.send(&route, &values)? + (&values + (&values << 1));
+        values = Int::unsigned(&sum.low_bits(WIDTH));
+    }
+    let table: Vec<Column> = machine.freeze(values.bits())?.chunks(1).map(Frozen::concat).collect();
+    open(member, &table)
+}
+
+/// Returns how it ended for each member, and every message as it was sent.
+fn run(
+    lanes: usize,
+    values: &[u64],
+    tamper: impl Fn(&mut Message, &[Message]) -> Fate + Send + Sync + 'static,
+) -> ([Result<Vec<u64>, Fault>; 5], Vec<Message>) {
+    let log = Arc::new(Mutex::new(Vec::new()));
+    let sink = log.clone();
+    let harness = Harness::new(lanes).tap(move |message| {
+        let (mut log, original) = (sink.lock().unwrap(), message.clone());
+        let fate = tamper(message, &log);
+        log.push(original);
+        fate
+    });
+    let (index, table) = (Table::index(&permutation(ROWS)), Table::new(WIDTH, values));
+    let outcomes = harness.run(|me, member| circuit(member, index.share(me), table.share(me)));
+    let sent = std::mem::take(&mut *log.lock().unwrap());
+    (outcomes, sent)
+}
+
+#[test]
+fn neither_secrets_nor_delays_change_which_messages_are_sent() {
+    let shape = |lanes: usize, values: Vec<u64>, slow_channels: usize| {
+        let (outcomes, sent) = run(lanes, &values, move |message, _| {
+            let is_slow = message.channel % 3 == slow_channels && message.from.index() == slow_channels;
+            message.delay += Duration::from_millis(is_slow.into());
+            Fate::Deliver
+        });
+        let round = |values: Vec<u64>, _| {
+            let arrived = moved(&values, &permutation(ROWS));
+            values
+                .iter()
+                .zip(arrived)
+                .map(|(stayed, arrived)| (3 * stayed + arrived) % (1 << WIDTH))
+                .collect()
+        };
+        let expected: Vec<u64> = (0..ROUNDS).fold(values, round);
+        assert!(outcomes.iter().all(|outcome| outcome.as_ref() == Ok(&expected)));
+        BTreeMap::from_iter(
+            sent.iter().map(|message| (address(message), (message.tag, message.payload.len()))),
+        )
+    };
+    for lanes in [1, 3] {
+        let usual = shape(lanes, vec![0; ROWS], 0);
+        assert!([1, 2].into_iter().all(|slow| shape(lanes, noise(WIDTH, ROWS), slow) == usual));
+    }
+}
+
+#[test]
+fn a_lie_in_a_parcel_or_a_gate_beside_it_stops_everyone_before_anything_is_opened() {
+    for lanes in [1, 3] {
+        let (_, sent) = run(lanes, &noise(WIDTH, ROWS), |_, _| Fate::Deliver);
+        let parcel_bytes = WIDTH / 2 * ROWS / 8;
+        let mut targets = Vec::from_iter(sent.iter().filter(|message| match message.tag.step {
+            Step::ExchangeHop | Step::ExchangeReturn => message.payload.len() == parcel_bytes,
+            step => step == Step::And && message.index % 8 == 3 && message.from < message.to,
+        }));
+        targets.sort_by_key(|message| address(message));
+        assert!(targets.iter().filter(|message| message.tag.step != Step::And).count() == 2 * ROUNDS * 13);
+        let lies = Lie::ALL.into_iter().filter(|&lie| lie != Lie::Repeat).cycle();
+        in_parallel(&Vec::from_iter(targets.into_iter().step_by(5).zip(lies)), |&(target, lie)| {
+            let at = [address(target)];
+            let (outcomes, sent) =
+                run(lanes, &noise(WIDTH, ROWS), move |message, earlier| lie.tell_in(&at, message, earlier));
+            assert!(outcomes.iter().all(Result::is_err), "unnoticed: {lie:?} at {at:?}");
+            // The route was opened before the lie, as it should be.
+            let openings = sent.iter().filter(|message| message.tag.step == Step::OpenShares).count();
+            assert!(openings <= 5 * 4, "opened: {lie:?} at {at:?}");
+        });
+    }
+}

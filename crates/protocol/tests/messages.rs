@@ -1,0 +1,287 @@
+//! Signed messages: what passes, what must not, and the exact bytes.
+
+use std::sync::Arc;
+
+use gridlock_book::{Book, FirmTag, Padding};
+use gridlock_protocol::*;
+use gridlock_sharing::{Label, Seed, Seeds};
+use proptest::prelude::*;
+
+const FIRM: FirmTag = FirmTag(7);
+const SESSION: Session = Session([5; 32]);
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_bytes(&[number; 32])
+}
+
+fn seeds(number: u8) -> Seeds {
+    Seeds::derive(&Seed::from_bytes([number; 32]), &Label::new("test", &[]))
+}
+
+/// The sample in the documentation. Server `n` has `key(n)`.
+fn sample() -> &'static str {
+    let page = include_str!("../../../docs/found-a-cooperative.md");
+    page.split_once("```toml\n").and_then(|(_, rest)| rest.split_once("```")).unwrap().0
+}
+
+fn charter() -> Charter {
+    Charter::from_toml(sample()).unwrap()
+}
+
+fn endorsed<T: Signable>(message: T, signers: impl IntoIterator<Item = u8>) -> Endorsed<T> {
+    let mut endorsed = Endorsed::new(message);
+    signers.into_iter().for_each(|signer| endorsed.endorse(&charter(), &key(signer)).unwrap());
+    endorsed
+}
+
+fn deposit(server: ServerId) -> Deposit {
+    let Book { shape, bytes, .. } = Book::lay_out(&[], Padding::default()).unwrap();
+    let salt = Digest([3; 32]);
+    let body = BookBody::seal(FIRM, salt, &seeds(1), bytes, b"annex".into());
+    let [commitments, blob, annex] = body.digests();
+    let header = BookHeader {
+        firm: FIRM,
+        sequence: 1,
+        accounts_for: None,
+        shape,
+        annex_bytes: 5,
+        salt,
+        commitments,
+        blob,
+        annex,
+    };
+    let signed = SignedHeader { signature: key(9).sign(charter().id(), &header), header };
+    Deposit { signed, body: body.into(), seeds: seeds(1).held_by(server) }
+}
+
+fn receipt(server: ServerId, run: u64) -> Receipt {
+    let admission = |sequence| Admission { firm: FIRM, book: BookId([1; 32]), sequence, run: RunId(run) };
+    Receipt::sign_batch(charter().id(), server, &key(server.get()), &[1, 2, 3].map(admission)).remove(1)
+}
+
+fn enrolment() -> Enrolment {
+    let id = FirmId::new("SI12345678").unwrap();
+    Enrolment { members: vec![Member { id, key: key(9).public(), replaces: None, max_slots: 64 }] }
+}
+
+fn question() -> SignedQuestion {
+    SignedQuestion::new(
+        charter().id(),
+        ServerId::ALL[0],
+        SESSION,
+        Question::Statement(FIRM, RunId(2)),
+        &key(9),
+    )
+}
+
+/// A run with one statement, `b"statement"`, and the audit `b"audit"`.
+fn result() -> (StatementBundle, SealedAudit) {
+    let (run, attempt, book) = (RunId(2), [4; 32], BookId([1; 32]));
+    let (mut sealed, mut blob) = (b"statement".to_vec(), b"audit".to_vec());
+    seeds(1).seal(&Publication::statement_label(&attempt), &mut sealed);
+    seeds(2).seal(&Publication::release_label(&attempt, FIRM), &mut sealed);
+    seeds(3).seal(&Publication::audit_label(&attempt), &mut blob);
+    let commit = |number, (owner, object): (&[u8], [u8; 8])| seeds(number).commit(owner, &object);
+    let audit = SealedAudit { commitments: commit(3, Publication::audit_context(run)), blob };
+    let tree = MerkleTree::new(vec![Digest([0; 32]), Slice::leaf(FIRM, book, &sealed)]);
+    let publication = Publication {
+        run,
+        cutoff: Default::default(),
+        attempt,
+        root: tree.root(),
+        firms: 2,
+        release: commit(2, Publication::release_context(run)),
+        audit: audit.digest(),
+        blocks: 0,
+        certified: None,
+    };
+    let (certificate, slice) = (endorsed(publication, 1..=5), Slice { firm: FIRM, book, sealed });
+    (StatementBundle { certificate, release: seeds(2), slice, path: tree.path(1) }, audit)
+}
+
+/// If one of these changes, so must [`VERSION`].
+#[test]
+fn encodings_are_pinned() {
+    let close = endorsed(EarlyClose { run: RunId(2), mode: ScheduleMode::UntilOptimal }, [3]);
+    let short = |bytes: Vec<u8>| format!("{:.16}", Digest::of_bytes(&bytes));
+    let vectors = [
+        format!("charter {:.16}", charter().id()),
+        format!("status {}", hex::encode(encode(&Request::Status))),
+        format!("refusal {}", hex::encode(encode(&Response::from(Refusal::Superseded { newest: 300 })))),
+        format!("save {}", short(encode(&Request::Save(deposit(ServerId::ALL[0]).into())))),
+        format!("ask {}", short(encode(&Request::Ask(question())))),
+        format!("enrol {}", short(encode(&Request::Enrol(endorsed(enrolment(), 1..=3))))),
+        format!("close {}", short(encode(&Request::Close(close)))),
+        format!("receipt {}", short(encode(&Response::Receipt(receipt(ServerId::ALL[0], 2).into())))),
+        format!("statement {}", short(encode(&Response::Statement(result().0.into())))),
+    ];
+    assert_eq!(vectors.join("\n"), include_str!("vectors.txt").trim());
+}
+
+#[test]
+fn the_sample_charter_survives_writing_and_a_move() {
+    assert_eq!(Charter::from_toml(&charter().to_toml()).unwrap(), charter());
+    assert_eq!(*charter().limits(), Limits::default());
+    let edited = |from, to| Charter::from_toml(&sample().replacen(from, to, 1)).unwrap().id();
+    assert_eq!(edited("one.example", "elsewhere.example"), charter().id());
+    assert_ne!(edited("22:00", "23:00"), charter().id());
+}
+
+#[test]
+fn bad_charters_say_what_is_wrong() {
+    let [first, second] = [1, 2].map(|number| key(number).public().to_string());
+    let six = sample().rsplit_once("[[operator]]").unwrap().0;
+    for (from, to, complaint) in [
+        ("version = 1", "version = 2", "version 2"),
+        ("\"EUR\"", "\"euro\"", "three capital letters"),
+        ("Europe/Ljubljana", "Europe/Atlantis", "unknown time zone"),
+        ("22:00", "25:00", "line "),
+        ("book_expiry_runs", "book_expiry_days", "unknown field"),
+        ("book_expiry_runs = 30", "book_expiry_runs = 0", "zero"),
+        ("enrolment_signatures = 3", "enrolment_signatures = 2", "from 3 to 7"),
+        ("one.example:7400", "one.example", "host:port"),
+        (&second, &first, "listed twice"),
+        (&second, &"0".repeat(64), "not a valid public key"),
+        (sample(), six, "not 6"),
+    ] {
+        let error = Charter::from_toml(&sample().replacen(from, to, 1)).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn two_operators_cannot_enrol() {
+    let (charter, two) = (charter(), endorsed(enrolment(), [1, 2, 2]));
+    assert_eq!(two.check(&charter), Err(Invalid::TooFewSignatures { got: 2, needed: 3 }));
+    let padded = |server: usize| {
+        let signatures =
+            [two.signatures.clone(), vec![(ServerId::ALL[server], two.signatures[0].1)]].concat();
+        Endorsed { signatures, ..two.clone() }.check(&charter).map(drop)
+    };
+    assert_eq!([padded(0), padded(2)], [Err(Invalid::RepeatedSigner), Err(Invalid::Signature)]);
+    assert_eq!(two.clone().endorse(&charter, &key(9)), Err(Invalid::NotAnOperator));
+
+    let mut three = endorsed(enrolment(), [1, 2, 7]);
+    assert!(three.check(&charter).is_ok());
+    let elsewhere = Charter::new(Terms { name: "Another".into(), ..charter.terms().clone() }).unwrap();
+    assert_eq!(three.check(&elsewhere), Err(Invalid::Signature));
+    three.message.members[0].key = key(8).public();
+    assert_eq!(three.check(&charter), Err(Invalid::Signature));
+}
+
+#[test]
+fn a_question_is_good_for_one_server_and_one_connection() {
+    let (id, [first, second, ..], firm) = (charter().id(), ServerId::ALL, key(9).public());
+    assert!(question().verify(id, first, SESSION, &firm).is_ok());
+    assert!(question().verify(id, second, SESSION, &firm).is_err());
+    assert!(question().verify(id, first, Session([6; 32]), &firm).is_err());
+    assert!(question().verify(id, first, SESSION, &key(8).public()).is_err());
+}
+
+#[test]
+fn a_deposit_is_good_for_one_server_and_exactly_its_contents() {
+    let [first, second, ..] = ServerId::ALL;
+    let altered = |alter: fn(&mut Deposit)| {
+        let mut deposit = deposit(first);
+        alter(&mut deposit);
+        deposit.check(first)
+    };
+    assert_eq!(altered(|_| {}), Ok(()));
+    assert_eq!(deposit(first).check(second), Err(Invalid::Seed));
+    assert_eq!(altered(|it| it.seeds = seeds(2).held_by(it.seeds.server())), Err(Invalid::Seed));
+    assert_eq!(altered(|it| it.signed.header.firm.0 += 1), Err(Invalid::Seed), "copied from another firm");
+    assert_eq!(altered(|it| Arc::make_mut(&mut it.body).blob[0] ^= 1), Err(Invalid::Contents));
+    assert_eq!(altered(|it| it.signed.header.annex_bytes = 4), Err(Invalid::Contents));
+    assert_eq!(altered(|it| it.signed.header.annex_bytes = u64::MAX), Err(Invalid::Shape));
+    assert_eq!(deposit(first).body.unseal(&seeds(1)).1, b"annex");
+}
+
+#[test]
+fn saved_means_five_servers_and_one_run() {
+    let saved = |fifth: Option<Receipt>| {
+        let receipts: Vec<_> =
+            ServerId::ALL[..4].iter().map(|&server| receipt(server, 2)).chain(fifth).collect();
+        Saved { admission: receipts[0].admission, receipts }.verify(&charter())
+    };
+    let [first, .., last] = ServerId::ALL;
+    assert_eq!(saved(Some(receipt(last, 2))), Ok(()));
+    assert_eq!(saved(None), Err(Invalid::TooFewSignatures { got: 4, needed: 5 }));
+    assert_eq!(saved(Some(receipt(first, 2))), Err(Invalid::RepeatedSigner));
+    assert_eq!(saved(Some(receipt(last, 3))), Err(Invalid::Mismatch));
+    assert_eq!(saved(Some(Receipt { server: last, ..receipt(first, 2) })), Err(Invalid::Signature));
+}
+
+#[test]
+fn no_byte_of_a_statement_can_be_changed() {
+    let (charter, bundle) = (charter(), result().0);
+    assert_eq!((bundle.verify(&charter), bundle.unseal(&seeds(1))), (Ok(()), b"statement".into()));
+    let bytes = encode(&bundle);
+    for at in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1;
+        assert!(
+            !decode::<StatementBundle>(&altered).is_ok_and(|it| it.verify(&charter).is_ok()),
+            "byte {at}"
+        );
+    }
+}
+
+#[test]
+fn an_audit_takes_three_servers() {
+    let (StatementBundle { certificate, .. }, audit) = result();
+    let share = |server| AuditShare {
+        certificate: certificate.clone(),
+        audit: audit.clone(),
+        seeds: seeds(3).held_by(server),
+    };
+    let mut shares = ServerId::ALL.map(share);
+    assert!(shares.iter().all(|share| share.verify(&charter()).is_ok()));
+    assert_eq!([&shares[..2], &shares[4..]].map(AuditShare::combine), [None, Some(b"audit".into())]);
+    shares[0].audit.blob[0] ^= 1;
+    shares[1].seeds = seeds(4).held_by(ServerId::ALL[1]);
+    assert_eq!([0, 1].map(|i| shares[i].verify(&charter())), [Err(Invalid::Contents), Err(Invalid::Seed)]);
+}
+
+#[test]
+fn only_a_book_or_a_statement_may_be_a_long_answer() {
+    let (mut book, mut bundle) = (deposit(ServerId::ALL[0]), result().0);
+    Arc::make_mut(&mut book.body).annex = vec![0; Request::MAX_PLAIN_BYTES];
+    bundle.slice.sealed = vec![0; Request::MAX_PLAIN_BYTES];
+    let list = Response::Enrolled { rejected: vec![0; Request::MAX_PLAIN_BYTES] };
+    let answers = [Response::Book(book.into()), Response::Statement(bundle.into()), list];
+    assert_eq!(answers.map(|answer| Response::from_wire(&encode(&answer)).is_ok()), [true, true, false]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn damaged_requests_never_panic(kind in 0..3_usize, edits in prop::collection::vec((0..200_usize, any::<u8>()), 1..6), cut in 0..4000_usize) {
+        let mut bytes = encode(&match kind {
+            0 => Request::Save(deposit(ServerId::ALL[0]).into()),
+            1 => Request::Enrol(endorsed(enrolment(), [1])),
+            _ => Request::Ask(question()),
+        });
+        let length = bytes.len();
+        edits.into_iter().for_each(|(at, byte)| bytes[at % length] = byte);
+        match Request::from_wire(&bytes[..cut.min(length)]) {
+            Ok(Request::Save(deposit)) => _ = deposit.check(ServerId::ALL[0]),
+            Ok(Request::Enrol(batch)) => prop_assert!(batch.check(&charter()).is_err()),
+            _ => {}
+        }
+    }
+}
+
+/// A standing book's seeds mask a new statement every night, and two under one mask would show their difference.
+#[test]
+fn a_books_seeds_and_the_release_seeds_never_serve_twice_under_one_label() {
+    let (first, second) = ([1; 32], [2; 32]);
+    let labels = [
+        BookHeader::blob_label(),
+        Publication::statement_label(&first),
+        Publication::statement_label(&second),
+        Publication::release_label(&first, FIRM),
+        Publication::release_label(&first, FirmTag(8)),
+    ];
+    assert!((0..labels.len()).all(|i| !labels[..i].contains(&labels[i])));
+}

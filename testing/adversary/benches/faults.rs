@@ -1,0 +1,174 @@
+//! What faulty servers cost: one night on seven real processes for each kind of fault.
+//!
+//! `cargo bench -p gridlock-adversary --bench faults -- [--firms N] [SCENARIO]...`
+//!
+//! Every night must give the firms the same setoffs.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::{Parser, ValueEnum};
+use gridlock_adversary::PLOT_FILE;
+use gridlock_client::{Client, Options};
+use gridlock_cluster::{Cluster, Founding, Lifetime};
+use gridlock_cluster::{Crowd, Watch};
+use gridlock_economies::generate::{Kind, Recipe};
+use gridlock_economies::{Books, check};
+use gridlock_protocol::{RunId, RunStatus, ScheduleMode, ServerId};
+use gridlock_server::Settings;
+use tokio::time::sleep;
+
+const RUN: RunId = RunId::FIRST;
+const PATIENCE: Duration = Duration::from_secs(3600);
+const PAUSE: Duration = Duration::from_secs(2);
+/// Servers 1 and 2 are at fault, and server 3 is the one whom they wrong.
+const CULPRITS: [ServerId; 2] = [ServerId::ALL[0], ServerId::ALL[1]];
+const VICTIM: ServerId = ServerId::ALL[2];
+
+#[derive(Parser)]
+struct Args {
+    /// With 30 invoices each.
+    #[arg(long, default_value_t = 2000)]
+    firms: u32,
+    /// By default, all.
+    scenarios: Vec<Scenario>,
+    /// Cargo passes this.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Scenario {
+    AllWell,
+    /// One server stops for 2 s in every 10.
+    Pausing,
+    /// One server after another does.
+    Roaming,
+    /// One server after another stops for 2 s in every 3.
+    RoamingFast,
+    /// One server waits 3 ms before each message.
+    Slow,
+    /// One server waits 10 ms before each message to one other.
+    OneSided,
+    /// Two do.
+    TwoOneSided,
+    /// One server sends wrong shares.
+    Liar,
+    /// And another dies 5 s into the run.
+    LiarAndCrash,
+    /// Two send wrong shares.
+    TwoLiars,
+}
+
+impl Scenario {
+    /// The culprits' arguments.
+    fn plots(self) -> Vec<String> {
+        let (culprits, plot) = match self {
+            Self::AllWell | Self::Pausing | Self::Roaming | Self::RoamingFast => return Vec::new(),
+            Self::Slow => (1, "--delay-ms 3".into()),
+            Self::OneSided => (1, format!("--delay-ms 10 --delay-only-to {VICTIM}")),
+            Self::TwoOneSided => (2, format!("--delay-ms 10 --delay-only-to {VICTIM}")),
+            Self::Liar | Self::LiarAndCrash => (1, "--lies wrong-shares".into()),
+            Self::TwoLiars => (2, "--lies wrong-shares".into()),
+        };
+        vec![plot; culprits]
+    }
+
+    /// What is done to the processes from outside. Never returns.
+    async fn meddle(self, cluster: &Cluster) {
+        let (servers, period_s) = match self {
+            Self::Pausing => (&CULPRITS[..1], 10),
+            Self::Roaming => (&ServerId::ALL[..], 10),
+            Self::RoamingFast => (&ServerId::ALL[..], 3),
+            _ => (&[][..], 0),
+        };
+        for &server in servers.iter().cycle() {
+            cluster.pause(server);
+            sleep(PAUSE).await;
+            cluster.resume(server);
+            sleep(Duration::from_secs(period_s) - PAUSE).await;
+        }
+        if let Self::LiarAndCrash = self {
+            sleep(Duration::from_secs(5)).await;
+            cluster.kill(&[VICTIM]);
+        }
+        std::future::pending().await
+    }
+}
+
+struct Night {
+    took: Duration,
+    status: RunStatus,
+    setoffs: Vec<u64>,
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let Args { firms, scenarios, .. } = Args::parse();
+    let scenarios = if scenarios.is_empty() { Scenario::value_variants() } else { &scenarios };
+    let economy = Recipe::plain(Kind::Market, firms, 30 * firms as usize, 1).generate();
+    let (books, mut first_setoffs) = (Books::of(&economy), None);
+    for &scenario in scenarios {
+        let Night { took, status, setoffs } = loop {
+            if let Some(night) = play(scenario, &books).await? {
+                break night;
+            }
+        };
+        check(&economy, &setoffs)?;
+        ensure!(*first_setoffs.get_or_insert_with(|| setoffs.clone()) == setoffs, "the results differ");
+        println!("{scenario:?}: {took:.1?}, {} segments redone", status.segments_redone);
+        status.strikes.iter().for_each(|setback| println!("    {setback}"));
+    }
+    Ok(())
+}
+
+/// Gives up if the first committee happens to leave the first culprit or the victim out.
+async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Night>> {
+    let dir = tempfile::tempdir()?;
+    let settings = Settings { threads: Some(2), ..Settings::default() };
+    Cluster::found(dir.path(), &Founding { settings, ..Founding::default() })?;
+    let cluster = Cluster::open(env!("CARGO_BIN_EXE_liar").as_ref(), dir.path(), Lifetime::WithUs)?;
+    for (culprit, plot) in CULPRITS.into_iter().zip(scenario.plots()) {
+        fs::write(cluster.server_dir(culprit).join(PLOT_FILE), plot)?;
+    }
+    cluster.start_all()?;
+    let (operators, crowd) = (cluster.operators(), Crowd::everyone(books));
+    let client =
+        Client::with_options(operators.charter().clone(), Options { patience: PATIENCE, connections: 4 });
+    let mut watch = Watch::start(&client);
+    ensure!(watch.until_serving(PATIENCE).await.is_ok(), "the servers did not start");
+    operators.enrol(&client, &crowd.members(client.charter())?).await?;
+    crowd.send(&client, |_| {}).await?;
+    client.linger(Duration::from_secs(5)).await;
+
+    let began = Instant::now();
+    operators.close(&client, RUN, ScheduleMode::Fixed).await?;
+    let mut status = run_status(&client).await?;
+    while status.committee.is_empty() && status.segments_redone == 0 {
+        sleep(Duration::from_millis(20)).await;
+        status = run_status(&client).await?;
+    }
+    let both_sit = [CULPRITS[0], VICTIM].iter().all(|server| status.committee.contains(server));
+    if status.segments_redone == 0 && !both_sit {
+        return Ok(None);
+    }
+    let took = tokio::select! {
+        costs = watch.until_published(RUN, |_, _| {}) => costs.published_at - began,
+        () = scenario.meddle(&cluster) => unreachable!("meddling never ends"),
+    };
+
+    ServerId::ALL.into_iter().filter(|&it| cluster.is_running(it)).for_each(|it| cluster.resume(it));
+    let mut visits = Vec::new();
+    crowd.fetch(&client, RUN, |visit| visits.push(visit)).await?;
+    visits.sort_by_key(|visit| visit.firm);
+    let told = visits.into_iter().map(|visit| Ok(visit.outcome?.context("a firm was left out")?.setoffs));
+    let setoffs = books.reconcile(&told.collect::<anyhow::Result<Vec<_>>>()?)?;
+    Ok(Some(Night { took, status: run_status(&client).await?, setoffs }))
+}
+
+/// As the last server sees it, which is honest.
+async fn run_status(client: &Client) -> anyhow::Result<RunStatus> {
+    let status = client.status(ServerId::ALL[ServerId::COUNT - 1], PATIENCE).await?;
+    Ok(status.run.unwrap_or(RunStatus::new(RUN)))
+}

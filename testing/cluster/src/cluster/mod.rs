@@ -1,0 +1,242 @@
+//! A cooperative of seven real server processes on this machine, and ways to hurt them.
+
+mod ports;
+mod process;
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use gridlock_protocol::{Charter, Limits, Operator, SERVERS, Schedule, SecretKey, ServerId, Terms};
+use gridlock_server::{ServerDir, Settings};
+use rustix::process::Signal;
+
+use crate::Operators;
+pub use process::Lifetime;
+
+const CHARTER: &str = "charter.toml";
+const AUDITOR_KEY: &str = "auditor.key";
+const PORTS_A_SERVER: u16 = 3;
+
+/// A file or a process of a local cooperative could not be handled.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {action} {}: {cause}", path.display())]
+pub struct ClusterError {
+    action: &'static str,
+    path: PathBuf,
+    cause: Box<dyn std::error::Error + Send + Sync>,
+}
+
+fn attempt<T, E>(action: &'static str, path: &Path, outcome: Result<T, E>) -> Result<T, ClusterError>
+where
+    E: Into<Box<dyn std::error::Error + Send + Sync>>,
+{
+    outcome.map_err(|cause| ClusterError { action, path: path.into(), cause: cause.into() })
+}
+
+/// What a test cooperative is to be like.
+#[derive(Clone, Debug, Default)]
+pub struct Founding {
+    /// Seven machines, if the servers are not to run on this one.
+    pub hosts: Option<Hosts>,
+    /// Whether the charter names an auditor.
+    pub audited: bool,
+    /// When runs close, if not only on request.
+    pub schedule: Option<Schedule>,
+    /// The charter's limits.
+    pub limits: Limits,
+    /// What each operator chooses.
+    pub settings: Settings,
+}
+
+/// Where the servers of a cooperative on several machines listen.
+#[derive(Clone, Debug)]
+pub struct Hosts {
+    /// A name or address for each server. They need not differ.
+    pub names: [String; SERVERS],
+    /// Server 1 has the three ports from this one, server 2 the next three, and so on.
+    pub first_port: u16,
+}
+
+impl Hosts {
+    /// This machine, on ports that are free.
+    pub fn loopback() -> io::Result<Self> {
+        let first_port = ports::free_block(SERVERS as u16 * PORTS_A_SERVER)?;
+        Ok(Self { names: ServerId::ALL.map(|_| "127.0.0.1".into()), first_port })
+    }
+}
+
+/// A folder with `charter.toml` and `server-1` to `server-7`. Whoever has it holds all seven keys,
+/// so it is for tests and demonstrations only.
+pub struct Cluster {
+    binary: PathBuf,
+    dir: PathBuf,
+    lifetime: Lifetime,
+    operators: Operators,
+}
+
+impl Cluster {
+    /// Makes keys, a charter and seven servers' folders in `dir`. It starts nothing.
+    pub fn found(dir: &Path, founding: &Founding) -> Result<(), ClusterError> {
+        let hosts = founding.hosts.clone().map_or_else(Hosts::loopback, Ok);
+        let hosts = attempt("find free ports for", dir, hosts)?;
+        attempt("create", dir, fs::create_dir_all(dir))?;
+        let operators = ServerId::ALL.into_iter().map(|server| init_server(dir, server, &hosts, founding));
+
+        let mut terms = Terms::new("A test cooperative", "EUR", operators.collect::<Result<_, _>>()?);
+        terms.limits = founding.limits;
+        terms.schedule = founding.schedule.clone().unwrap_or(terms.schedule);
+        if founding.audited {
+            let (key, path) = (SecretKey::generate(), dir.join(AUDITOR_KEY));
+            attempt("write", &path, key.save(&path))?;
+            terms.auditor = Some(key.public());
+        }
+        let text = attempt("make a charter in", dir, Charter::new(terms))?.to_toml();
+        // The topmost copy comes last, so that whoever finds it finds everything.
+        for folder in ServerId::ALL.map(|server| server_dir(dir, server)).into_iter().chain([dir.into()]) {
+            let (partial, path) = (folder.join("charter.partial"), folder.join(CHARTER));
+            attempt("write", &path, fs::write(&partial, &text).and_then(|()| fs::rename(partial, &path)))?;
+        }
+        Ok(())
+    }
+
+    /// Whether a cooperative has been founded in `dir`.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(CHARTER).exists()
+    }
+
+    /// Takes charge of a founded cooperative. With [`Lifetime::WithUs`], dropping it kills all its
+    /// servers, also those that somebody else restarted.
+    pub fn open(binary: &Path, dir: &Path, lifetime: Lifetime) -> Result<Self, ClusterError> {
+        let dir = attempt("find", dir, std::path::absolute(dir))?;
+        Ok(Self { binary: binary.into(), operators: read_operators(&dir)?, dir, lifetime })
+    }
+
+    /// The charter, and the keys of all who signed it.
+    pub fn operators(&self) -> &Operators {
+        &self.operators
+    }
+
+    /// The charter's file.
+    pub fn charter_path(&self) -> PathBuf {
+        self.dir.join(CHARTER)
+    }
+
+    /// One server's folder. It has the files `pid` and `log`, and the folder `data`.
+    pub fn server_dir(&self, server: ServerId) -> PathBuf {
+        server_dir(&self.dir, server)
+    }
+
+    /// Whether the server has a process, paused or not.
+    pub fn is_running(&self, server: ServerId) -> bool {
+        process::find(&self.server_dir(server)).is_some()
+    }
+
+    /// Starts a server, unless it is running. It does not wait for it to serve.
+    pub fn start(&self, server: ServerId) -> Result<(), ClusterError> {
+        if self.is_running(server) {
+            return Ok(());
+        }
+        let dir = self.server_dir(server);
+        attempt("start", &dir, process::start(&self.binary, &dir, self.lifetime))
+    }
+
+    /// Starts all that are not running.
+    pub fn start_all(&self) -> Result<(), ClusterError> {
+        ServerId::ALL.into_iter().try_for_each(|server| self.start(server))
+    }
+
+    /// Kills these servers at one moment and without warning, and waits until they are gone.
+    pub fn kill(&self, servers: &[ServerId]) {
+        let kill = |dir: PathBuf| Some((process::signal(&dir, Signal::KILL)?, dir));
+        let killed: Vec<_> = servers.iter().map(|&server| self.server_dir(server)).filter_map(kill).collect();
+        killed.into_iter().for_each(|(pid, dir)| process::wait_for_end(&dir, pid));
+    }
+
+    /// Freezes a server. Its connections stay open.
+    pub fn pause(&self, server: ServerId) {
+        process::signal(&self.server_dir(server), Signal::STOP);
+    }
+
+    /// Wakes a frozen server.
+    pub fn resume(&self, server: ServerId) {
+        process::signal(&self.server_dir(server), Signal::CONT);
+    }
+
+    /// Kills a server and gives it an empty disk, as its operator would with `server recover`.
+    pub fn wipe(&self, server: ServerId) -> Result<(), ClusterError> {
+        self.kill(&[server]);
+        let dir = self.server_dir(server);
+        attempt("wipe", &dir, fs::remove_dir_all(ServerDir::new(&dir).data_path()))?;
+        attempt("recover", &dir, ServerDir::new(&dir).recover())
+    }
+
+    /// Kills the servers, and removes all that founding and running made.
+    pub fn erase(self) -> Result<(), ClusterError> {
+        self.kill(&ServerId::ALL);
+        let auditor = self.operators.charter().terms().auditor.map(|_| self.dir.join(AUDITOR_KEY));
+        for file in auditor.into_iter().chain([self.charter_path()]) {
+            attempt("remove", &file, fs::remove_file(&file))?;
+        }
+        let folders = ServerId::ALL.map(|server| self.server_dir(server));
+        folders.iter().try_for_each(|folder| attempt("remove", folder, fs::remove_dir_all(folder)))
+    }
+
+    /// The end of each server's log, to explain a failure.
+    pub fn last_words(&self, lines: usize) -> String {
+        let mut words = String::new();
+        for server in ServerId::ALL {
+            let log = fs::read_to_string(self.server_dir(server).join("log")).unwrap_or_default();
+            let log: Vec<&str> = log.lines().collect();
+            words.extend(
+                log[log.len().saturating_sub(lines)..]
+                    .iter()
+                    .map(|line| format!("\nserver {server}: {line}")),
+            );
+        }
+        words
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if self.lifetime == Lifetime::WithUs {
+            self.kill(&ServerId::ALL);
+        }
+    }
+}
+
+/// Reads the charter and the keys of the cooperative that [`Cluster::found`] made in `dir`.
+pub fn read_operators(dir: &Path) -> Result<Operators, ClusterError> {
+    let key = |path: PathBuf| attempt("read", &path, SecretKey::load(&path));
+    let charter = attempt("read", &dir.join(CHARTER), Charter::load(&dir.join(CHARTER)))?;
+    let keys = ServerId::ALL.map(|server| key(ServerDir::new(server_dir(dir, server)).key_path()));
+    let auditor = charter.terms().auditor.map(|_| key(dir.join(AUDITOR_KEY))).transpose()?;
+    Ok(Operators::new(charter, keys.into_iter().collect::<Result<_, _>>()?, auditor))
+}
+
+fn server_dir(dir: &Path, server: ServerId) -> PathBuf {
+    dir.join(format!("server-{server}"))
+}
+
+fn init_server(
+    dir: &Path,
+    server: ServerId,
+    hosts: &Hosts,
+    founding: &Founding,
+) -> Result<Operator, ClusterError> {
+    let first_port = u32::from(hosts.first_port) + u32::from(PORTS_A_SERVER) * server.index() as u32;
+    let addresses = |host: &str| [0, 1, 2].map(|offset| format!("{host}:{}", first_port + offset));
+    let mut settings = founding.settings.clone();
+    if founding.hosts.is_some() {
+        // On the machine itself, its own name may stand for loopback.
+        [settings.listen, settings.listen_peers, settings.listen_runs] = addresses("0.0.0.0").map(Some);
+    } else {
+        // Three members work on each hop of an exchange. More threads would only take turns at spinning.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        settings.threads.get_or_insert(cores.div_ceil(3).max(2));
+    }
+    let path = server_dir(dir, server);
+    let dir = ServerDir::new(&path);
+    let operator = dir.init(&format!("Operator {server}"), addresses(&hosts.names[server.index()]));
+    attempt("set up", &path, operator.and_then(|operator| dir.write_settings(&settings).map(|()| operator)))
+}

@@ -1,0 +1,227 @@
+//! Many firms at once, each with its own key, sealing its own book and reading its own statement.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use gridlock_book::{Book, BookError};
+use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_annex_bytes};
+use gridlock_protocol::{Charter, CharterId, FirmId, Invalid, Member, Publication, RunId, Saved, SecretKey};
+use rayon::prelude::*;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use gridlock_economies::{Books, FirmSetoffs};
+
+/// See [`Pace::own_addresses`].
+const FIRST_OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
+
+/// Some or all of an economy's firms.
+pub struct Crowd<'a> {
+    /// The whole economy.
+    pub books: &'a Books<'a>,
+    /// The firms to play, as places in the economy.
+    pub firms: Vec<usize>,
+    /// All their keys derive from this, so that any machine can play any firm.
+    pub master_key: SecretKey,
+    /// What their books say of themselves.
+    pub edition: Edition,
+    /// How they arrive.
+    pub pace: Pace,
+}
+
+/// What a firm's own client would work out from its files.
+#[derive(Clone, Copy, Debug)]
+pub struct Edition {
+    /// Higher than that of the firms' earlier books.
+    pub sequence: u64,
+    /// The last run whose setoffs the economy's amounts show.
+    pub accounts_for: Option<RunId>,
+    /// Whether to send an annex as long as a real firm's. It is stored, but plays no part in a run.
+    pub with_annex: bool,
+}
+
+/// How firms arrive.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// At most so many are under way.
+    pub at_once: usize,
+    /// So many start each second, however slowly the servers answer. Without it, as many as may.
+    pub rate: Option<f64>,
+    /// Whether each makes its own connections, as real firms do.
+    pub own_connections: bool,
+    /// Whether it also makes them from a loopback address of its own. Only Linux has so many.
+    pub own_addresses: bool,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { at_once: 2048, rate: None, own_connections: false, own_addresses: false }
+    }
+}
+
+/// What happened to one firm.
+pub struct Visit<T> {
+    /// Its place in the economy.
+    pub firm: usize,
+    /// When it was due to start, counted from the first firm's start.
+    pub due: Duration,
+    /// From then until it was done. Waiting for its turn counts, or overload would hide itself.
+    pub latency: Duration,
+    /// What it got.
+    pub outcome: Result<T, Error>,
+}
+
+impl<T> Visit<T> {
+    /// Keeps only part of what the firm got.
+    pub fn map<U>(self, part: impl FnOnce(T) -> U) -> Visit<U> {
+        Visit { firm: self.firm, due: self.due, latency: self.latency, outcome: self.outcome.map(part) }
+    }
+}
+
+/// A statement, verified and read.
+#[derive(serde::Serialize)]
+pub struct Told {
+    /// The run's one result, as five servers certified it.
+    pub publication: gridlock_protocol::Digest,
+    /// How many blocks the run took beyond the fixed schedule.
+    pub blocks: u32,
+    /// Whether the run proved itself optimal, where its mode says.
+    pub certified: Option<bool>,
+    /// The firm's own setoffs.
+    pub setoffs: FirmSetoffs,
+}
+
+impl<'a> Crowd<'a> {
+    /// Every firm, with fresh keys, for a new cooperative's first run.
+    pub fn everyone(books: &'a Books<'a>) -> Self {
+        Self {
+            books,
+            firms: (0..books.member_ids().len()).collect(),
+            master_key: SecretKey::generate(),
+            edition: Edition { sequence: 1, accounts_for: None, with_annex: false },
+            pace: Pace::default(),
+        }
+    }
+
+    /// A firm's tag and key.
+    pub fn owner(&self, firm: usize) -> Owner {
+        self.actor(firm).owner()
+    }
+
+    /// What the operators must sign to enrol them.
+    pub fn members(&self, charter: &Charter) -> Result<Vec<Member>, Invalid> {
+        let max_slots = charter.limits().max_book_slots;
+        let member = |&firm: &usize| {
+            let id = FirmId::new(&self.books.member_ids()[firm])?;
+            Ok(Member { id, key: self.owner(firm).key.public(), replaces: None, max_slots })
+        };
+        self.firms.par_iter().map(member).collect()
+    }
+
+    /// Has each firm send its book. `on_visit` hears of each as it ends.
+    pub async fn send(&self, client: &Client, on_visit: impl FnMut(Visit<Saved>)) -> Result<(), BookError> {
+        let send = |client: Client, actor: Actor, book: Book| async move {
+            client.save(&actor.seal(client.charter().id(), &actor.owner(), &book)).await
+        };
+        self.play(client, send, on_visit).await
+    }
+
+    /// Has each firm fetch, verify and read its statement. It gets `None` if it had no book in the run.
+    pub async fn fetch(
+        &self,
+        client: &Client,
+        run: RunId,
+        on_visit: impl FnMut(Visit<Option<Told>>),
+    ) -> Result<(), BookError> {
+        let fetch = move |client: Client, actor: Actor, book: Book| async move {
+            let owner = actor.owner();
+            let Some(bundle) = client.statement(&owner, run).await? else { return Ok(None) };
+            // Sealing is deterministic, so the book need not be kept.
+            let mut sealed = actor.seal(client.charter().id(), &owner, &book);
+            if sealed.id() != bundle.slice.book {
+                sealed = client.book(&owner, bundle.slice.book).await?;
+                if sealed.unseal().slots != book.bytes {
+                    return Err(Invalid::Mismatch.into());
+                }
+            }
+            let lines = sealed.read(&bundle)?;
+            let message @ Publication { blocks, certified, .. } = &bundle.certificate.message;
+            Ok(Some(Told {
+                publication: gridlock_protocol::Signable::digest(message, client.charter().id()),
+                blocks: *blocks,
+                certified: *certified,
+                setoffs: book.slot_of.iter().map(|&slot| lines[slot as usize].setoff_cents).collect(),
+            }))
+        };
+        self.play(client, fetch, on_visit).await
+    }
+
+    async fn play<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        client: &Client,
+        act: impl Fn(Client, Actor, Book) -> F,
+        mut on_visit: impl FnMut(Visit<T>),
+    ) -> Result<(), BookError> {
+        let (began, mut visits) = (Instant::now(), JoinSet::new());
+        let mut report = |ended: Result<_, tokio::task::JoinError>| match ended {
+            Ok(visit) => on_visit(visit),
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        };
+        for (turn, &firm) in self.firms.iter().enumerate() {
+            let book = self.books.book(firm)?;
+            let scheduled = self.pace.rate.map(|rate| began + Duration::from_secs_f64(turn as f64 / rate));
+            if let Some(due) = scheduled.filter(|&due| due > Instant::now()) {
+                sleep_until(due).await;
+            }
+            if visits.len() >= self.pace.at_once {
+                visits.join_next().await.map(&mut report);
+            }
+            std::iter::from_fn(|| visits.try_join_next()).for_each(&mut report);
+
+            let due = scheduled.unwrap_or_else(Instant::now);
+            let client = if self.pace.own_addresses {
+                let address = Ipv4Addr::from_bits(FIRST_OWN_ADDRESS.to_bits() + firm as u32);
+                client.on_new_connections_from(address.into())
+            } else if self.pace.own_connections {
+                client.on_new_connections()
+            } else {
+                client.clone()
+            };
+            let action = act(client, self.actor(firm), book);
+            visits.spawn(async move {
+                let outcome = action.await;
+                Visit { firm, due: due - began, latency: due.elapsed(), outcome }
+            });
+        }
+        while let Some(ended) = visits.join_next().await {
+            report(ended);
+        }
+        Ok(())
+    }
+
+    fn actor(&self, firm: usize) -> Actor {
+        let id = &self.books.member_ids()[firm];
+        let secret = *self.master_key.derive("gridlock v1 simulated firm", id.as_bytes());
+        Actor { tag: gridlock_book::FirmTag::of(id), secret, edition: self.edition }
+    }
+}
+
+/// All that one firm's task needs. The costly steps are left to that task, so that they use all cores.
+struct Actor {
+    tag: gridlock_book::FirmTag,
+    secret: [u8; 32],
+    edition: Edition,
+}
+
+impl Actor {
+    fn owner(&self) -> Owner {
+        Owner { tag: self.tag, key: SecretKey::from_bytes(&self.secret) }
+    }
+
+    fn seal(&self, charter: CharterId, owner: &Owner, book: &Book) -> SealedBook {
+        let Edition { sequence, accounts_for, with_annex } = self.edition;
+        let annex = vec![0; if with_annex { usual_annex_bytes(book.shape) } else { 0 }];
+        let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), annex };
+        SealedBook::seal(charter, owner, draft)
+    }
+}

@@ -1,0 +1,264 @@
+//! Judges a long history. The truth is computed from the trade and the setoffs alone: what is open of an
+//! invoice is the sum of its changes, less every setoff so far.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::bail;
+use gridlock_economies::{Row, optimum};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+use super::history::{Change, Event, FirmIndex, Invoice, Line, Statement, What, cutoff};
+use crate::check::{Promise, Verdict};
+
+type Amounts = BTreeMap<Invoice, i64>;
+
+/// A book as it should be understood.
+#[derive(Clone, Default)]
+struct Book {
+    /// For each invoice in the file, the sum of its changes when the file was written.
+    traded: Amounts,
+    booked_through: u32,
+    said_booked_through: u32,
+    /// The run whose cutoff came first after the sending.
+    first_run: u32,
+}
+
+#[derive(Default)]
+struct Checker {
+    first_cutoff: Timestamp,
+    expiry_runs: u32,
+    traded: Amounts,
+    changes: BTreeMap<Invoice, Vec<(u32, Change, i64)>>,
+    set_off: Amounts,
+    booked: BTreeMap<(FirmIndex, Invoice), i64>,
+    exports: BTreeMap<FirmIndex, Book>,
+    books: BTreeMap<FirmIndex, Vec<Book>>,
+    observed: BTreeMap<(u32, FirmIndex), Statement>,
+    /// A wrong amount tends to stay wrong. It is reported once.
+    reported: BTreeSet<(Promise, FirmIndex, Invoice)>,
+    verdict: Verdict,
+}
+
+/// Checks a long history. It fails only if this is not a history at all.
+pub fn check(events: &[Event]) -> anyhow::Result<Verdict> {
+    let Some(&What::Founded { first_cutoff, expiry_runs }) = events.first().map(|event| &event.what) else {
+        bail!("the history does not begin with a founding");
+    };
+    let mut checker = Checker { first_cutoff, expiry_runs, ..Checker::default() };
+    events.iter().for_each(|event| checker.take(event));
+    checker.verdict.violations.sort_by_key(|violation| violation.promise);
+    Ok(checker.verdict)
+}
+
+impl Checker {
+    fn take(&mut self, &Event { at, ref what }: &Event) {
+        let open_run = (1..).find(|&run| at < cutoff(self.first_cutoff, run)).expect("runs go on");
+        match *what {
+            What::Founded { .. } | What::Note(_) | What::Asked { .. } => {}
+            What::Traded { invoice, change, cents } => {
+                *self.traded.entry(invoice).or_default() += cents;
+                self.changes.entry(invoice).or_default().push((open_run, change, cents));
+            }
+            What::Booked { firm, through, ref payments } => self.booked(firm, through, payments),
+            What::Exported { firm, booked_through, ref rows } => {
+                let traded = rows.iter().map(|&(invoice, _)| (invoice, amount(&self.traded, invoice)));
+                self.exports
+                    .insert(firm, Book { traded: traded.collect(), booked_through, ..Book::default() });
+            }
+            What::Saved { firm, said_booked_through, run, ref servers } => {
+                self.verdict.saved += 1;
+                self.verdict.require(BTreeSet::from_iter(servers).len() >= 5, Promise::FiveReceipts, || {
+                    format!("firm {firm}'s book of {at} has receipts from {servers:?}")
+                });
+                self.verdict.require(run == open_run, Promise::RightBook, || {
+                    format!("firm {firm}'s book, sent at {at}, is for run {run} and not {open_run}")
+                });
+                let export = self.exports.get(&firm).cloned().unwrap_or_default();
+                let book = Book { said_booked_through, first_run: open_run, ..export };
+                self.books.entry(firm).or_default().push(book);
+            }
+            What::Blocked { firm, ref error } => {
+                self.verdict
+                    .require(false, Promise::NeverBlocked, || format!("firm {firm} at {at}: {error}"));
+            }
+            What::Read { firm, ref statement } => self.read(firm, statement, open_run),
+            What::Observed { firm, ref statement } => {
+                self.observed.insert((statement.run, firm), statement.clone());
+                self.read(firm, statement, open_run);
+            }
+            What::Published { run } => self.published(run),
+            What::Calendar { server, open_run: said, next_cutoff } => {
+                self.verdict.answers += 1;
+                self.verdict.require(said <= open_run, Promise::OnTime, || {
+                    format!("at {at} server {server} has closed run {open_run}")
+                });
+                let is_right = next_cutoff == Some(cutoff(self.first_cutoff, open_run)) && said >= open_run;
+                self.verdict.require(is_right, Promise::RightCalendar, || {
+                    format!("at {at} server {server} says that run {said} closes at {next_cutoff:?}")
+                });
+            }
+            What::Outage { published } => {
+                self.verdict.require(published + 1 < open_run, Promise::PausesWithoutFive, || {
+                    format!("run {published} was published by four servers")
+                });
+            }
+            What::Failed(ref error) => {
+                self.verdict.require(false, Promise::GoesOn, || format!("at {at}: {error}"))
+            }
+        }
+    }
+
+    fn booked(&mut self, firm: FirmIndex, through: u32, payments: &[(Invoice, i64)]) {
+        for &(invoice, cents) in payments {
+            *self.booked.entry((firm, invoice)).or_default() += cents;
+        }
+        let own: Vec<_> =
+            self.traded.keys().copied().filter(|invoice| invoice.firms().contains(&firm)).collect();
+        for invoice in own {
+            let booked = self.booked.get(&(firm, invoice)).copied().unwrap_or(0);
+            let set_off = amount(&self.set_off, invoice);
+            self.require(booked == set_off, Promise::AllShown, (firm, invoice), || {
+                format!("after run {through} it has been shown {booked} of setoffs of {set_off}")
+            });
+        }
+    }
+
+    fn read(&mut self, firm: FirmIndex, statement: &Statement, open_run: u32) {
+        let Statement { run, summed_from, date, ref lines } = *statement;
+        self.verdict.answers += 1;
+        self.verdict.require(run < open_run, Promise::Atomic, || {
+            format!("firm {firm} read run {run} before its cutoff")
+        });
+        if summed_from.is_some() {
+            // A sum of erased statements is judged by what the firm has booked afterwards.
+            return;
+        }
+        // No run of these histories goes on past midnight.
+        let due = cutoff(self.first_cutoff, run).to_zoned(TimeZone::UTC).date();
+        self.verdict.require(date == due, Promise::TrueDate, || {
+            format!("firm {firm}'s statement of run {run}, which was on {due}, is dated {date}")
+        });
+        let sorted = |lines: &[Line]| BTreeMap::from_iter(lines.iter().map(|line| (line.invoice, *line)));
+        let first = self.observed.get(&(run, firm)).map(|first| sorted(&first.lines));
+        self.verdict.require(first == Some(sorted(lines)), Promise::OneResult, || {
+            let differs =
+                |line: &&Line| first.as_ref().and_then(|first| first.get(&line.invoice)) != Some(line);
+            let line = lines.iter().find(differs);
+            format!("firm {firm}'s statement of run {run} is not what it was on the night: {line:?}")
+        });
+    }
+
+    fn published(&mut self, run: u32) {
+        let mut stated = BTreeMap::new();
+        for firm in self.books.keys().copied().collect::<Vec<_>>() {
+            let newest = self.books[&firm].iter().rfind(|book| book.first_run <= run);
+            let book = newest.filter(|book| run < book.first_run + self.expiry_runs).cloned();
+            let lines = self.observed.get(&(run, firm)).map(|statement| statement.lines.clone());
+            self.verdict.require(book.is_none() || lines.is_some(), Promise::NeverLost, || {
+                format!("firm {firm} has a book in run {run}, and no statement")
+            });
+            if let Some(lines) = lines {
+                self.statement(firm, run, &book.unwrap_or_default(), &lines);
+                stated.extend(lines.into_iter().map(|line| ((firm, line.invoice), line)));
+            }
+        }
+        let mut matched = Vec::new();
+        let mut cleared = 0;
+        for (&(firm, invoice), line) in &stated {
+            let other = if firm == invoice.debtor { invoice.creditor } else { invoice.debtor };
+            let theirs = stated.get(&(other, invoice)).filter(|theirs| theirs.open_cents == line.open_cents);
+            let agreed = theirs.map_or(0, |theirs| theirs.setoff_cents);
+            self.require(line.setoff_cents == agreed, Promise::BothSides, (firm, invoice), || {
+                format!("run {run} says {line:?}, and to the other firm {theirs:?}")
+            });
+            if firm == invoice.debtor {
+                *self.set_off.entry(invoice).or_default() += line.setoff_cents;
+                cleared += line.setoff_cents.max(0) as u128;
+                let cents = theirs.map_or(0, |_| line.open_cents.max(0) as u64);
+                matched.push(Row::new(invoice.debtor as u32, invoice.creditor as u32, cents));
+            }
+        }
+        let optimum: u128 = optimum::setoffs(&matched).into_iter().map(u128::from).sum();
+        self.verdict.require(cleared >= optimum - optimum / 10_000, Promise::Largest, || {
+            format!("run {run} cleared {cleared} of {optimum}")
+        });
+        self.verdict.runs += 1;
+        self.verdict.cleared_cents += cleared;
+        self.verdict.optimum_cents += optimum;
+    }
+
+    /// Checks one firm's statement against the book that should be in force, before the run's setoffs count.
+    fn statement(&mut self, firm: FirmIndex, run: u32, book: &Book, lines: &[Line]) {
+        let Book { booked_through, said_booked_through, first_run, .. } = *book;
+        let sent =
+            format!("book for run {first_run}, booked through {booked_through}, said {said_booked_through}");
+        let mut net_cents = 0;
+        for &Line { invoice, open_cents, setoff_cents, remainder_cents } in lines {
+            let whose = (firm, invoice);
+            net_cents += if firm == invoice.debtor { setoff_cents } else { -setoff_cents };
+            let is_own = self.traded.contains_key(&invoice) && invoice.firms().contains(&firm);
+            self.require(is_own, Promise::OwnSliceOnly, whose, || format!("run {run} lists it"));
+            self.require(book.traded.contains_key(&invoice), Promise::RightBook, whose, || {
+                format!(
+                    "run {run} sets off {setoff_cents} of it, but it is in no book sent before the cutoff"
+                )
+            });
+            self.require((0..=open_cents).contains(&setoff_cents), Promise::WithinInvoice, whose, || {
+                format!("run {run} sets off {setoff_cents} of {open_cents}")
+            });
+            self.require(remainder_cents == open_cents - setoff_cents, Promise::TrueStatement, whose, || {
+                format!("run {run} leaves {remainder_cents} of {open_cents} after {setoff_cents}")
+            });
+            let traded = book.traded.get(&invoice).copied().unwrap_or(amount(&self.traded, invoice));
+            let total = amount(&self.set_off, invoice) + setoff_cents;
+            self.require(setoff_cents == 0 || total <= traded, Promise::NoCentTwice, whose, || {
+                format!("run {run} brings its setoffs to {total}, of {traded} ({sent})")
+            });
+        }
+        for (&invoice, traded) in &book.traded {
+            let open = (traded - amount(&self.set_off, invoice)).max(0);
+            let stated: i64 =
+                lines.iter().filter(|line| line.invoice == invoice).map(|line| line.open_cents).sum();
+            self.require(stated == open, Promise::TrueStatement, (firm, invoice), || {
+                format!("run {run} says that {stated} is open, and {open} is ({sent})")
+            });
+        }
+        self.verdict.require(net_cents == 0, Promise::Balanced, || {
+            format!("run {run} moves firm {firm}'s net position by {net_cents}")
+        });
+    }
+
+    /// Reports a violation, unless it is known already, with the invoice's whole account.
+    fn require(
+        &mut self,
+        holds: bool,
+        promise: Promise,
+        (firm, invoice): (FirmIndex, Invoice),
+        evidence: impl FnOnce() -> String,
+    ) {
+        if holds || !self.reported.insert((promise, firm, invoice)) {
+            return;
+        }
+        let changes = self.changes.get(&invoice).into_iter().flatten();
+        let mut account: Vec<_> =
+            changes.map(|(run, change, cents)| (*run, format!("{change:?} {cents} before {run}"))).collect();
+        for (&(run, _), statement) in self.observed.iter().filter(|((_, firm), _)| *firm == invoice.debtor) {
+            let lines =
+                statement.lines.iter().filter(|line| line.invoice == invoice && line.setoff_cents != 0);
+            account.extend(lines.map(|line| (run, format!("set off {} in {run}", line.setoff_cents))));
+        }
+        account.sort_by_key(|&(run, _)| run);
+        let account: Vec<_> = account.into_iter().map(|(_, entry)| entry).collect();
+        self.verdict.require(false, promise, || {
+            format!("firm {firm}, {invoice}: {}. [{}]", evidence(), account.join(", "))
+        });
+    }
+}
+
+fn amount(amounts: &Amounts, invoice: Invoice) -> i64 {
+    amounts.get(&invoice).copied().unwrap_or(0)
+}

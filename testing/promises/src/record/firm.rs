@@ -1,0 +1,116 @@
+//! One firm at work. It sends and fetches through the real client library.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use gridlock_book::{Book as Layout, Padding};
+use gridlock_client::{Draft, Error, SealedBook};
+use gridlock_protocol::{Refusal, RunId};
+use tokio::time::sleep;
+
+use super::Clients;
+use super::recorder::Reading;
+use crate::history::{Asked, Book, Firm, Invoice, Item, Run, What};
+
+/// How a firm goes about its business.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Habit {
+    /// Books each statement as soon as it can, and keeps sending.
+    Diligent,
+    /// Keeps sending, and books statements only when the servers insist.
+    Stale,
+    /// Sends one book, which stands until it expires.
+    Absent,
+}
+
+pub(super) struct Bookkeeper {
+    clients: Arc<Clients>,
+    firm: Firm,
+    rng: Rng,
+    habit: Habit,
+    sequence: u64,
+    booked_through: Run,
+    booked_cents: HashMap<Invoice, u64>,
+}
+
+impl Bookkeeper {
+    pub fn new(clients: Arc<Clients>, firm: Firm) -> Self {
+        let habit = [Habit::Diligent, Habit::Stale, Habit::Diligent, Habit::Stale, Habit::Absent][firm % 5];
+        let rng = Rng::with_seed(clients.load.seed ^ (firm as u64 + 1) << 32);
+        let booked_through = clients.first_run - 1;
+        Self { clients, firm, rng, habit, sequence: 0, booked_through, booked_cents: HashMap::new() }
+    }
+
+    /// Works until its task is dropped.
+    pub async fn work(mut self) {
+        loop {
+            sleep(Duration::from_millis(self.rng.u64(..2 * self.clients.load.pause_ms))).await;
+            if self.habit == Habit::Diligent {
+                self.book_statements().await;
+            }
+            if self.rng.u8(..4) == 0 {
+                self.clients.account(self.firm).await;
+            }
+            if self.habit != Habit::Absent || self.clients.newest_saved.lock()[self.firm].is_none() {
+                self.send().await;
+            }
+        }
+    }
+
+    async fn book_statements(&mut self) {
+        while self.booked_through < self.clients.published() {
+            let Ok(lines) = self.clients.fetch(self.firm, self.booked_through + 1).await else { return };
+            for (invoice, setoff_cents) in lines {
+                *self.booked_cents.entry(invoice).or_default() += setoff_cents;
+            }
+            self.booked_through += 1;
+        }
+    }
+
+    /// Each book forgets a tenth of the ledger, so that it matters which book a run takes.
+    fn write(&mut self) -> Book {
+        let night = self.clients.open_run().saturating_sub(self.clients.first_run);
+        let mut items = Vec::new();
+        for deal in self.clients.deals[self.firm].iter().filter(|deal| deal.night <= night) {
+            let face_cents = deal.face_cents;
+            let cents = face_cents.saturating_sub(self.booked_cents.get(&deal.invoice).copied().unwrap_or(0));
+            if cents > 0 && self.rng.u8(..10) > 0 {
+                items.push(Item { invoice: deal.invoice, face_cents, cents });
+            }
+        }
+        self.sequence += 1;
+        Book { firm: self.firm, sequence: self.sequence, accounts_for: self.booked_through, items }
+    }
+
+    async fn send(&mut self) {
+        let (book, clients) = (self.write(), self.clients.clone());
+        let (firm, sequence, owner) = (self.firm, book.sequence, &clients.owners[self.firm]);
+        let entry = |item: &Item| item.invoice.entry(firm, &clients.ids, item.cents);
+        let entries: Vec<_> = book.items.iter().map(entry).collect();
+        let Layout { shape, bytes, slot_of } =
+            Layout::lay_out(&entries, Padding::default()).expect("the made-up amounts are small");
+        let accounts_for = (book.accounts_for > 0).then_some(RunId(book.accounts_for));
+        let draft = Draft { sequence, accounts_for, shape, slots: bytes, annex: vec![0; 64] };
+        let sealed = SealedBook::seal(clients.client.charter().id(), owner, draft);
+        let seeds = owner.seeds(sealed.header().salt);
+        clients.recorder.wrote(sealed.id(), Reading { book, shape, slot_of, seeds });
+
+        let from_ms = clients.recorder.now_ms();
+        match clients.client_of(Some(firm)).save(&sealed).await {
+            Ok(saved) => {
+                clients
+                    .recorder
+                    .note_since(from_ms, What::Saved { firm, sequence, run: saved.admission.run.0 });
+                clients.newest_saved.lock()[firm] = Some(sealed.id());
+            }
+            Err(error) => {
+                clients.failed(from_ms, firm, Asked::Save { firm, sequence }, &error);
+                if matches!(error, Error::Refused(Refusal::TooFarBehind { .. })) {
+                    self.book_statements().await;
+                }
+            }
+        }
+    }
+}
