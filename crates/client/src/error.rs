@@ -51,9 +51,9 @@ pub enum Error {
         /// The last such run.
         run: RunId,
     },
-    /// Numbers and ids do not fit in the annex.
+    /// Numbers and ids do not fit in the backup.
     #[error("the invoices' numbers and ids are too long to store: leave out the longest")]
-    Annex,
+    Backup,
     /// A file of the firm's cannot be read or written.
     #[error("{}: {problem}", path.display())]
     File {

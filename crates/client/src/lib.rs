@@ -37,7 +37,7 @@
 //! connections: seal with [`SealedBook::seal`], then [`Client::save`], [`Client::statement`] and
 //! [`SealedBook::read`]. The caller then answers for [`Draft::accounts_for`].
 
-mod annex;
+mod backup;
 mod client;
 mod directory;
 mod error;
@@ -46,7 +46,7 @@ mod history;
 mod sealed;
 
 pub use self::{
-    annex::usual_annex_bytes,
+    backup::usual_backup_bytes,
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
     firm::{Fetched, Firm, Statement, Verified},

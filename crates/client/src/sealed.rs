@@ -41,11 +41,11 @@ pub struct Draft {
     /// Likewise.
     pub slots: Vec<u8>,
     /// Whatever else the firm wants kept. Servers see its length. It may be empty.
-    pub annex: Vec<u8>,
+    pub backup: Vec<u8>,
 }
 
 impl Draft {
-    /// A book with nothing but padding in it, and no annex. Servers cannot tell it from any other of its shape.
+    /// A book with nothing but padding in it, and no backup. Servers cannot tell it from any other of its shape.
     pub fn blank(
         sequence: u64,
         accounts_for: Option<RunId>,
@@ -53,7 +53,7 @@ impl Draft {
     ) -> Result<Self, BookError> {
         let Book { shape, bytes, .. } =
             Book::lay_out(&[], Padding { min_slots_a_side, ..Padding::default() })?;
-        Ok(Self { sequence, accounts_for, shape, slots: bytes, annex: Vec::new() })
+        Ok(Self { sequence, accounts_for, shape, slots: bytes, backup: Vec::new() })
     }
 }
 
@@ -72,18 +72,18 @@ impl SealedBook {
     /// book, which makes a retry harmless, and two different drafts never share a mask, whatever the
     /// caller does with sequence numbers.
     pub fn seal(charter: CharterId, owner: &Owner, draft: Draft) -> Self {
-        let Draft { sequence, accounts_for, shape, slots, annex } = draft;
-        let (firm, annex_bytes) = (owner.tag, annex.len() as u64);
-        let contents = (Digest::of_bytes(&slots), Digest::of_bytes(&annex));
+        let Draft { sequence, accounts_for, shape, slots, backup } = draft;
+        let (firm, backup_bytes) = (owner.tag, backup.len() as u64);
+        let contents = (Digest::of_bytes(&slots), Digest::of_bytes(&backup));
         let draft =
             Digest::of("gridlock v1 draft", &(charter, firm, sequence, accounts_for, shape, contents));
         let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
 
         let seeds = owner.seeds(salt);
-        let body = BookBody::seal(firm, salt, &seeds, slots, annex);
-        let [commitments, blob, annex] = body.digests();
+        let body = BookBody::seal(firm, salt, &seeds, slots, backup);
+        let [commitments, blob, backup] = body.digests();
         let header =
-            BookHeader { firm, sequence, accounts_for, shape, annex_bytes, salt, commitments, blob, annex };
+            BookHeader { firm, sequence, accounts_for, shape, backup_bytes, salt, commitments, blob, backup };
         let signature = owner.key.sign(charter, &header);
         Self { signed: SignedHeader { header, signature }, body: Arc::new(body), seeds }
     }
@@ -106,8 +106,8 @@ impl SealedBook {
     /// The book in the clear again.
     pub fn unseal(&self) -> Draft {
         let BookHeader { sequence, accounts_for, shape, .. } = *self.header();
-        let (slots, annex) = self.body.unseal(&self.seeds);
-        Draft { sequence, accounts_for, shape, slots, annex }
+        let (slots, backup) = self.body.unseal(&self.seeds);
+        Draft { sequence, accounts_for, shape, slots, backup }
     }
 
     /// Checks that body and seeds are those that the header names.
@@ -154,7 +154,7 @@ mod tests {
         let Book { shape, bytes, slot_of, .. } =
             Book::lay_out(&[Side::Payable, Side::Receivable].map(entry), Padding::default()).unwrap();
         let owner = Owner { tag: FirmTag(1), key: SecretKey::from_bytes(&[1; 32]) };
-        let draft = Draft { sequence, accounts_for: None, shape, slots: bytes, annex: Vec::new() };
+        let draft = Draft { sequence, accounts_for: None, shape, slots: bytes, backup: Vec::new() };
         (SealedBook::seal(CHARTER, &owner, draft), slot_of)
     }
 

@@ -24,16 +24,16 @@ pub struct BookHeader {
     pub accounts_for: Option<RunId>,
     /// The padded size.
     pub shape: Shape,
-    /// The length of the annex.
-    pub annex_bytes: u64,
+    /// The length of the backup.
+    pub backup_bytes: u64,
     /// Unique to this book. With the firm's key it gives the seeds.
     pub salt: Digest,
     /// The hash of the seeds' commitments.
     pub commitments: Digest,
     /// The hash of the sealed slots.
     pub blob: Digest,
-    /// The hash of the sealed annex.
-    pub annex: Digest,
+    /// The hash of the sealed backup.
+    pub backup: Digest,
 }
 
 impl Signable for BookHeader {
@@ -41,8 +41,8 @@ impl Signable for BookHeader {
 }
 
 impl BookHeader {
-    /// The longest annex, for each slot.
-    pub const MAX_ANNEX_BYTES_A_SLOT: u64 = 512;
+    /// The longest backup, for each slot.
+    pub const MAX_BACKUP_BYTES_A_SLOT: u64 = 512;
     /// How far a sequence number may jump, so that a thief of the key cannot use them all up.
     pub const MAX_SEQUENCE_STEP: u64 = 1 << 20;
 
@@ -58,7 +58,7 @@ impl BookHeader {
 
     /// Checks what can be checked without knowing the firm's past.
     pub fn check(&self) -> Result<(), Invalid> {
-        let fits = self.annex_bytes <= Self::MAX_ANNEX_BYTES_A_SLOT * self.shape.slots() as u64;
+        let fits = self.backup_bytes <= Self::MAX_BACKUP_BYTES_A_SLOT * self.shape.slots() as u64;
         if self.shape.is_valid() && fits && self.sequence > 0 { Ok(()) } else { Err(Invalid::Shape) }
     }
 
@@ -94,28 +94,28 @@ pub struct BookBody {
     pub blob: Vec<u8>,
     /// Names, numbers and dates, sealed for the firm's own recovery. The circuit never reads it.
     #[serde(with = "serde_bytes")]
-    pub annex: Vec<u8>,
+    pub backup: Vec<u8>,
 }
 
 impl BookBody {
-    /// Seals a book's slots and its annex.
-    pub fn seal(firm: FirmTag, salt: Digest, seeds: &Seeds, mut blob: Vec<u8>, mut annex: Vec<u8>) -> Self {
+    /// Seals a book's slots and its backup.
+    pub fn seal(firm: FirmTag, salt: Digest, seeds: &Seeds, mut blob: Vec<u8>, mut backup: Vec<u8>) -> Self {
         seeds.seal(&BookHeader::blob_label(), &mut blob);
-        mask_annex(seeds, &mut annex);
-        Self { commitments: seeds.commit(&firm.0.to_le_bytes(), &salt.0), blob, annex }
+        mask_backup(seeds, &mut backup);
+        Self { commitments: seeds.commit(&firm.0.to_le_bytes(), &salt.0), blob, backup }
     }
 
-    /// The slots and the annex, given the right seeds.
+    /// The slots and the backup, given the right seeds.
     pub fn unseal(&self, seeds: &Seeds) -> (Vec<u8>, Vec<u8>) {
-        let (mut slots, mut annex) = (self.blob.clone(), self.annex.clone());
+        let (mut slots, mut backup) = (self.blob.clone(), self.backup.clone());
         seeds.unseal(&BookHeader::blob_label(), &mut slots);
-        mask_annex(seeds, &mut annex);
-        (slots, annex)
+        mask_backup(seeds, &mut backup);
+        (slots, backup)
     }
 
-    /// The hashes of the commitments, the blob and the annex.
+    /// The hashes of the commitments, the blob and the backup.
     pub fn digests(&self) -> [Digest; 3] {
-        [self.commitments_digest(), Digest::of_bytes(&self.blob), Digest::of_bytes(&self.annex)]
+        [self.commitments_digest(), Digest::of_bytes(&self.blob), Digest::of_bytes(&self.backup)]
     }
 
     fn commitments_digest(&self) -> Digest {
@@ -125,19 +125,19 @@ impl BookBody {
     /// Checks that this is the body which `header` names.
     pub fn check(&self, header: &BookHeader) -> Result<(), Invalid> {
         let matches = self.blob.len() == header.shape.book_bytes()
-            && self.annex.len() as u64 == header.annex_bytes
-            && self.digests() == [header.commitments, header.blob, header.annex];
+            && self.backup.len() as u64 == header.backup_bytes
+            && self.digests() == [header.commitments, header.blob, header.backup];
         if matches { Ok(()) } else { Err(Invalid::Contents) }
     }
 }
 
-/// Nobody computes on an annex, so one keystream does, under a key that takes all 21 seeds to make.
-fn mask_annex(seeds: &Seeds, annex: &mut [u8]) {
+/// Nobody computes on a backup, so one keystream does, under a key that takes all 21 seeds to make.
+fn mask_backup(seeds: &Seeds, backup: &mut [u8]) {
     let mut key = blake3::Hasher::new_derive_key("gridlock v1 annex key");
     for pair in Pair::all() {
         key.update(seeds.get(pair).expose());
     }
-    Seed::from_bytes(key.finalize().into()).prg(&Label::new("annex", &[])).mask_bytes(annex);
+    Seed::from_bytes(key.finalize().into()).prg(&Label::new("annex", &[])).mask_bytes(backup);
 }
 
 /// All that one server keeps of one book.

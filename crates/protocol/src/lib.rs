@@ -70,7 +70,7 @@ pub enum Invalid {
     /// An enrolment has too many records.
     #[error("a batch enrols at most {} firms", Enrolment::MAX_MEMBERS)]
     BatchTooLarge,
-    /// A book's shape, annex length or sequence number is out of range.
+    /// A book's shape, backup length or sequence number is out of range.
     #[error("the book's size or sequence number is out of range")]
     Shape,
     /// Data does not have the length or the hash that was signed.

@@ -38,17 +38,17 @@ fn deposit(server: ServerId) -> Deposit {
     let Book { shape, bytes, .. } = Book::lay_out(&[], Padding::default()).unwrap();
     let salt = Digest([3; 32]);
     let body = BookBody::seal(FIRM, salt, &seeds(1), bytes, b"annex".into());
-    let [commitments, blob, annex] = body.digests();
+    let [commitments, blob, backup] = body.digests();
     let header = BookHeader {
         firm: FIRM,
         sequence: 1,
         accounts_for: None,
         shape,
-        annex_bytes: 5,
+        backup_bytes: 5,
         salt,
         commitments,
         blob,
-        annex,
+        backup,
     };
     let signed = SignedHeader { signature: key(9).sign(charter().id(), &header), header };
     Deposit { signed, body: body.into(), seeds: seeds(1).held_by(server) }
@@ -191,8 +191,8 @@ fn a_deposit_is_good_for_one_server_and_exactly_its_contents() {
     assert_eq!(altered(|it| it.seeds = seeds(2).held_by(it.seeds.server())), Err(Invalid::Seed));
     assert_eq!(altered(|it| it.signed.header.firm.0 += 1), Err(Invalid::Seed), "copied from another firm");
     assert_eq!(altered(|it| Arc::make_mut(&mut it.body).blob[0] ^= 1), Err(Invalid::Contents));
-    assert_eq!(altered(|it| it.signed.header.annex_bytes = 4), Err(Invalid::Contents));
-    assert_eq!(altered(|it| it.signed.header.annex_bytes = u64::MAX), Err(Invalid::Shape));
+    assert_eq!(altered(|it| it.signed.header.backup_bytes = 4), Err(Invalid::Contents));
+    assert_eq!(altered(|it| it.signed.header.backup_bytes = u64::MAX), Err(Invalid::Shape));
     assert_eq!(deposit(first).body.unseal(&seeds(1)).1, b"annex");
 }
 
@@ -245,7 +245,7 @@ fn an_audit_takes_three_servers() {
 #[test]
 fn only_a_book_or_a_statement_may_be_a_long_answer() {
     let (mut book, mut bundle) = (deposit(ServerId::ALL[0]), result().0);
-    Arc::make_mut(&mut book.body).annex = vec![0; Request::MAX_PLAIN_BYTES];
+    Arc::make_mut(&mut book.body).backup = vec![0; Request::MAX_PLAIN_BYTES];
     bundle.slice.sealed = vec![0; Request::MAX_PLAIN_BYTES];
     let list = Response::Enrolled { rejected: vec![0; Request::MAX_PLAIN_BYTES] };
     let answers = [Response::Book(book.into()), Response::Statement(bundle.into()), list];

@@ -59,7 +59,7 @@ pub fn book(
     slots_a_side: u32,
 ) -> SealedBook {
     let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
-    SealedBook::seal(charter.id(), owner, Draft { annex: vec![7; 20], ..draft })
+    SealedBook::seal(charter.id(), owner, Draft { backup: vec![7; 20], ..draft })
 }
 
 fn release_seeds() -> Seeds {

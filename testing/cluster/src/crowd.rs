@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use gridlock_book::{Book, BookError};
-use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_annex_bytes};
+use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_backup_bytes};
 use gridlock_protocol::{Charter, CharterId, FirmId, Invalid, Member, Publication, RunId, Saved, SecretKey};
 use rayon::prelude::*;
 use tokio::task::JoinSet;
@@ -36,8 +36,8 @@ pub struct Edition {
     pub sequence: u64,
     /// The last run whose setoffs the economy's amounts show.
     pub accounts_for: Option<RunId>,
-    /// Whether to send an annex as long as a real firm's. It is stored, but plays no part in a run.
-    pub with_annex: bool,
+    /// Whether to send a backup as long as a real firm's. It is stored, but plays no part in a run.
+    pub with_backup: bool,
 }
 
 /// How firms arrive.
@@ -98,7 +98,7 @@ impl<'a> Crowd<'a> {
             books,
             firms: (0..books.member_ids().len()).collect(),
             master_key: SecretKey::generate(),
-            edition: Edition { sequence: 1, accounts_for: None, with_annex: false },
+            edition: Edition { sequence: 1, accounts_for: None, with_backup: false },
             pace: Pace::default(),
         }
     }
@@ -219,9 +219,9 @@ impl Actor {
     }
 
     fn seal(&self, charter: CharterId, owner: &Owner, book: &Book) -> SealedBook {
-        let Edition { sequence, accounts_for, with_annex } = self.edition;
-        let annex = vec![0; if with_annex { usual_annex_bytes(book.shape) } else { 0 }];
-        let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), annex };
+        let Edition { sequence, accounts_for, with_backup } = self.edition;
+        let backup = vec![0; if with_backup { usual_backup_bytes(book.shape) } else { 0 }];
+        let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
         SealedBook::seal(charter, owner, draft)
     }
 }

@@ -58,9 +58,9 @@ pub struct Args {
     /// The most firms under way at one time.
     #[arg(long, value_name = "FIRMS", default_value = "1024")]
     at_once: std::num::NonZeroUsize,
-    /// Leave out the annex, in which a real firm stores names and dates.
-    #[arg(long)]
-    no_annex: bool,
+    /// Leave out the encrypted backup, in which a real firm stores names and dates.
+    #[arg(long, alias = "no-annex")]
+    no_backup: bool,
     /// How long a firm keeps trying.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     patience: u32,
@@ -209,7 +209,7 @@ fn crowd<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> Crowd<'a> {
         edition: Edition {
             sequence: run.0,
             accounts_for: args.after_run.map(RunId),
-            with_annex: !args.no_annex,
+            with_backup: !args.no_backup,
         },
         pace: Pace {
             at_once: args.at_once.get(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use gridlock_client::{Client, Draft, Owner, SealedBook, usual_annex_bytes};
+use gridlock_client::{Client, Draft, Owner, SealedBook, usual_backup_bytes};
 use gridlock_cluster::Founding;
 use gridlock_net::{Link, tls};
 use gridlock_protocol::{
@@ -114,7 +114,7 @@ fn book(
     slots_a_side: u32,
 ) -> SealedBook {
     let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
-    SealedBook::seal(charter.id(), owner, Draft { annex: vec![0; usual_annex_bytes(draft.shape)], ..draft })
+    SealedBook::seal(charter.id(), owner, Draft { backup: vec![0; usual_backup_bytes(draft.shape)], ..draft })
 }
 
 /// Each firm comes on connections of its own. Gives their times, shortest first.

@@ -138,7 +138,7 @@ impl Witness {
         self.secrets.insert(Secret::number("reference", REFERENCES[firm]));
         assert!(!found_in(&bytes, &self.secrets).is_empty(), "a book in the clear would go unnoticed");
 
-        let draft = Draft { sequence: 1, accounts_for: None, shape, slots: bytes.clone(), annex: bytes };
+        let draft = Draft { sequence: 1, accounts_for: None, shape, slots: bytes.clone(), backup: bytes };
         let book = SealedBook::seal(client.charter().id(), &owner, draft);
         client.save(&book).await.unwrap();
         let seeds = owner.seeds(book.header().salt);

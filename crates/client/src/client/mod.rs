@@ -127,7 +127,7 @@ impl Client {
     /// The same connections, allowing time to download a book or a statement as large as this book.
     pub(crate) fn expecting(&self, book: &BookHeader) -> Self {
         Self {
-            download_bytes: book.shape.book_bytes().saturating_add(book.annex_bytes as usize),
+            download_bytes: book.shape.book_bytes().saturating_add(book.backup_bytes as usize),
             ..self.clone()
         }
     }
@@ -165,7 +165,7 @@ impl Client {
         mut watch: impl FnMut(&Receipt),
     ) -> Result<Saved, Error> {
         let (header, id, copy) = (book.header(), book.id(), book.clone());
-        let bytes = book.body.blob.len() + book.body.annex.len();
+        let bytes = book.body.blob.len() + book.body.backup.len();
         let mut poll =
             Poll::start(self, Reach::All, bytes, move |server, _| Request::Save(copy.deposit(server).into()));
         let mut by_run = BTreeMap::<RunId, Vec<Receipt>>::new();

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::Firm;
-use crate::{Error, annex::OpenBook, client::Survey};
+use crate::{Error, backup::OpenBook, client::Survey};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(10);

@@ -18,7 +18,7 @@ use serde::Serialize;
 pub use self::fetch::Fetched;
 use crate::{
     Basis, Client, Doubt, Error, Listed, Owner,
-    annex::OpenBook,
+    backup::OpenBook,
     directory::{Directory, Profile},
     history::{History, key},
 };

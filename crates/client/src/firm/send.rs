@@ -8,7 +8,7 @@ use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId,
 use super::Firm;
 use crate::{
     Draft, Error, Listed, SealedBook,
-    annex::{self, OpenBook, Row},
+    backup::{self, OpenBook, Row},
     history::{History, Offer, key},
 };
 
@@ -55,11 +55,11 @@ impl Firm {
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
         let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
-        let annex = annex::pack(shape, rows)?;
+        let backup = backup::pack(shape, rows)?;
 
         // Books whose fate is unknown count too, so that none of them can overtake this one.
         let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);
-        let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, annex };
+        let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, backup };
         let seal = |draft| SealedBook::seal(self.charter().id(), &self.owner, draft);
         // The same book again is a retry, if it is not admitted yet or was saved for the open run.
         let again = seal(draft.clone());

@@ -14,7 +14,7 @@ use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 pub use self::review::{Doubt, Offer, Reason};
-use crate::annex::{OpenBook, Row};
+use crate::backup::{OpenBook, Row};
 
 /// Which setoffs an amount already shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Night after night: no cent is set off twice, and a key is enough to get everything back.
 
 use gridlock_book::{Book, Side};
-use gridlock_client::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_annex_bytes};
+use gridlock_client::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_backup_bytes};
 use gridlock_protocol::{Digest, Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
@@ -200,7 +200,7 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
     let ([a, _], [key, _]) = two_firms(&cooperative).await;
     let entries: Vec<_> = mutual(&a, 100, 150).iter().map(|invoice| invoice.entry()).collect();
     let Book { shape, bytes, .. } = Book::lay_out(&entries, Default::default()).unwrap();
-    let draft = Draft { sequence: 77, accounts_for: None, shape, slots: bytes, annex: b"rubbish".into() };
+    let draft = Draft { sequence: 77, accounts_for: None, shape, slots: bytes, backup: b"rubbish".into() };
     let stolen = SealedBook::seal(a.charter().id(), &Owner { tag: a.id().tag(), key }, draft);
     a.client().save(&stolen).await.unwrap();
     cooperative.night(30);
@@ -216,7 +216,7 @@ async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
     let ([a, b], _) = two_firms(&cooperative).await;
     let sizes = async |firm: &Firm| {
         let header = firm.account().await.unwrap().book.unwrap();
-        (header.shape, header.annex_bytes)
+        (header.shape, header.backup_bytes)
     };
     let before = sizes(&a).await;
     assert_eq!(sizes(&b).await, before);
@@ -227,10 +227,10 @@ async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
     assert_eq!(sizes(&a).await, before);
 }
 
-/// A supplier writes the name on its own e-invoice. If that could tip the annex over to another length, it
+/// A supplier writes the name on its own e-invoice. If that could tip the backup over to another length, it
 /// could pad a guess at the rest of the book to the brink, and a server would see whether it compressed.
 #[tokio::test]
-async fn a_suppliers_name_does_not_change_the_length_of_the_annex() {
+async fn a_suppliers_name_does_not_change_the_length_of_the_backup() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let key = SecretKey::generate();
     let firm = cooperative.enrol("A", &key);
@@ -238,7 +238,7 @@ async fn a_suppliers_name_does_not_change_the_length_of_the_annex() {
     invoices[0].name = (0..60).map(|i| Digest::of("noise", &i).to_string()).collect();
     let book = send(&firm, invoices, Basis::AsIssued).await.admission.book;
     let book = firm.client().book(&Owner { tag: firm.id().tag(), key: key.clone() }, book).await.unwrap();
-    assert_eq!(book.header().annex_bytes, usual_annex_bytes(book.header().shape) as u64);
+    assert_eq!(book.header().backup_bytes, usual_backup_bytes(book.header().shape) as u64);
 
     let heir = cooperative.enrol("A", &key);
     heir.recover().await.unwrap();

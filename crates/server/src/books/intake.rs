@@ -61,7 +61,7 @@ impl Books {
         }
     }
 
-    /// Refuses all that can be refused without reading the slots and the annex, and charges the firm.
+    /// Refuses all that can be refused without reading the slots and the backup, and charges the firm.
     fn vet(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
         let (core, header) = (&self.core, &deposit.signed.header);
         let (key, generation) = {

@@ -24,7 +24,7 @@ const POLL: Duration = Duration::from_millis(50);
 const BOOKS_A_BATCH: usize = 1024;
 /// A batch stops growing at this many bytes of books.
 const BATCH_BYTES: usize = 1 << 20;
-/// An answer stops growing at this many bytes of slots and annexes.
+/// An answer stops growing at this many bytes of slots and backups.
 const ANSWER_BYTES: u64 = 8 << 20;
 /// Books larger than this are read for one peer at a time.
 const SHARED_READ_BYTES: u64 = 8 << 20;

@@ -12,9 +12,9 @@ pub const PENDING_A_SERVER: usize = 2;
 
 /// A book of up to this many bytes never waits behind larger ones, and no other firm's can displace it.
 pub const SMALL_BOOK_BYTES: u64 = 64 << 10;
-/// A slot pays for this much annex, and a book for [`FREE_ANNEX_BYTES`] more. That is twice the usual length.
-const ANNEX_BYTES_A_SLOT: u64 = 128;
-const FREE_ANNEX_BYTES: u64 = 2 << 10;
+/// A slot pays for this much backup, and a book for [`FREE_BACKUP_BYTES`] more. That is twice the usual length.
+const BACKUP_BYTES_A_SLOT: u64 = 128;
+const FREE_BACKUP_BYTES: u64 = 2 << 10;
 /// The header, the commitments and the seeds of a book, and the store's keys, rounded up.
 const OVERHEAD_BYTES: u64 = 1536;
 
@@ -37,27 +37,27 @@ pub struct Summary {
     pub accounts_for: Option<RunId>,
     /// Its padded size.
     pub shape: Shape,
-    /// See [`BookHeader::annex_bytes`].
-    pub annex_bytes: u32,
+    /// See [`BookHeader::backup_bytes`].
+    pub backup_bytes: u32,
 }
 
 impl Summary {
     /// Of a header whose signature by the key of `generation` has been checked.
     pub fn of(header: &BookHeader, generation: u32) -> Self {
         let BookHeader { firm, sequence, accounts_for, shape, .. } = *header;
-        let annex_bytes = header.annex_bytes.try_into().unwrap_or(u32::MAX);
-        Self { firm, id: header.id(), generation, sequence, accounts_for, shape, annex_bytes }
+        let backup_bytes = header.backup_bytes.try_into().unwrap_or(u32::MAX);
+        Self { firm, id: header.id(), generation, sequence, accounts_for, shape, backup_bytes }
     }
 
     /// What it takes on a server's disk.
     pub fn bytes(&self) -> u64 {
-        self.shape.book_bytes() as u64 + u64::from(self.annex_bytes) + OVERHEAD_BYTES
+        self.shape.book_bytes() as u64 + u64::from(self.backup_bytes) + OVERHEAD_BYTES
     }
 
-    /// What it counts for in a quota and in a run: its slots, or as many as would pay for its annex.
+    /// What it counts for in a quota and in a run: its slots, or as many as would pay for its backup.
     pub(super) fn counted_slots(&self) -> u64 {
-        let annex = u64::from(self.annex_bytes).saturating_sub(FREE_ANNEX_BYTES);
-        annex.div_ceil(ANNEX_BYTES_A_SLOT).max(self.shape.slots() as u64)
+        let backup = u64::from(self.backup_bytes).saturating_sub(FREE_BACKUP_BYTES);
+        backup.div_ceil(BACKUP_BYTES_A_SLOT).max(self.shape.slots() as u64)
     }
 
     /// Where the book is filed.

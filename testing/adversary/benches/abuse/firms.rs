@@ -38,7 +38,7 @@ const VERDICT_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Attack {
-    /// The largest books that the servers take, with the longest annex. Every other firm sends its own to four
+    /// The largest books that the servers take, with the longest backup. Every other firm sends its own to four
     /// servers only, so that they are never admitted.
     Books,
     /// Requests that never end.
@@ -177,17 +177,17 @@ impl Firm {
         }
     }
 
-    /// Shrinks a book that is refused for its size, the annex first, until it is taken.
+    /// Shrinks a book that is refused for its size, the backup first, until it is taken.
     async fn send_books(&self, load: &Load) {
         let servers = &HONEST[..HONEST.len() - usize::from(self.number % 2)];
         let period = Duration::from_secs(load.seconds_a_book);
-        let (mut slots, mut annex_bytes_a_slot) = (load.quota, BookHeader::MAX_ANNEX_BYTES_A_SLOT as usize);
+        let (mut slots, mut backup_bytes_a_slot) = (load.quota, BookHeader::MAX_BACKUP_BYTES_A_SLOT as usize);
         sleep(period.mul_f64(fastrand::f64())).await;
         let accounts_for = (load.kept_runs > 0).then_some(RunId(load.kept_runs));
         for sequence in 2.. {
             let blank = Draft::blank(sequence, accounts_for, slots / 2).expect("it has no rows");
-            let annex = vec![0; annex_bytes_a_slot * blank.shape.slots()];
-            let book = SealedBook::seal(self.charter.id(), &self.owner(), Draft { annex, ..blank });
+            let backup = vec![0; backup_bytes_a_slot * blank.shape.slots()];
+            let book = SealedBook::seal(self.charter.id(), &self.owner(), Draft { backup, ..blank });
             let send = async |&server: &ServerId| {
                 let save = Request::Save(book.deposit(server).into());
                 let call = async { self.connect(server).await?.call(&save).await };
@@ -195,8 +195,8 @@ impl Firm {
             };
             let mut next = Box::pin(sleep(period));
             match join_all(servers.iter().map(send)).await.into_iter().flatten().next() {
-                Some(Response::Refused(Refusal::OverQuota { .. })) if annex_bytes_a_slot > 0 => {
-                    annex_bytes_a_slot /= 2;
+                Some(Response::Refused(Refusal::OverQuota { .. })) if backup_bytes_a_slot > 0 => {
+                    backup_bytes_a_slot /= 2;
                 }
                 Some(Response::Refused(Refusal::OverQuota { .. } | Refusal::RunFull)) if slots > 8 => {
                     slots /= 2

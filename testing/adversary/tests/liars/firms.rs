@@ -38,7 +38,7 @@ impl Firm {
     /// Its next book. It never subtracts a setoff itself, so the servers must.
     fn seal(&self, charter: &Charter, slots: Vec<u8>) -> SealedBook {
         let sequence = self.saved.as_ref().map_or(0, |book| book.header().sequence) + 1;
-        let draft = Draft { sequence, accounts_for: None, shape: self.book.shape, slots, annex: Vec::new() };
+        let draft = Draft { sequence, accounts_for: None, shape: self.book.shape, slots, backup: Vec::new() };
         SealedBook::seal(charter.id(), &self.owner, draft)
     }
 

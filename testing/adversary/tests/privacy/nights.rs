@@ -161,7 +161,7 @@ impl Nights {
 
     async fn send(&mut self, firm: usize, sequence: u64, accounts_for: Option<RunId>) {
         let (Book { shape, bytes, .. }, owner) = (self.record.economy.book(firm), &self.owners[firm]);
-        let draft = Draft { sequence, accounts_for, shape, slots: bytes.clone(), annex: bytes };
+        let draft = Draft { sequence, accounts_for, shape, slots: bytes.clone(), backup: bytes };
         let book = SealedBook::seal(self.client.charter().id(), owner, draft);
         self.client.save(&book).await.unwrap();
         let seeds = owner.seeds(book.header().salt);

@@ -92,7 +92,7 @@ impl Bookkeeper {
         let Layout { shape, bytes, slot_of } =
             Layout::lay_out(&entries, Padding::default()).expect("the made-up amounts are small");
         let accounts_for = (book.accounts_for > 0).then_some(RunId(book.accounts_for));
-        let draft = Draft { sequence, accounts_for, shape, slots: bytes, annex: vec![0; 64] };
+        let draft = Draft { sequence, accounts_for, shape, slots: bytes, backup: vec![0; 64] };
         let sealed = SealedBook::seal(clients.client.charter().id(), owner, draft);
         let seeds = owner.seeds(sealed.header().salt);
         clients.recorder.wrote(sealed.id(), Reading { book, shape, slot_of, seeds });

@@ -126,7 +126,7 @@ impl Nights {
             Book::lay_out(&invoices.iter().map(Invoice::entry).collect::<Vec<_>>(), Padding::default())?;
         let accounts_for = (known > 0).then_some(RunId(known));
         let draft =
-            Draft { sequence: run, accounts_for, shape: book.shape, slots: book.bytes, annex: Vec::new() };
+            Draft { sequence: run, accounts_for, shape: book.shape, slots: book.bytes, backup: Vec::new() };
         let client = &self.cooperative.client;
         let saved = client.save(&SealedBook::seal(client.charter().id(), &self.owners[firm], draft)).await?;
         self.record(firm, known, run, &saved);

@@ -1,4 +1,5 @@
-//! The annex: what a firm needs, beside its key, to get its list of invoices back from the servers.
+//! The encrypted backup in each book: what a firm needs, beside its key, to get its list of invoices
+//! back from the servers.
 
 use gridlock_book::{Entry, Invoice, Line, Shape, read_book};
 use gridlock_protocol::{BookHeader, RunId, decode, encode};
@@ -7,13 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Basis, Error, Listed, SealedBook};
 
-/// An annex is padded to this for each slot, and [`SPARE_BYTES`] more, so that its length tells the
+/// A backup is padded to this for each slot, and [`SPARE_BYTES`] more, so that its length tells the
 /// servers nothing beyond the shape.
 const BYTES_A_SLOT: usize = 64;
 const SPARE_BYTES: usize = 1024;
 /// While the rows do not fit, names longer than each of these in turn are left out.
 const NAME_LIMITS_BYTES: [usize; 4] = [128, 64, 32, 0];
-/// A limit on what an annex may unpack to.
+/// A limit on what a backup may unpack to.
 const MAX_UNPACKED_BYTES: usize = 2 << 30;
 
 /// One invoice of a book.
@@ -33,8 +34,8 @@ pub struct Row {
     pub slot: u32,
 }
 
-/// How long the annex of a book of this shape is, unless its numbers and ids are very long.
-pub fn usual_annex_bytes(shape: Shape) -> usize {
+/// How long the backup of a book of this shape is, unless its numbers and ids are very long.
+pub fn usual_backup_bytes(shape: Shape) -> usize {
     BYTES_A_SLOT * shape.slots() + SPARE_BYTES
 }
 
@@ -44,25 +45,25 @@ pub fn usual_annex_bytes(shape: Shape) -> usize {
 /// of the book into its name, and a server would see whether that compressed.
 pub fn pack(shape: Shape, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
     let compress = |rows: &Vec<Row>| compress_to_vec(&encode(rows), 4);
-    let (usual, mut annex) = (usual_annex_bytes(shape), compress(&rows));
+    let (usual, mut backup) = (usual_backup_bytes(shape), compress(&rows));
     for limit in NAME_LIMITS_BYTES {
-        if annex.len() <= usual {
+        if backup.len() <= usual {
             break;
         }
         let names = rows.iter_mut().map(|row| &mut row.listed.invoice.name);
         names.filter(|name| name.len() > limit).for_each(String::clear);
-        annex = compress(&rows);
+        backup = compress(&rows);
     }
-    let padded = usual * annex.len().div_ceil(usual).next_power_of_two();
-    if padded as u64 > BookHeader::MAX_ANNEX_BYTES_A_SLOT * shape.slots() as u64 {
-        return Err(Error::Annex);
+    let padded = usual * backup.len().div_ceil(usual).next_power_of_two();
+    if padded as u64 > BookHeader::MAX_BACKUP_BYTES_A_SLOT * shape.slots() as u64 {
+        return Err(Error::Backup);
     }
-    annex.resize(padded, 0);
-    Ok(annex)
+    backup.resize(padded, 0);
+    Ok(backup)
 }
 
-fn unpack(shape: Shape, annex: &[u8]) -> Option<Vec<Row>> {
-    let rows: Vec<Row> = decode(&decompress_to_vec_with_limit(annex, MAX_UNPACKED_BYTES).ok()?).ok()?;
+fn unpack(shape: Shape, backup: &[u8]) -> Option<Vec<Row>> {
+    let rows: Vec<Row> = decode(&decompress_to_vec_with_limit(backup, MAX_UNPACKED_BYTES).ok()?).ok()?;
     rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some(rows)
 }
 
@@ -72,7 +73,7 @@ pub struct OpenBook {
     pub basis: Basis,
     /// An entry for each slot.
     pub slots: Vec<Entry>,
-    /// Its annex. There are no rows if that cannot be read: the book may come from other software, or
+    /// Its backup. There are no rows if that cannot be read: the book may come from other software, or
     /// from a thief of the key, and its setoffs count all the same.
     pub rows: Vec<Row>,
 }
@@ -81,11 +82,11 @@ impl OpenBook {
     /// Unseals a book.
     pub fn of(book: &SealedBook) -> Result<Self, Error> {
         let draft = book.unseal();
-        let rows = unpack(draft.shape, &draft.annex).unwrap_or_default();
+        let rows = unpack(draft.shape, &draft.backup).unwrap_or_default();
         Ok(Self { basis: draft.accounts_for.into(), slots: read_book(draft.shape, &draft.slots)?, rows })
     }
 
-    /// The annex's row for each slot.
+    /// The backup's row for each slot.
     pub fn rows_by_slot(&self) -> Vec<Option<&Row>> {
         let mut rows = vec![None; self.slots.len()];
         self.rows.iter().for_each(|row| rows[row.slot as usize] = Some(row));
@@ -93,7 +94,7 @@ impl OpenBook {
     }
 
     /// Puts the invoice beside each of a statement's lines. A slot that has an amount and is not in the
-    /// annex is shown by its tags, so that no setoff can be hidden. An invoice that was held back is not shown.
+    /// backup is shown by its tags, so that no setoff can be hidden. An invoice that was held back is not shown.
     pub fn describe(self, lines: Vec<Line>) -> Vec<(Invoice, Line)> {
         let mut lines: Vec<_> = lines.into_iter().map(Some).collect();
         let named = |row: Row| Some((row.listed.invoice, lines[row.slot as usize].take()?));
