@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use crate::{Column, Post};
+use crate::{Column, PermutationQueue};
 
 /// Runs the non-linear part of a circuit, in the clear or on shares.
 ///
@@ -17,7 +17,7 @@ pub trait Backend {
     /// The number of lanes never changes. Each is driven by a thread of its own, at its own pace, so
     /// that one computes while another waits for the network. When any engine fails, the others must
     /// fail soon rather than wait.
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post);
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue);
 
     /// The engines for gates.
     fn lanes(&mut self) -> Vec<&mut dyn Lane> {

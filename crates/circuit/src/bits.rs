@@ -36,7 +36,7 @@ pub(crate) enum State {
     Unary(Unary, Bits),
     Binary(Binary, Bits, Bits),
     /// Some columns on their way along a route. It is no vector: only [`Unary::Unpack`] reads it.
-    Parcel(Route, Vec<Bits>),
+    ColumnBatch(Route, Vec<Bits>),
 }
 
 #[derive(Clone)]
@@ -47,7 +47,7 @@ pub(crate) enum Unary {
     Spread(Selection),
     Parity(Selection),
     Fill(Span),
-    /// One column of a parcel, once it has arrived.
+    /// One column of a batch, once it has arrived.
     Unpack(usize, Span),
 }
 
@@ -91,9 +91,9 @@ impl Bits {
             None => bits.clone(),
         };
         let span = &route.arrival;
-        let parcel =
-            Self::new(span, false, State::Parcel(route.clone(), columns.iter().map(operand).collect()));
-        (0..columns.len()).map(|column| parcel.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
+        let batch =
+            Self::new(span, false, State::ColumnBatch(route.clone(), columns.iter().map(operand).collect()));
+        (0..columns.len()).map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
     }
 
     /// Its public geometry.
@@ -188,7 +188,7 @@ impl Bits {
                 };
                 self.span().pieces().iter().map(piece).collect()
             }
-            State::Unary(..) | State::Binary(..) | State::Parcel(..) => unreachable!("it was evaluated"),
+            State::Unary(..) | State::Binary(..) | State::ColumnBatch(..) => unreachable!("it was evaluated"),
         }
     }
 
@@ -218,7 +218,7 @@ impl Drop for Node {
                 State::Constant(_) | State::Known(_) => {}
                 State::Unary(_, only) => release(only),
                 State::Binary(_, left, right) => [left, right].into_iter().for_each(release),
-                State::Parcel(_, columns) => columns.into_iter().for_each(release),
+                State::ColumnBatch(_, columns) => columns.into_iter().for_each(release),
             }
         }
     }

@@ -3,7 +3,10 @@
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
-use crate::{Abort, Backend, Column, Lane, PARCEL_COLUMNS, Parcel, Post, Product, Recipient, RouteId, Rows};
+use crate::{
+    Abort, BATCH_COLUMNS, Backend, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
+    Rows,
+};
 
 /// Fewer rows than this are not worth waking another thread for.
 const TASK_ROWS: usize = 1 << 18;
@@ -11,11 +14,11 @@ const TASK_ROWS: usize = 1 << 18;
 /// Runs a circuit on plain bits.
 pub struct Clear {
     lanes: Vec<ClearLane>,
-    post: ClearPost,
+    queue: ClearQueue,
     random: fastrand::Rng,
 }
 
-struct ClearPost {
+struct ClearQueue {
     /// For each route, where each row comes from.
     routes: Vec<Vec<u32>>,
 }
@@ -35,25 +38,25 @@ impl Clear {
 
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
-        let post = ClearPost { routes: Vec::new() };
-        Self { lanes: (0..lanes).map(|_| ClearLane).collect(), post, random: fastrand::Rng::with_seed(seed) }
+        let queue = ClearQueue { routes: Vec::new() };
+        Self { lanes: (0..lanes).map(|_| ClearLane).collect(), queue, random: fastrand::Rng::with_seed(seed) }
     }
 }
 
-impl Post for ClearPost {
-    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
-        for (Parcel { route, table }, recipient) in parcels {
+impl PermutationQueue for ClearQueue {
+    fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
+        for (ColumnBatch { route, table }, recipient) in batches {
             recipient(permute(&table, &self.routes[route.0 as usize]).into());
         }
         Ok(())
     }
 }
 
-/// Moves the rows of a parcel, each of which is a byte.
-fn permute(parcel: &[Column], sources: &[u32]) -> Vec<Column> {
+/// Moves the rows of a batch, each of which is a byte.
+fn permute(batch: &[Column], sources: &[u32]) -> Vec<Column> {
     let mut rows = vec![0_u8; sources.len()];
     rows.par_chunks_mut(TASK_ROWS).enumerate().for_each(|(task, rows)| {
-        to_rows(&Vec::from_iter(parcel.iter().map(|column| &column.words()[task * TASK_ROWS / 64..])), rows)
+        to_rows(&Vec::from_iter(batch.iter().map(|column| &column.words()[task * TASK_ROWS / 64..])), rows)
     });
     let mut moved = vec![0; sources.len()];
     (moved.par_chunks_mut(TASK_ROWS), sources.par_chunks(TASK_ROWS)).into_par_iter().for_each(
@@ -61,7 +64,7 @@ fn permute(parcel: &[Column], sources: &[u32]) -> Vec<Column> {
             moved.iter_mut().zip(sources).for_each(|(row, &source)| *row = rows[source as usize]);
         },
     );
-    let mut table = vec![Column::zeros(1, sources.len()); parcel.len()];
+    let mut table = vec![Column::zeros(1, sources.len()); batch.len()];
     to_planes(&moved, &mut Vec::from_iter(table.iter_mut().map(Column::words_mut)));
     table
 }
@@ -87,14 +90,14 @@ impl Backend for Clear {
         1
     }
 
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
-        (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.post)
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
+        (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.queue)
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
         let mut sources: Vec<u32> = (0..table.first().map_or(0, Column::len) as u32).collect();
         self.random.shuffle(&mut sources);
-        Ok(table.chunks(PARCEL_COLUMNS).flat_map(|parcel| permute(parcel, &sources)).collect())
+        Ok(table.chunks(BATCH_COLUMNS).flat_map(|batch| permute(batch, &sources)).collect())
     }
 
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
@@ -106,12 +109,12 @@ impl Backend for Clear {
                 _ => return Err(Abort::new(NotAPermutation)),
             }
         }
-        self.post.routes.push(sources);
-        Ok(RouteId(self.post.routes.len() as u32 - 1))
+        self.queue.routes.push(sources);
+        Ok(RouteId(self.queue.routes.len() as u32 - 1))
     }
 
     fn forget(&mut self, route: RouteId) {
-        self.post.routes[route.0 as usize] = Vec::new();
+        self.queue.routes[route.0 as usize] = Vec::new();
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

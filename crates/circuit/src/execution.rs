@@ -9,12 +9,12 @@ use std::sync::mpsc::{Receiver, channel};
 use gridlock_kernels::select;
 
 use crate::bits::Unary;
-use crate::post::Deposit;
 use crate::program::{Gate, Program};
+use crate::queue::Deposit;
 use crate::schedule::Step;
 use crate::{Abort, Column, Lane, Product, Span};
 
-/// One lane on its way through a program. Each call of `next` takes it as far as its next parcel.
+/// One lane on its way through a program. Each call of `next` takes it as far as its next batch.
 pub(crate) struct Execution<'a> {
     steps: std::slice::Iter<'a, Step>,
     results: &'a [usize],
@@ -23,9 +23,9 @@ pub(crate) struct Execution<'a> {
     stop: Option<Abort>,
 }
 
-/// A lane waited in vain. The cause is that the post or another lane has failed.
+/// A lane waited in vain. The cause is that the permutation queue or another lane has failed.
 #[derive(Debug, thiserror::Error)]
-#[error("a parcel was lost")]
+#[error("a batch was lost")]
 pub(crate) struct Lost;
 
 impl Iterator for Execution<'_> {
@@ -46,7 +46,7 @@ impl Iterator for Execution<'_> {
 impl<'a> Execution<'a> {
     pub fn start(program: &'a Program, lane: usize, engine: &'a mut dyn Lane) -> Self {
         let (values, reads) = (program.gates.iter().map(|_| None).collect(), program.reads.clone());
-        let registers = Registers { gates: &program.gates, lane, values, reads, parcels: BTreeMap::new() };
+        let registers = Registers { gates: &program.gates, lane, values, reads, batches: BTreeMap::new() };
         Self { steps: program.order.iter(), results: &program.results, registers, engine, stop: None }
     }
 
@@ -64,8 +64,8 @@ struct Registers<'a> {
     lane: usize,
     values: Vec<Option<Column>>,
     reads: Vec<u32>,
-    /// By register, the parcels that have left and are not yet unpacked.
-    parcels: BTreeMap<usize, Expected>,
+    /// By register, the batches that have left and are not yet unpacked.
+    batches: BTreeMap<usize, Expected>,
 }
 
 struct Expected {
@@ -86,33 +86,33 @@ impl Registers<'_> {
 
     fn run_linear(&mut self, register: usize) -> Result<(), Abort> {
         self.values[register] = Some(match self.gates[register] {
-            Gate::Unary(Unary::Unpack(column, ref span), parcel) => self.unpack(parcel, column, span)?,
+            Gate::Unary(Unary::Unpack(column, ref span), batch) => self.unpack(batch, column, span)?,
             _ => self.linear(register),
         });
         Ok(())
     }
 
     fn depart(&mut self, register: usize) -> Deposit {
-        let Gate::Parcel { route, rows, ref columns } = self.gates[register] else {
-            unreachable!("only parcels depart")
+        let Gate::ColumnBatch { route, rows, ref columns } = self.gates[register] else {
+            unreachable!("only batches depart")
         };
         let (reply, arrival) = channel();
-        self.parcels.insert(register, Expected { arrival, arrived: None });
+        self.batches.insert(register, Expected { arrival, arrived: None });
         Deposit { route, rows, pieces: columns.iter().map(|&column| self.take(column)).collect(), reply }
     }
 
-    /// Waits for a parcel if need be, and cuts this lane's rows out of one column.
-    fn unpack(&mut self, parcel: usize, column: usize, span: &Span) -> Result<Column, Abort> {
-        let Expected { arrival, arrived } = self.parcels.get_mut(&parcel).expect("it has left");
+    /// Waits for a batch if need be, and cuts this lane's rows out of one column.
+    fn unpack(&mut self, batch: usize, column: usize, span: &Span) -> Result<Column, Abort> {
+        let Expected { arrival, arrived } = self.batches.get_mut(&batch).expect("it has left");
         let table = match arrived {
             Some(table) => table,
             None => arrived.insert(arrival.recv().map_err(|_| Abort::new(Lost))?),
         };
         let rows = span.ranges().swap_remove(self.lane);
         let piece = table[column].window(rows.start as isize, rows.len());
-        self.release(parcel);
-        if self.reads[parcel] == 0 {
-            self.parcels.remove(&parcel);
+        self.release(batch);
+        if self.reads[batch] == 0 {
+            self.batches.remove(&batch);
         }
         Ok(piece)
     }
@@ -146,7 +146,10 @@ impl Registers<'_> {
     fn linear(&mut self, register: usize) -> Column {
         let (gates, lane) = (self.gates, self.lane);
         match gates[register] {
-            Gate::Known(_) | Gate::Sum { .. } | Gate::Parcel { .. } | Gate::Unary(Unary::Unpack(..), _) => {
+            Gate::Known(_)
+            | Gate::Sum { .. }
+            | Gate::ColumnBatch { .. }
+            | Gate::Unary(Unary::Unpack(..), _) => {
                 unreachable!("it is no local computation")
             }
             Gate::Xor(left, right) => self.xor(left, right),

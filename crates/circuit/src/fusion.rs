@@ -53,7 +53,7 @@ impl Fused {
             }
             Gate::Unary(how, only) => Gate::Unary(how, self.register(only)),
             Gate::Mask(secret, public) => Gate::Mask(self.register(secret), self.register(public)),
-            Gate::Parcel { route, rows, columns } => Gate::Parcel {
+            Gate::ColumnBatch { route, rows, columns } => Gate::ColumnBatch {
                 route,
                 rows,
                 columns: columns.into_iter().map(|old| self.register(old)).collect(),

@@ -11,7 +11,7 @@ use crate::{Bits, Column, Selection, Span};
 /// A vector of secret integers, with public bounds on their values.
 ///
 /// Every operation works out the bounds of its result and makes it just wide enough. The only way
-/// to lose bits is [`Int::within`], by which the circuit claims to know better.
+/// to lose bits is [`Int::assume_range`], by which the circuit claims to know better.
 #[derive(Clone)]
 pub struct Int {
     /// Least significant first, never empty, and in two's complement if `min` is negative.
@@ -89,7 +89,7 @@ impl Int {
     }
 
     /// Claims that all values lie in `range`. A value that does not wraps around.
-    pub fn within(&self, range: RangeInclusive<i128>) -> Self {
+    pub fn assume_range(&self, range: RangeInclusive<i128>) -> Self {
         Self::from_fn(range, |i| self.bit(i))
     }
 
@@ -121,7 +121,7 @@ impl Int {
     /// The same numbers, but for the selected ones. Only those cost gates.
     pub fn changed_at(&self, selection: &Selection, change: impl FnOnce(&Self) -> Self) -> Self {
         let before = self.compress(selection);
-        self.merge(&before.merge(&change(&before)).expand(selection))
+        self.xor(&before.xor(&change(&before)).expand(selection))
     }
 
     /// See [`Bits::fill`].
@@ -153,7 +153,7 @@ impl Int {
     }
 
     /// The bitwise XOR, which is free. Where one of the two is zero, it is their sum.
-    pub fn merge(&self, other: &Self) -> Self {
+    pub fn xor(&self, other: &Self) -> Self {
         Self::from_fn(self.min.min(other.min)..=self.max.max(other.max), |i| self.bit(i) ^ other.bit(i))
     }
 
@@ -189,13 +189,13 @@ impl Int {
     /// The smaller of the two.
     pub fn min(&self, other: &Self) -> Self {
         Self::choose(&self.is_below(other), self, other)
-            .within(self.min.min(other.min)..=self.max.min(other.max))
+            .assume_range(self.min.min(other.min)..=self.max.min(other.max))
     }
 
     /// The larger of the two.
     pub fn max(&self, other: &Self) -> Self {
         Self::choose(&self.is_below(other), other, self)
-            .within(self.min.max(other.min)..=self.max.max(other.max))
+            .assume_range(self.min.max(other.min)..=self.max.max(other.max))
     }
 
     /// The value plus a public number.
@@ -210,7 +210,7 @@ impl Int {
 
     /// The value, or zero if it is negative.
     pub fn positive_part(&self) -> Self {
-        self.when(&!self.is_negative()).within(0..=self.max.max(0))
+        self.when(&!self.is_negative()).assume_range(0..=self.max.max(0))
     }
 
     /// Where it does not fit in `width` bits with a sign, or without if none is negative.
@@ -243,7 +243,7 @@ impl Int {
 
     /// The absolute value.
     pub fn abs(&self) -> Self {
-        self.negated_when(&self.is_negative()).within(0..=self.max.max(-self.min))
+        self.negated_when(&self.is_negative()).assume_range(0..=self.max.max(-self.min))
     }
 
     /// `self + other + carry`, for the price of one addition.

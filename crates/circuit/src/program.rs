@@ -30,7 +30,7 @@ pub(crate) enum Gate {
         len: usize,
     },
     /// Columns that travel together along a route of `rows` rows. Only [`Unary::Unpack`] reads it.
-    Parcel {
+    ColumnBatch {
         route: RouteId,
         rows: usize,
         columns: Vec<usize>,
@@ -44,7 +44,7 @@ impl Gate {
             Self::Unary(_, only) => ([Some(only), None], &[][..]),
             Self::Xor(left, right) | Self::Mask(left, right) => ([Some(left), Some(right)], &[][..]),
             Self::Sum { ref pairs, .. } => ([None, None], pairs.as_flattened()),
-            Self::Parcel { ref columns, .. } => ([None, None], &columns[..]),
+            Self::ColumnBatch { ref columns, .. } => ([None, None], &columns[..]),
         };
         few.into_iter().flatten().chain(many.iter().copied())
     }
@@ -77,14 +77,16 @@ impl Program {
                     cost.gates += *len as u64;
                     cost.products += (len * pairs.len()) as u64;
                 }
-                Gate::Parcel { rows, columns, .. } => cost.exchanged_bits += (rows * columns.len()) as u64,
+                Gate::ColumnBatch { rows, columns, .. } => {
+                    cost.exchanged_bits += (rows * columns.len()) as u64
+                }
                 _ => {}
             }
         }
         (Self { gates, order, reads, results, cost }, kept)
     }
 
-    pub fn has_parcels(&self) -> bool {
+    pub fn has_batches(&self) -> bool {
         self.order.iter().any(|step| matches!(step, Step::Depart(_)))
     }
 }
@@ -118,8 +120,8 @@ fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
                     Binary::And => Gate::Sum { pairs: vec![[left, right]], len: node.span().len() },
                 })
             }),
-            State::Parcel(route, columns) => (columns.iter().map(register).collect::<Result<_, _>>())
-                .map(|columns| Gate::Parcel { route: route.id, rows: route.len, columns }),
+            State::ColumnBatch(route, columns) => (columns.iter().map(register).collect::<Result<_, _>>())
+                .map(|columns| Gate::ColumnBatch { route: route.id, rows: route.len, columns }),
         };
         match gate {
             Ok(gate) => {

@@ -1,8 +1,8 @@
-//! Decides in which layer each gate runs, and between which layers each parcel leaves.
+//! Decides in which layer each gate runs, and between which layers each batch leaves.
 //!
 //! The order depends on the circuit alone, never on a clock, so it is the same in every lane of
 //! every member. It takes the least time possible, counted in layers and with a guess for each
-//! parcel's journey. If the guess is short, the lanes just wait.
+//! batch's journey. If the guess is short, the lanes just wait.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,9 @@ use crate::bits::Unary;
 use crate::program::Gate;
 use crate::tally::EXCHANGE_LAYERS;
 
-/// The links carry about this many bits of parcels, beside the gates, while a wide layer runs.
-const PARCEL_BITS_A_LAYER: usize = 5 << 20;
-/// A long parcel's journey takes the time of a further layer for about this many of its bits. Its hops
+/// The links carry about this many bits of batches, beside the gates, while a wide layer runs.
+const BATCH_BITS_A_LAYER: usize = 5 << 20;
+/// A long batch's journey takes the time of a further layer for about this many of its bits. Its hops
 /// count as two more columns.
 const JOURNEY_BITS_A_LAYER: usize = 4 << 20;
 /// A layer of up to this many gates takes little more than its round trip.
@@ -25,10 +25,10 @@ pub(crate) enum Step {
     Layer(Vec<usize>),
 }
 
-/// One layer, and the parcels that leave just before it.
+/// One layer, and the batches that leave just before it.
 #[derive(Clone, Default)]
 struct Stage {
-    parcels: Vec<usize>,
+    batches: Vec<usize>,
     layer: Vec<usize>,
     /// The lengths of the layer's registers together.
     gates: usize,
@@ -38,14 +38,14 @@ pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
     let earliest = earliest(gates);
     let depth = earliest.iter().copied().max().unwrap_or(0);
     let deadlines = latest(gates, |_| depth);
-    // A long parcel may take longer than we guess, so no gate may put off its departure.
-    let is_parcel = |register: usize| matches!(gates[register], Gate::Parcel { .. });
-    let limits = latest(gates, |register| if is_parcel(register) { earliest[register] } else { depth });
+    // A long batch may take longer than we guess, so no gate may put off its departure.
+    let is_batch = |register: usize| matches!(gates[register], Gate::ColumnBatch { .. });
+    let limits = latest(gates, |register| if is_batch(register) { earliest[register] } else { depth });
     let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
     by_deadline.sort_by_key(|&register| deadlines[register]);
 
     // Time is counted in layers. A gate that can wait takes the first layer with room to spare, and
-    // any other runs as soon as it can. A parcel leaves as soon as it can, but if nothing needs it
+    // any other runs as soon as it can. A batch leaves as soon as it can, but if nothing needs it
     // yet, it is expected only once those ahead of it have had the links.
     let mut stages = vec![Stage::default(); depth];
     let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
@@ -61,17 +61,17 @@ pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
                 stages[stage].gates += len;
                 done[register] = stage + 1;
             }
-            Gate::Parcel { rows, columns, .. } => {
-                stages[start].parcels.push(register);
-                queued_until_bit = (start * PARCEL_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
-                let expected = (queued_until_bit / PARCEL_BITS_A_LAYER + EXCHANGE_LAYERS).max(done[register]);
+            Gate::ColumnBatch { rows, columns, .. } => {
+                stages[start].batches.push(register);
+                queued_until_bit = (start * BATCH_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
+                let expected = (queued_until_bit / BATCH_BITS_A_LAYER + EXCHANGE_LAYERS).max(done[register]);
                 done[register] = expected.min(deadlines[register]);
             }
             _ => {}
         }
     }
-    let steps = |Stage { parcels, layer, .. }| {
-        parcels.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
+    let steps = |Stage { batches, layer, .. }| {
+        batches.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
     };
     with_linear_gates(gates, stages.into_iter().flat_map(steps).collect())
 }
@@ -82,10 +82,10 @@ pub(crate) fn critical_path(gates: &[Gate], steps: &[Step]) -> usize {
     for step in steps {
         match *step {
             Step::Layer(_) => now += 1,
-            Step::Depart(parcel) => drop(arrivals.insert(parcel, now + EXCHANGE_LAYERS)),
+            Step::Depart(batch) => drop(arrivals.insert(batch, now + EXCHANGE_LAYERS)),
             Step::Linear(register) => {
-                if let Gate::Unary(Unary::Unpack(..), parcel) = gates[register] {
-                    now = now.max(arrivals[&parcel]);
+                if let Gate::Unary(Unary::Unpack(..), batch) = gates[register] {
+                    now = now.max(arrivals[&batch]);
                 }
             }
         }
@@ -96,7 +96,7 @@ pub(crate) fn critical_path(gates: &[Gate], steps: &[Step]) -> usize {
 fn layers(gate: &Gate) -> usize {
     match gate {
         Gate::Sum { .. } => 1,
-        Gate::Parcel { rows, columns, .. } => {
+        Gate::ColumnBatch { rows, columns, .. } => {
             EXCHANGE_LAYERS + rows * (columns.len() + 2) / JOURNEY_BITS_A_LAYER
         }
         _ => 0,
@@ -123,7 +123,7 @@ fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
 }
 
 /// Linear gates run as late as they can, so that a value spread over many slots takes memory only
-/// while it is needed, and a lane waits for a parcel only when it has nothing else to do.
+/// while it is needed, and a lane waits for a batch only when it has nothing else to do.
 fn with_linear_gates(gates: &[Gate], steps: Vec<Step>) -> Vec<Step> {
     let mut before = vec![steps.len(); gates.len()];
     for (index, step) in steps.iter().enumerate() {

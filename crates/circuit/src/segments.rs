@@ -65,13 +65,13 @@ impl Segments {
         Self::new(span.pieces().iter().map(|&len| Vec::from_iter((len > 0).then_some(len))).collect())
     }
 
-    /// Cuts each segment into racks of at most `size`. Returns the positions by rack, and the
-    /// racks by segment.
-    pub fn racks(&self, size: usize) -> (Self, Self) {
+    /// Cuts each segment into groups of at most `size`. Returns the positions by group, and the
+    /// groups by segment.
+    pub fn groups(&self, size: usize) -> (Self, Self) {
         let cut = |len: usize| (0..len).step_by(size).map(move |start| size.min(len - start));
-        let racks = self.lengths.iter().map(|lane| lane.iter().copied().flat_map(cut).collect());
+        let groups = self.lengths.iter().map(|lane| lane.iter().copied().flat_map(cut).collect());
         let counts = self.lengths.iter().map(|lane| lane.iter().map(|len| len.div_ceil(size)).collect());
-        (Self::new(racks.collect()), Self::new(counts.collect()))
+        (Self::new(groups.collect()), Self::new(counts.collect()))
     }
 
     /// The span of the positions.
@@ -150,7 +150,7 @@ impl Segments {
         let (sums, lefts) = self.up(values, |left, right| left + right);
         let (start_range, sum_range) = (start.range(), sums.range());
         let range = start_range.start() + sum_range.start()..=start_range.end() + sum_range.end();
-        (self.down(start, &lefts, |before, left| (before + left).within(range.clone())), sums)
+        (self.down(start, &lefts, |before, left| (before + left).assume_range(range.clone())), sums)
     }
 
     /// Reduces each tree. Also returns, for each level, the left children that have a sibling.
@@ -161,7 +161,7 @@ impl Segments {
             let left = all_left.compress(&level.paired);
             let both = combine(&left, &values.compress(&level.right));
             // XOR takes the left child out and puts the pair in.
-            values = all_left.merge(&both.merge(&left).expand(&level.paired));
+            values = all_left.xor(&both.xor(&left).expand(&level.paired));
             lefts.push(left);
         }
         (values, lefts)
@@ -171,7 +171,7 @@ impl Segments {
     fn down(&self, roots: &Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
         self.levels.iter().zip(lefts).rfold(roots.clone(), |parents, (level, left)| {
             let right = combine(&parents.compress(&level.paired), left);
-            parents.expand(&level.left).merge(&right.expand(&level.right))
+            parents.expand(&level.left).xor(&right.expand(&level.right))
         })
     }
 }

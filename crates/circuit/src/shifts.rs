@@ -84,7 +84,7 @@ impl Int {
         amount.digits().iter().fold(self.clone(), |value, (place, cases)| {
             let far = most.min((place * cases.len() - 1) as i128);
             Self::select(cases.iter().enumerate().map(|(digit, is)| (is, &value << (digit * place))))
-                .within(min.min(0) << far..=max.max(0) << far)
+                .assume_range(min.min(0) << far..=max.max(0) << far)
         })
     }
 
@@ -111,7 +111,7 @@ impl Int {
                 (is, Self::unsigned(&bits))
             });
             let shifted = Self::select(shifts);
-            (value, overflows) = (shifted.within(0..=(1 << kept) - 1), overflows | shifted.bit(kept));
+            (value, overflows) = (shifted.assume_range(0..=(1 << kept) - 1), overflows | shifted.bit(kept));
         }
         let len = value.bits().len().min(magnitude);
         let range = if is_signed { -1 << len } else { 0 }..=(1 << len) - 1;
@@ -126,7 +126,7 @@ impl Int {
     fn digits(&self) -> Vec<(usize, Vec<Bits>)> {
         let digit = |place: usize| {
             let high = self >> place.ilog2() as usize;
-            let digit = high.within(0..=7.min(*high.range().end()));
+            let digit = high.assume_range(0..=7.min(*high.range().end()));
             (place, digit.one_hot(&Bits::constant(self.span(), true)))
         };
         (0..self.bits().len()).step_by(3).map(|bit| digit(1 << bit)).collect()

@@ -30,7 +30,7 @@ impl Machine<'_> {
     fn reduce(&mut self, vectors: &[Int], how: impl Fn(&Segments, &Int) -> Int) -> Result<Vec<Int>, Abort> {
         let lanes = Segments::lanes(vectors[0].span());
         let partial: Vec<Int> = vectors.iter().map(|values| how(&lanes, values)).collect();
-        partial.iter().for_each(|values| self.hurry(values.bits()));
+        partial.iter().for_each(|values| self.schedule_early(values.bits()));
         partial
             .iter()
             .map(|values| self.copy_to_all_lanes(values).map(|(values, copies)| how(&copies, &values)))
@@ -50,7 +50,7 @@ impl Machine<'_> {
         Ok(lanes
             .prefix_sums(&start, values)
             .0
-            .within(len * values.range().start().min(&0)..=len * values.range().end()))
+            .assume_range(len * values.range().start().min(&0)..=len * values.range().end()))
     }
 
     /// Gives every lane a copy of a short vector, as one segment.

@@ -1,6 +1,6 @@
 //! Every operation against its plain meaning, on any number of lanes.
 
-use gridlock_circuit::{Bits, Clear, Compaction, Int, Machine, Racks, Segments, Span};
+use gridlock_circuit::{Bits, Clear, Compaction, Groups, Int, Machine, Segments, Span};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -148,22 +148,22 @@ fn a_sum_of_products_is_one_gate() {
 
 proptest! {
     #[test]
-    fn racks(firms in vec(vec(-9..=9i64, 1..70), 1..6), size in 1..9usize) {
+    fn groups(firms in vec(vec(-9..=9i64, 1..70), 1..6), size in 1..9usize) {
         let mut backend = Clear::new(1);
         let machine = &mut Machine::new(&mut backend).unwrap();
         let segments = Segments::new(vec![firms.iter().map(Vec::len).collect()]);
-        let (racks, x) = (Racks::new(&segments, size), secret(machine, segments.inner(), 9, &firms.concat()));
-        let (split, eight) = (racks.split(&x), Int::constant(x.span(), 8));
-        let marks = racks.first_in_each(&!x.shallow_is_below(&eight));
-        let marks = marks.when(&racks.first_rack(&marks.racks()));
+        let (groups, x) = (Groups::new(&segments, size), secret(machine, segments.inner(), 9, &firms.concat()));
+        let (split, eight) = (groups.split(&x), Int::constant(x.span(), 8));
+        let marks = groups.first_in_each(&!x.shallow_is_below(&eight));
+        let marks = marks.when(&groups.first_group(&marks.groups()));
 
         let (mut firsts, mut rest) = (Vec::new(), firms.clone());
         for firm in &mut rest {
             firsts.push(firm.iter_mut().find(|x| **x >= 8).map_or(0, std::mem::take));
         }
         let picked = marks.pick(&split);
-        let left = racks.join(&marks.flip(&split, &picked));
-        for (values, expected) in [(racks.by_segment().xor(&picked), firsts), (left, rest.concat())] {
+        let left = groups.join(&marks.flip(&split, &picked));
+        for (values, expected) in [(groups.by_segment().xor(&picked), firsts), (left, rest.concat())] {
             assert_eq!(reveal(machine, &values), expected);
         }
     }

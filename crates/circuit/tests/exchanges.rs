@@ -1,13 +1,15 @@
 //! Exchanges are recorded like gates, and run beside them.
 
-use gridlock_circuit::{Abort, Bits, Clear, Column, Frozen, Int, Machine, Route, Span};
+use gridlock_circuit::{Abort, Bits, Clear, Column, Evaluated, Int, Machine, Route, Span};
 
 const ROWS: usize = 200;
 
 /// Numbers that count as secret, so that gates on them take layers.
 fn secret(span: &Span, width: usize, value: impl Fn(usize) -> usize) -> Int {
     let column: Column = (0..width * ROWS).map(|at| value(at % ROWS) >> (at / ROWS) & 1 == 1).collect();
-    Int::unsigned(&Frozen::split(&column, width).iter_mut().map(|bits| bits.thaw(span)).collect::<Vec<_>>())
+    Int::unsigned(
+        &Evaluated::split(&column, width).iter_mut().map(|bits| bits.on_span(span)).collect::<Vec<_>>(),
+    )
 }
 
 /// Runs a circuit with a route that moves every row one further, and returns the layers after that.
@@ -43,7 +45,7 @@ fn a_ripple_runs_on_through_an_exchange() {
         let sum = machine.send(&route, &(&x + &y))? + x;
         machine.evaluate(sum.bits())
     });
-    // The second adder is only a parcel and its journey behind the first.
+    // The second adder is only a batch and its journey behind the first.
     assert!(layers <= 32 + 8 + 3, "{layers}");
 }
 
@@ -68,7 +70,7 @@ fn many_exchanges_in_a_row_give_the_same_on_any_number_of_lanes() {
     }
 }
 
-/// A long table goes in more parcels, they queue for the links, and its gates overflow their layers.
+/// A long table goes in more batches, they queue for the links, and its gates overflow their layers.
 #[test]
 fn a_table_of_a_million_rows_arrives_whole() -> Result<(), Abort> {
     let rows = (1 << 20) + 5;
@@ -76,8 +78,8 @@ fn a_table_of_a_million_rows_arrives_whole() -> Result<(), Abort> {
     let (mut machine, span) = (Machine::new(&mut backend)?, Span::even(2, rows));
     let [x, destination, sources] = [0, 1, rows - 1].map(|ahead| {
         let numbers = Int::public(&span, 0..=rows as i128 - 1, |row| ((row + ahead) % rows) as i64);
-        let mut frozen = machine.freeze(numbers.bits()).unwrap();
-        Int::unsigned(&frozen.iter_mut().map(|bits| bits.thaw(&span)).collect::<Vec<_>>())
+        let mut evaluated = machine.evaluated(numbers.bits()).unwrap();
+        Int::unsigned(&evaluated.iter_mut().map(|bits| bits.on_span(&span)).collect::<Vec<_>>())
     });
     let route = machine.route(&destination, &span)?;
     let odd = |numbers: &Int| numbers.when(&numbers.bit(0));
@@ -93,7 +95,7 @@ fn a_long_chain_of_gates_that_never_ran_can_be_dropped() {
     drop(chain(&x.bit(0), &x.bit(1), 200_000));
 }
 
-/// Long parcels are narrower and are expected later, which must change no result.
+/// Long batches are narrower and are expected later, which must change no result.
 #[test]
 fn long_tables_arrive_right() -> Result<(), Abort> {
     let (rows, mut backend) = (1 << 21, Clear::new(2));

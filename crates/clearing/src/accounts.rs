@@ -17,7 +17,7 @@ pub fn numbers(layout: &Layout, ends_account: &Bits) -> Int {
     }
     let (range, ends) = (0..=i128::from(count - 1), ends_account.compress(&layout.on_side[Receivable]));
     let first = Int::public(&layout.firms, range.clone(), |firm| firsts[firm]);
-    layout.slots_on(Receivable).prefix_sums(&first, &Int::from(&ends)).0.within(range)
+    layout.slots_on(Receivable).prefix_sums(&first, &Int::from(&ends)).0.assume_range(range)
 }
 
 /// How the slots on one side of all books fall into accounts.
@@ -43,8 +43,8 @@ impl Grouping {
         // The sum up to a slot is the sum before the next, or the whole for the last.
         let (before, sums) = self.slots.prefix_sums(&Int::constant(self.slots.outer(), 0), amounts);
         let (next, lasts) = (self.slots.shift(1), self.slots.select(|place, len| place + 1 == len));
-        let running = self.at_ends(&before.moved(|bit| next.earlier(bit)).merge(&sums.expand(&lasts)));
-        (&running - self.previous(&running)).within(sums.range()).when(&self.is_used())
+        let running = self.at_ends(&before.moved(|bit| next.earlier(bit)).xor(&sums.expand(&lasts)));
+        (&running - self.previous(&running)).assume_range(sums.range()).when(&self.is_used())
     }
 
     /// Each account's first marked slot, and whether each account has one.
@@ -60,9 +60,9 @@ impl Grouping {
 
     /// The bitwise XOR of each account that is used. It picks out a lone value that is not zero.
     pub fn xor(&self, values: &Int) -> Int {
-        let before = self.slots.scan(&Int::constant(self.slots.outer(), 0), values, Int::merge);
-        let running = self.at_ends(&before.merge(values));
-        running.merge(&self.previous(&running))
+        let before = self.slots.scan(&Int::constant(self.slots.outer(), 0), values, Int::xor);
+        let running = self.at_ends(&before.xor(values));
+        running.xor(&self.previous(&running))
     }
 
     /// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
@@ -72,14 +72,14 @@ impl Grouping {
         let zero = Int::constant(self.slots.outer(), 0);
         let earlier_accounts = self.accounts.prefix_sums(&zero, capacity).0;
         let before = self.slots.prefix_sums(&zero, confirmed).0;
-        let waterline = (earlier_accounts + flow).within(before.range());
+        let waterline = (earlier_accounts + flow).assume_range(before.range());
         let depth = self.compaction.spread(&waterline.expand(&self.fronts)) - before;
 
         // It is under water if the next slot of its account is reached too.
         let is_reached = !depth.is_negative();
         let is_whole = self.slots.shift(1).earlier(&is_reached) & !&self.ends_account;
         let is_part = is_reached ^ &is_whole;
-        confirmed.when(&is_whole).merge(&depth.within(confirmed.range()).when(&is_part))
+        confirmed.when(&is_whole).xor(&depth.assume_range(confirmed.range()).when(&is_part))
     }
 
     /// For each account, the value at its last slot.

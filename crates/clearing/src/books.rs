@@ -62,7 +62,7 @@ pub fn open(input: &Rows, layout: &Layout, books: &[Place]) -> Int {
     let field = |field: usize| {
         Int::unsigned(&input.pick(layout.slots.inner(), AMOUNT_BITS, |slot| words[slot][field] as usize))
     };
-    field(0).changed_at(&standing, |open| (open - field(1).compress(&standing)).within(open.range()))
+    field(0).changed_at(&standing, |open| (open - field(1).compress(&standing)).assume_range(open.range()))
 }
 
 /// A row for each slot, with its name.

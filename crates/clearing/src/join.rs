@@ -40,7 +40,7 @@ pub fn records(job: &Job, layout: &Layout, names: Names, open: &Int, account: &I
 pub fn mates(machine: &mut Machine, is_linked: &Sides<Bits>, links: &Int) -> Result<Int, Abort> {
     let span = mate_span(machine.lanes(), Sides::from_fn(|side| is_linked[side].span()));
     let places = Int::positions(&span);
-    let links = Int::unsigned(&machine.regroup(links.bits(), 0, &span)?).within(places.range());
+    let links = Int::unsigned(&machine.regroup(links.bits(), 0, &span)?).assume_range(places.range());
     let mut padded = |side| machine.regroup(std::slice::from_ref(&is_linked[side]), 0, &span);
     let is_linked: Sides<Bits> = Sides([padded(Payable)?.remove(0), padded(Receivable)?.remove(0)]);
 
@@ -62,6 +62,6 @@ fn lonely_first(machine: &mut Machine, is_linked: &Bits) -> Result<Int, Abort> {
     let last = span.len() - 1;
     let from_the_back = Int::public(span, places.range(), |i| (last - i) as i64);
     // For a linked place, this is the last less the number of linked places before it.
-    let rank = (lonely_before + from_the_back.when(is_linked)).within(places.range());
+    let rank = (lonely_before + from_the_back.when(is_linked)).assume_range(places.range());
     Ok(places.with_bits(&machine.scatter(places.bits(), &rank, span)?))
 }

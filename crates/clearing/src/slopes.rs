@@ -44,7 +44,8 @@ impl<'a> Slopes<'a> {
     /// The counters are just wide enough for their signs to stay right through `passes` passes.
     pub fn new(graph: &'a Graph, has_room: Sides<Bits>, slack: Sides<Int>, passes: usize) -> Self {
         let width = Self::slack_bits(passes);
-        let slack = Sides::from_fn(|side| slack[side].saturate(width).within(-1 << width..=(1 << width) - 1));
+        let slack =
+            Sides::from_fn(|side| slack[side].saturate(width).assume_range(-1 << width..=(1 << width) - 1));
         Self { graph, has_room, slack }
     }
 
@@ -81,7 +82,7 @@ impl<'a> Slopes<'a> {
         for side in Side::BOTH {
             let (slack, minus_own) = (&mut self.slack[side], Int::from_fn(-1..=0, |_| own[side].clone()));
             let theirs = arrived[side].pop().expect("it was sent last");
-            *slack = slack.add_with_carry(&minus_own, &theirs).within(slack.range());
+            *slack = slack.add_with_carry(&minus_own, &theirs).assume_range(slack.range());
         }
         Ok(arrived)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use gridlock_circuit::{Abort, Bits, Column, Frozen, Int, Machine, Rows, Span, width_of};
+use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Machine, Rows, Span, width_of};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -33,7 +33,7 @@ enum Format {
 }
 
 enum Secret {
-    Int(Vec<Frozen>),
+    Int(Vec<Evaluated>),
     Rows(Rc<Rows>),
 }
 
@@ -53,7 +53,7 @@ impl Vault {
         machine.evaluate(&all)?;
         for (name, value) in values {
             let (min, max) = value.range().into_inner();
-            self.insert(name, Format::Int { min, max }, Secret::Int(machine.freeze(value.bits())?));
+            self.insert(name, Format::Int { min, max }, Secret::Int(machine.evaluated(value.bits())?));
         }
         Ok(())
     }
@@ -67,7 +67,7 @@ impl Vault {
     }
 
     pub fn get(&mut self, name: &str, span: &Span) -> Int {
-        self.thaw(name, |bits| bits.thaw(span))
+        self.on_span(name, |bits| bits.on_span(span))
     }
 
     /// [`Vault::get`] for the last time.
@@ -78,10 +78,10 @@ impl Vault {
     }
 
     pub fn get_scalar(&mut self, name: &str, lanes: usize) -> Int {
-        self.thaw(name, |bits| bits.thaw_scalar(lanes))
+        self.on_span(name, |bits| bits.as_scalar(lanes))
     }
 
-    fn thaw(&mut self, name: &str, how: impl Fn(&mut Frozen) -> Bits) -> Int {
+    fn on_span(&mut self, name: &str, how: impl Fn(&mut Evaluated) -> Bits) -> Int {
         let Some((Description { format: Format::Int { min, max }, .. }, Secret::Int(bits))) =
             self.parts.get_mut(name)
         else {
@@ -127,7 +127,7 @@ impl Vault {
     pub fn export(&self, name: &str) -> Column {
         match &self.parts[name].1 {
             Secret::Rows(rows) => rows.column().clone(),
-            Secret::Int(bits) => Frozen::concat(bits),
+            Secret::Int(bits) => Evaluated::concat(bits),
         }
     }
 
@@ -140,7 +140,7 @@ impl Vault {
                 .ok_or(Error::BadCheckpoint)?;
             let secret = match description.format {
                 Format::Rows { row_words } => Secret::Rows(Rc::new(Rows::new(column, row_words))),
-                Format::Int { min, max } => Secret::Int(Frozen::split(&column, width_of(&(min..=max)))),
+                Format::Int { min, max } => Secret::Int(Evaluated::split(&column, width_of(&(min..=max)))),
             };
             vault.parts.insert(id.name, (description, secret));
         }

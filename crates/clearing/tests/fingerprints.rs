@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use common::*;
 use gridlock_book::Side;
-use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Post, RouteId};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, PermutationQueue, RouteId};
 use gridlock_clearing::{Mode, Run};
 
 /// The bits of a fingerprint: 72 that are sorted by, and 48 that confirm a match.
@@ -24,7 +24,7 @@ impl Backend for ChosenCoin {
     fn planes(&self) -> usize {
         self.clear.planes()
     }
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
         self.clear.engines()
     }
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {

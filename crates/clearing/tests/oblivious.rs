@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 
 use common::*;
 use gridlock_book::{Book, Padding, read_book};
-use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, Parcel, Post, Product, Recipient, RouteId};
+use gridlock_circuit::{
+    Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
+};
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
 use gridlock_economies::generate::{Kind, Recipe};
 
@@ -19,7 +21,7 @@ type Call = (&'static str, Vec<usize>);
 /// A clear backend with one lane that writes down every call and its lengths.
 struct Recorder {
     lane: Tap,
-    post: Tap,
+    queue: Tap,
     opened: Vec<Vec<u64>>,
 }
 
@@ -33,7 +35,7 @@ impl Recorder {
     fn new(seed: u64) -> Self {
         let calls = Arc::default();
         let tap = || Tap { clear: Clear::with_seed(1, seed), calls: Arc::clone(&calls) };
-        Self { lane: tap(), post: tap(), opened: Vec::new() }
+        Self { lane: tap(), queue: tap(), opened: Vec::new() }
     }
 
     /// The calls since the last time, and what they opened.
@@ -60,12 +62,12 @@ impl Lane for Tap {
     }
 }
 
-impl Post for Tap {
-    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
-        for (parcel, recipient) in parcels {
-            self.note("along", [parcel.route.0 as usize]);
-            self.note("exchange", parcel.table.iter().map(Column::len));
-            self.clear.engines().1.carry(&mut std::iter::once((parcel, recipient)))?;
+impl PermutationQueue for Tap {
+    fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
+        for (batch, recipient) in batches {
+            self.note("along", [batch.route.0 as usize]);
+            self.note("exchange", batch.table.iter().map(Column::len));
+            self.clear.engines().1.permute(&mut std::iter::once((batch, recipient)))?;
         }
         Ok(())
     }
@@ -75,28 +77,28 @@ impl Backend for Recorder {
     fn planes(&self) -> usize {
         1
     }
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
-        (vec![&mut self.lane], &mut self.post)
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
+        (vec![&mut self.lane], &mut self.queue)
     }
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        self.post.note("shuffle", table.iter().map(Column::len));
-        self.post.clear.shuffle(table)
+        self.queue.note("shuffle", table.iter().map(Column::len));
+        self.queue.clear.shuffle(table)
     }
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        self.post.note("route", destination.iter().map(Column::len));
-        self.post.clear.route(destination)
+        self.queue.note("route", destination.iter().map(Column::len));
+        self.queue.clear.route(destination)
     }
     fn forget(&mut self, route: RouteId) {
-        self.post.note("forget", [route.0 as usize]);
+        self.queue.note("forget", [route.0 as usize]);
     }
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        self.post.note("open", [column.len()]);
+        self.queue.note("open", [column.len()]);
         self.opened.push(column.words().to_vec());
-        self.post.clear.open(column)
+        self.queue.clear.open(column)
     }
     fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.post.note("coin", []);
-        self.post.clear.coin()
+        self.queue.note("coin", []);
+        self.queue.clear.coin()
     }
 }
 

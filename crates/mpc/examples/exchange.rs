@@ -13,7 +13,7 @@ use std::sync::{Arc, Barrier, Mutex};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use gridlock_circuit::{Abort, Backend, Column, Parcel};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
 use gridlock_kernels::transpose::to_planes;
 use gridlock_mpc::testing::{Exchange, Fate, Harness, Message};
 use gridlock_mpc::{Committee, Member, PLANES};
@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         meter.report("a route", routes, rows);
         let mut tables = vec![table(); routes];
         for _ in 0..calls {
-            let parcels = ids.iter().zip(tables).map(|(&route, table)| Parcel { route, table });
+            let parcels = ids.iter().zip(tables).map(|(&route, table)| ColumnBatch { route, table });
             tables = member.exchange(parcels.collect())?;
         }
         verify(member)?;

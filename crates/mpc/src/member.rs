@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{Abort, Backend, Column, Post, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId};
 use gridlock_kernels::planes::xor;
 use gridlock_sharing::ServerId;
 
@@ -103,7 +103,7 @@ impl Backend for Member {
         PLANES
     }
 
-    fn engines(&mut self) -> (Vec<&mut dyn gridlock_circuit::Lane>, &mut dyn Post) {
+    fn engines(&mut self) -> (Vec<&mut dyn gridlock_circuit::Lane>, &mut dyn PermutationQueue) {
         (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.exchanges)
     }
 

@@ -2,7 +2,7 @@
 
 mod tables;
 
-use gridlock_circuit::{Backend, Parcel};
+use gridlock_circuit::{Backend, ColumnBatch};
 use gridlock_mpc::testing::{And, Exchange, Harness};
 use gridlock_mpc::{Committee, Fault};
 use tables::{Table, moved, noise, open, permutation};
@@ -15,7 +15,7 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
         widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
     let opened = harness.run_honestly(|me, member| {
         let route = member.route(index.share(me))?;
-        let parcels = tables.iter().map(|table| Parcel { route, table: table.share(me) });
+        let parcels = tables.iter().map(|table| ColumnBatch { route, table: table.share(me) });
         let arrived = member.exchange(parcels.collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
     });
@@ -75,7 +75,7 @@ fn routes_serve_many_exchanges_with_gates_between() {
         for _ in 0..4 {
             for route in [outward, homeward].repeat(70) {
                 table = member
-                    .exchange(vec![Parcel { route, table }, Parcel { route, table: Vec::new() }])?
+                    .exchange(vec![ColumnBatch { route, table }, ColumnBatch { route, table: Vec::new() }])?
                     .remove(0);
                 table = member.lanes()[0].and(&[(&table[0], &table[0])])?;
             }

@@ -6,7 +6,7 @@ mod tables;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Backend, Column, Parcel};
+use gridlock_circuit::{Backend, Column, ColumnBatch};
 use gridlock_kernels::transpose::to_rows;
 use gridlock_mpc::testing::{Exchange, Fate, Harness, Message};
 use gridlock_mpc::{Fault, Step, Tag};
@@ -107,7 +107,8 @@ fn run(
         } else {
             let route = member.route(index.share(me))?;
             let filler = vec![table.share(me).remove(0); 61];
-            let parcels = [table.share(me), filler, table.share(me)].map(|table| Parcel { route, table });
+            let parcels =
+                [table.share(me), filler, table.share(me)].map(|table| ColumnBatch { route, table });
             let arrived = member.exchange(parcels.into())?.remove(0);
             member.forget(route);
             arrived

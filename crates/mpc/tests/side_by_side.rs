@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use gridlock_circuit::{Abort, Bits, Column, Frozen, Int, Machine, Span};
+use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Machine, Span};
 use gridlock_mpc::testing::{Fate, Harness, Message};
 use gridlock_mpc::{Fault, Member, PLANES, Step};
 use lies::{Lie, address, in_parallel};
@@ -24,16 +24,16 @@ const ROUNDS: usize = 3;
 fn circuit(member: &mut Member, index: Vec<Column>, values: Vec<Column>) -> Result<Vec<u64>, Abort> {
     let mut machine = Machine::new(member)?;
     let span = Span::even(machine.lanes(), ROWS);
-    let thaw = |table: Vec<Column>| {
-        let frozen = Frozen::split(&Column::concat(PLANES, table.iter()), table.len());
-        Int::unsigned(&frozen.into_iter().map(|mut bits| bits.thaw(&span)).collect::<Vec<Bits>>())
+    let on_span = |table: Vec<Column>| {
+        let frozen = Evaluated::split(&Column::concat(PLANES, table.iter()), table.len());
+        Int::unsigned(&frozen.into_iter().map(|mut bits| bits.on_span(&span)).collect::<Vec<Bits>>())
     };
-    let (route, mut values) = (machine.route(&thaw(index), &span)?, thaw(values));
+    let (route, mut values) = (machine.route(&on_span(index), &span)?, on_span(values));
     for _ in 0..ROUNDS {
         let sum = machine.send(&route, &values)? + (&values + (&values << 1));
         values = Int::unsigned(&sum.low_bits(WIDTH));
     }
-    let table: Vec<Column> = machine.freeze(values.bits())?.chunks(1).map(Frozen::concat).collect();
+    let table: Vec<Column> = machine.evaluated(values.bits())?.chunks(1).map(Evaluated::concat).collect();
     open(member, &table)
 }
 

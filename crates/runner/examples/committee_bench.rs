@@ -11,7 +11,7 @@ mod common;
 use std::{collections::BTreeMap, error::Error, thread, time::Instant};
 
 use clap::{Parser, ValueEnum};
-use gridlock_circuit::{Abort, Backend, Column, Parcel};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
 use gridlock_clearing::{Job, Participant, Run};
 use gridlock_mpc::testing::{And, Exchange};
 use gridlock_mpc::{Member, PLANES, Tuning};
@@ -113,8 +113,9 @@ impl Bench<'_> {
         let route = self.measure("set-up of a route, a slot", slots, |member| member.route(destination))?;
         let table: Vec<_> = (0..bits).map(|bit| self.secret(bit, slots)).collect();
         self.measure(&format!("{bits}-bit exchange, a slot"), slots * count, |member| {
-            (0..count)
-                .try_fold(table, |table, _| Ok(member.exchange(vec![Parcel { route, table }])?.remove(0)))
+            (0..count).try_fold(table, |table, _| {
+                Ok(member.exchange(vec![ColumnBatch { route, table }])?.remove(0))
+            })
         })?;
         Ok(())
     }

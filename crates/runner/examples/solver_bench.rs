@@ -10,7 +10,7 @@ mod common;
 use std::{error::Error, fs, path::PathBuf, time::Instant};
 
 use clap::Parser;
-use gridlock_circuit::{Abort, Backend, Column, Lane, Post, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId};
 use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{Member, PLANES, Tuning};
@@ -181,7 +181,7 @@ impl Backend for Stopwatch<'_> {
         self.member.planes()
     }
 
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn Post) {
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
         self.member.engines()
     }
 

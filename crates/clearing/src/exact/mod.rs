@@ -64,7 +64,7 @@ impl Exact {
         let doubles = balanced & !self.weight.bit(LAST_WEIGHT_LOG);
         *price = Int::choose(&doubles.fill(&graph.firms), &(&*price << 1), price).saturate(PRICE_BITS);
         self.weight =
-            Int::choose(&doubles, &(&self.weight << 1), &self.weight).within(0..=1 << LAST_WEIGHT_LOG);
+            Int::choose(&doubles, &(&self.weight << 1), &self.weight).assume_range(0..=1 << LAST_WEIGHT_LOG);
         Ok(better)
     }
 
@@ -103,7 +103,7 @@ impl Exact {
     fn levels(&self, price: &Int) -> Int {
         let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
         let terms = self.weight.bits().iter().enumerate().skip(FIRST_WEIGHT_LOG).map(shifted);
-        terms.fold(Int::constant(price.span(), 0), |level, term| level.merge(&term)).saturate(LEVEL_BITS)
+        terms.fold(Int::constant(price.span(), 0), |level, term| level.xor(&term)).saturate(LEVEL_BITS)
     }
 
     pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {

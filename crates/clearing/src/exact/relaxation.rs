@@ -19,8 +19,8 @@ pub const PRICE_BITS: usize = 21;
 /// Label passes at the start of a tide, and before each push.
 const FIRST_LABELS: usize = 16;
 const LABELS: usize = 4;
-/// Accounts in a rack, of which one can push at a time.
-const RACK_ACCOUNTS: usize = 16;
+/// Accounts in a group, of which one can push at a time.
+const GROUP_ACCOUNTS: usize = 16;
 
 /// A flow on the payables, which need not balance, and each firm's price.
 pub struct Solution {
@@ -84,14 +84,14 @@ pub fn slopes<'a>(
 }
 
 fn complement(graph: &Graph, side: Side, amount: &Int) -> Int {
-    (graph.capacity(side) - amount).within(graph.capacity(side).range())
+    (graph.capacity(side) - amount).assume_range(graph.capacity(side).range())
 }
 
 struct Pusher<'a> {
     graph: &'a Graph,
     slopes: Slopes<'a>,
-    /// The accounts by rack, and the racks by firm.
-    racks: Sides<(Segments, Segments)>,
+    /// The accounts by group, and the groups by firm.
+    groups: Sides<(Segments, Segments)>,
     /// How much more can pass along each arc. An arc's room and its mate's add up to the capacity.
     room: Sides<Int>,
     /// The same by firm. A firm's excess is the sum of its two sides, less `balanced_room`.
@@ -111,11 +111,11 @@ impl<'a> Pusher<'a> {
         let firm_room = Sides::from_fn(|side| graph.accounts(side).sum(&room[side]));
         let balanced_room = graph.accounts(raising).sum(graph.capacity(raising));
         let excess = &firm_room[Payable] + &firm_room[Receivable] - &balanced_room;
-        let racks = Sides::from_fn(|side| graph.accounts(side).racks(RACK_ACCOUNTS));
+        let groups = Sides::from_fn(|side| graph.accounts(side).groups(GROUP_ACCOUNTS));
         Self {
             graph,
             slopes,
-            racks,
+            groups,
             room,
             firm_room,
             balanced_room,
@@ -134,24 +134,25 @@ impl<'a> Pusher<'a> {
         Ok(())
     }
 
-    /// Firms shed their excess through one side. Each rack offers its first downhill arc, and the
-    /// racks take their fill in order.
+    /// Firms shed their excess through one side. Each group offers its first downhill arc, and the
+    /// groups take their fill in order.
     fn push(&mut self, machine: &mut Machine, side: Side) -> Result<(), Abort> {
-        let ((racks, firm_racks), other) = (&self.racks[side], opposite(side));
-        let chosen = racks.first(&self.slopes.downhill(side));
-        let offer = racks.xor(&self.room[side].when(&chosen));
+        let ((groups, firm_groups), other) = (&self.groups[side], opposite(side));
+        let chosen = groups.first(&self.slopes.downhill(side));
+        let offer = groups.xor(&self.room[side].when(&chosen));
 
-        let (surfeit, offered) = firm_racks.prefix_sums(&-&self.excess, &offer);
+        let (surfeit, offered) = firm_groups.prefix_sums(&-&self.excess, &offer);
         let used = surfeit.is_negative();
-        let left = Int::choose(&used, &(surfeit + &offer).positive_part().within(offer.range()), &offer);
-        self.room[side] = self.room[side].merge(&racks.spread(&offer.merge(&left)).when(&chosen));
+        let left =
+            Int::choose(&used, &(surfeit + &offer).positive_part().assume_range(offer.range()), &offer);
+        self.room[side] = self.room[side].xor(&groups.spread(&offer.xor(&left)).when(&chosen));
         let has_room = &mut self.slopes.has_room;
-        has_room[side] = &has_room[side] ^ (&chosen & racks.spread_bits(&!left.is_nonzero()));
+        has_room[side] = &has_room[side] ^ (&chosen & groups.spread_bits(&!left.is_nonzero()));
         let shed = self.excess.positive_part().min(&offered);
-        self.firm_room[side] = (&self.firm_room[side] - shed).within(self.firm_room[side].range());
+        self.firm_room[side] = (&self.firm_room[side] - shed).assume_range(self.firm_room[side].range());
 
         let mut news = Sides::default();
-        news[side] = [&[chosen & racks.spread_bits(&used)], self.room[side].bits()].concat();
+        news[side] = [&[chosen & groups.spread_bits(&used)], self.room[side].bits()].concat();
         let news = &self.graph.swap(machine, &news)?[other];
         has_room[other] = &has_room[other] | &news[0];
         self.room[other] = complement(self.graph, other, &self.room[side].with_bits(&news[1..]));

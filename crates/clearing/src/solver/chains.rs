@@ -48,7 +48,7 @@ fn on_long_chain(
     let own = codes(&graph.firms, 0);
     let (mut ahead, mut never_own) = (own.clone(), Bits::constant(&graph.firms, true));
     for _ in 0..hops {
-        machine.hurry(std::slice::from_ref(&never_own));
+        machine.schedule_early(std::slice::from_ref(&never_own));
         ahead = graph.accounts(Payable).xor(&graph.of_creditors(machine, &ahead)?.when(&links[Payable]));
         never_own = never_own & Bits::differ(ahead.bits(), own.bits());
     }

@@ -44,11 +44,11 @@ pub fn split(machine: &mut Machine, graph: &Graph, capacity: &Int) -> Result<Spl
     let (span, below_slab) = (capacity.span(), below_slab(machine, capacity)?);
     let coarse = capacity >> ABOVE_TYPICAL;
     let slabs = Int::from_fn(coarse.range(), |i| coarse.bit(i) & !below_slab.bit(i).fill(span));
-    let bulk = (slabs - below_slab.plus(1).fill(span)).positive_part().within(coarse.range());
+    let bulk = (slabs - below_slab.plus(1).fill(span)).positive_part().assume_range(coarse.range());
 
     let bulks = graph.share(machine, &bulk)?;
     let gave_up = machine.any(&graph.imbalance(&bulks).is_nonzero())?;
-    let tips = (capacity - (&bulk << ABOVE_TYPICAL)).within(capacity.range());
+    let tips = (capacity - (&bulk << ABOVE_TYPICAL)).assume_range(capacity.range());
     Ok(Split { tips, bulk_flow: &bulk.when(&!gave_up.fill(span)) << ABOVE_TYPICAL, gave_up })
 }
 

@@ -15,7 +15,7 @@ pub fn tighten(machine: &mut Machine, graph: &Graph, capacity: &Int, passes: usi
         let (capacities, width) = (graph.share(machine, &capacity)?, capacity.bits().len());
         let sums = Sides::from_fn(|side| graph.accounts(side).sum(&capacities[side]).saturate(width));
         let capacity = capacity.min(&graph.accounts(Payable).spread(&sums[Receivable]));
-        machine.hurry(capacity.bits());
+        machine.schedule_early(capacity.bits());
         Ok(capacity.min(&graph.of_creditors(machine, &sums[Payable])?))
     })
 }

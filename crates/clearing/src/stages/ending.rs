@@ -46,7 +46,7 @@ impl Step<'_, '_> {
         graph.forget(self.machine)?;
         self.vault.keep_only(&[AUDIT]);
         let setoffs = Sides::from_fn(|side| setoffs[side].expand(&on_side[side]));
-        let setoffs = setoffs[Payable].merge(&setoffs[Receivable]);
+        let setoffs = setoffs[Payable].xor(&setoffs[Receivable]);
         self.vault.put_rows(STATEMENTS, result::statements(self.machine, &open, &setoffs)?);
         Ok(Stage::Done(ending))
     }

@@ -22,7 +22,7 @@ mod sheet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlock_circuit::{Abort, Column, Parcel, Post, Recipient, RouteId, Shipment};
+use gridlock_circuit::{Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId};
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
@@ -165,20 +165,20 @@ fn ship<'a>(
     table: Vec<Column>,
     with_offsets: bool,
     errands: &mut Vec<Errand<'a>>,
-) -> Shipment {
+) -> PendingTable {
     let mut bytes = 0..;
-    Shipment::new(table, |input, recipient| {
+    PendingTable::new(table, |input, recipient| {
         let pass = Pass { hops, input, offset_byte: bytes.next().filter(|_| with_offsets) };
         errands.push(Errand { pass, ledger: 0, recipient });
     })
 }
 
-impl Post for Exchanges {
-    fn carry(&mut self, parcels: &mut dyn Iterator<Item = (Parcel, Recipient)>) -> Result<(), Abort> {
+impl PermutationQueue for Exchanges {
+    fn permute(&mut self, parcels: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         self.party().wire.check()?;
         let (known, mut ledgers): (Vec<_>, Vec<_>) =
             self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.ledger)).unzip();
-        let errand = |(Parcel { route, table }, recipient)| {
+        let errand = |(ColumnBatch { route, table }, recipient)| {
             let ledger =
                 known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
             Errand {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{Column, PARCEL_COLUMNS};
+use gridlock_circuit::{BATCH_COLUMNS, Column};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
@@ -36,9 +36,7 @@ impl Pass<'_> {
     /// Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
     pub fn run(self, courier: &mut Courier, baton: &Baton) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
-        assert!(
-            (1..=PARCEL_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows)
-        );
+        assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
         let (seating, pads) = (*courier.party.seating(), Pads::draw(&mut courier.party));
         let legs = path.legs(seating.me());
         let mut entering = [const { None }; HOPS];
@@ -122,8 +120,8 @@ fn add_xor_share(words: &mut [u64], table: &[Column], block: usize, trio: Trio, 
 /// Adds one byte of each row's offset to a block of eight planes.
 fn add_offsets(block: &mut [u64], mut offsets: Prg, byte: usize) {
     const STRIDE_WORDS: usize = 16;
-    let mut planes = planes_mut(block, PARCEL_COLUMNS);
-    let (mut rows, mut bits) = ([0; 64 * STRIDE_WORDS], [[0; STRIDE_WORDS]; PARCEL_COLUMNS]);
+    let mut planes = planes_mut(block, BATCH_COLUMNS);
+    let (mut rows, mut bits) = ([0; 64 * STRIDE_WORDS], [[0; STRIDE_WORDS]; BATCH_COLUMNS]);
     for start in (0..planes[0].len()).step_by(STRIDE_WORDS) {
         offsets.fill(&mut rows);
         rows.iter_mut().for_each(|row| *row >>= 8 * byte);

@@ -1,6 +1,6 @@
 //! Drives a backend by hand, where a circuit would have a [`Machine`](gridlock_circuit::Machine).
 
-use gridlock_circuit::{Abort, Backend, Column, Lane, Parcel, Product, Shipment};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Lane, PendingTable, Product};
 
 /// Gates with one product each.
 pub trait And: Lane {
@@ -15,14 +15,16 @@ impl<L: Lane + ?Sized> And for L {}
 /// Exchanges with no gates beside them.
 pub trait Exchange: Backend {
     /// Moves whole tables along their routes, and returns them in order.
-    fn exchange(&mut self, tables: Vec<Parcel>) -> Result<Vec<Vec<Column>>, Abort> {
+    fn exchange(&mut self, tables: Vec<ColumnBatch>) -> Result<Vec<Vec<Column>>, Abort> {
         let mut parcels = Vec::new();
-        let ship = |Parcel { route, table }| {
-            Shipment::new(table, |table, recipient| parcels.push((Parcel { route, table }, recipient)))
+        let ship = |ColumnBatch { route, table }| {
+            PendingTable::new(table, |table, recipient| {
+                parcels.push((ColumnBatch { route, table }, recipient))
+            })
         };
         let shipments: Vec<_> = tables.into_iter().map(ship).collect();
-        self.engines().1.carry(&mut parcels.into_iter())?;
-        Ok(shipments.into_iter().map(Shipment::arrived).collect())
+        self.engines().1.permute(&mut parcels.into_iter())?;
+        Ok(shipments.into_iter().map(PendingTable::arrived).collect())
     }
 }
 

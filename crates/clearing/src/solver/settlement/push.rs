@@ -2,14 +2,14 @@
 //!
 //! Few arcs carry anything in a round, so the arcs handle single bits, and the firms do the sums.
 //!
-//! 1. A firm *offers* along one arc. Of the offers to a rack of its arcs, a firm *accepts* the first.
+//! 1. A firm *offers* along one arc. Of the offers to a group of its arcs, a firm *accepts* the first.
 //! 2. Meanwhile it reads that arc's room, and works out the amount.
 //! 3. It sends the amount along all its arcs, which takes no gates. Only an accepted one is read.
 //!
 //! What an arc carries gives its mate no room until the next tide.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Marks};
+use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
 
 use super::PUSH_BITS;
 use crate::graph::Graph;
@@ -36,20 +36,20 @@ impl<'a> Pusher<'a> {
         let graph = self.graph;
         let (is_sink, has_excess) = (self.excess.is_negative(), !self.excess.plus(-1).is_negative());
         let (chosen, can_drain) = first_downhill(graph, &self.slopes, &has_excess);
-        let offers = Sides::from_fn(|side| vec![graph.racks(side).marked(&chosen[side])]);
+        let offers = Sides::from_fn(|side| vec![graph.groups(side).marked(&chosen[side])]);
         let offers = self.slopes.lift_carrying(machine, &!(&is_sink | can_drain), offers)?;
-        let accepted = Sides::from_fn(|side| graph.racks(side).first_in_each(&offers[side][0]));
+        let accepted = Sides::from_fn(|side| graph.groups(side).first_in_each(&offers[side][0]));
 
         // A firm that made no offer gets some amount too, which nobody reads.
-        let wish = self.excess.within(0..=*self.excess.range().end()).saturate(PUSH_BITS);
+        let wish = self.excess.assume_range(0..=*self.excess.range().end()).saturate(PUSH_BITS);
         let room = self.rooms.read(&chosen);
         let fills = !wish.shallow_is_below(&room);
-        let amount = Int::choose(&fills, &room, &wish).within(wish.range());
+        let amount = Int::choose(&fills, &room, &wish).assume_range(wish.range());
 
         // The second lift can do with a quicker test, since a needless lift only makes arcs steeper.
         let is_stuck = !graph.likely_any(&is_sink, |side| self.slopes.downhill(side));
         let replies = Sides::from_fn(|side| {
-            let acceptance = graph.racks(side).marked(&accepted[side]);
+            let acceptance = graph.groups(side).marked(&accepted[side]);
             [&[acceptance], graph.accounts(side).spread(&amount).bits()].concat()
         });
         let replies = self.slopes.lift_carrying(machine, &is_stuck, replies)?;
@@ -58,16 +58,16 @@ impl<'a> Pusher<'a> {
         let used = Sides::from_fn(|side| replies[side][0].clone());
         let sent = amount.when(&graph.lone(|side| graph.accounts(side).xor(&Int::from(&used[side]))).bit(0));
         let received = |side| {
-            let (racks, amounts) = (graph.racks(side), Int::unsigned(&replies[side][1..]));
-            racks.by_segment().sum(&accepted[side].pick(&racks.split(&amounts)))
+            let (groups, amounts) = (graph.groups(side), Int::unsigned(&replies[side][1..]));
+            groups.by_segment().sum(&accepted[side].pick(&groups.split(&amounts)))
         };
-        self.excess =
-            (received(Payable) + received(Receivable) - sent + &self.excess).within(self.excess.range());
+        self.excess = (received(Payable) + received(Receivable) - sent + &self.excess)
+            .assume_range(self.excess.range());
         for side in Side::BOTH {
             let filled = &used[side] & graph.accounts(side).spread_bits(&fills);
             self.slopes.has_room[side] = &self.slopes.has_room[side] ^ filled;
         }
-        self.rooms.write(&used, &room, &(&room - amount).within(room.range()));
+        self.rooms.write(&used, &room, &(&room - amount).assume_range(room.range()));
         Ok(())
     }
 
@@ -78,13 +78,13 @@ impl<'a> Pusher<'a> {
 }
 
 /// Marks the first downhill arc of each of some firms, payables first. Also says which firms have one.
-fn first_downhill(graph: &Graph, slopes: &Slopes, firms: &Bits) -> (Sides<Marks>, Bits) {
-    let marks = Sides::from_fn(|side| graph.racks(side).first_in_each(&slopes.downhill(side)));
-    let rack = Sides::from_fn(|side| graph.racks(side).first_rack(&marks[side].racks()));
-    let found = Sides::from_fn(|side| graph.racks(side).by_segment().xor(&Int::from(&rack[side])).bit(0));
+fn first_downhill(graph: &Graph, slopes: &Slopes, firms: &Bits) -> (Sides<OneHot>, Bits) {
+    let marks = Sides::from_fn(|side| graph.groups(side).first_in_each(&slopes.downhill(side)));
+    let group = Sides::from_fn(|side| graph.groups(side).first_group(&marks[side].groups()));
+    let found = Sides::from_fn(|side| graph.groups(side).by_segment().xor(&Int::from(&group[side])).bit(0));
     let wanted = Sides([firms.clone(), firms & !&found[Payable]]);
     let chosen = Sides::from_fn(|side| {
-        marks[side].when(&(&rack[side] & graph.racks(side).by_segment().spread_bits(&wanted[side])))
+        marks[side].when(&(&group[side] & graph.groups(side).by_segment().spread_bits(&wanted[side])))
     });
     (chosen, &found[Payable] | &found[Receivable])
 }
@@ -95,43 +95,43 @@ fn first_downhill(graph: &Graph, slopes: &Slopes, firms: &Bits) -> (Sides<Marks>
 /// So they wait until the end, and a read looks through those that are waiting.
 struct Rooms<'a> {
     graph: &'a Graph,
-    /// By place in the rack.
+    /// By place in the group.
     at_first: Sides<Vec<Int>>,
     /// Which arc each firm wrote, and the bits that it flipped.
-    writes: Vec<(Sides<Marks>, Int)>,
+    writes: Vec<(Sides<OneHot>, Int)>,
 }
 
 impl<'a> Rooms<'a> {
     fn new(graph: &'a Graph, rooms: &Sides<Int>) -> Self {
         Self {
             graph,
-            at_first: Sides::from_fn(|side| graph.racks(side).split(&rooms[side])),
+            at_first: Sides::from_fn(|side| graph.groups(side).split(&rooms[side])),
             writes: Vec::new(),
         }
     }
 
-    fn read(&self, arcs: &Sides<Marks>) -> Int {
+    fn read(&self, arcs: &Sides<OneHot>) -> Int {
         let pick = |values: &Sides<Vec<Int>>| {
-            self.graph.lone(|side| self.graph.racks(side).by_segment().xor(&arcs[side].pick(&values[side])))
+            self.graph.lone(|side| self.graph.groups(side).by_segment().xor(&arcs[side].pick(&values[side])))
         };
         self.writes.iter().fold(pick(&self.at_first), |room, (written, flips)| {
             let is_same_arc = pick(&Sides::from_fn(|side| written[side].places())).bit(0);
-            room.merge(&flips.when(&is_same_arc))
+            room.xor(&flips.when(&is_same_arc))
         })
     }
 
     fn write(&mut self, arcs: &Sides<Bits>, old: &Int, new: &Int) {
-        let arcs = Sides::from_fn(|side| Marks::new(self.graph.racks(side), &arcs[side]));
-        self.writes.push((arcs, old.merge(new)));
+        let arcs = Sides::from_fn(|side| OneHot::new(self.graph.groups(side), &arcs[side]));
+        self.writes.push((arcs, old.xor(new)));
     }
 
     fn finish(self) -> Sides<Int> {
         Sides::from_fn(|side| {
-            let racks = self.graph.racks(side);
-            let write = |rooms: Vec<Int>, (arcs, flips): &(Sides<Marks>, Int)| {
-                arcs[side].flip(&rooms, &racks.by_segment().spread(flips))
+            let groups = self.graph.groups(side);
+            let write = |rooms: Vec<Int>, (arcs, flips): &(Sides<OneHot>, Int)| {
+                arcs[side].flip(&rooms, &groups.by_segment().spread(flips))
             };
-            racks.join(&self.writes.iter().fold(self.at_first[side].clone(), write))
+            groups.join(&self.writes.iter().fold(self.at_first[side].clone(), write))
         })
     }
 }

@@ -8,23 +8,23 @@ use crate::{Bits, Column, Span};
 
 /// An evaluated vector, kept between the steps of a circuit or on its way to a checkpoint.
 #[derive(Clone)]
-pub struct Frozen {
+pub struct Evaluated {
     planes: usize,
     span: Span,
     pieces: Arc<[Column]>,
 }
 
-impl Frozen {
+impl Evaluated {
     pub(crate) fn of(bits: &Bits, planes: usize) -> Self {
         Self { planes, span: bits.span().clone(), pieces: bits.pieces() }
     }
 
     /// Vectors of one length, end to end.
     pub fn concat(table: &[Self]) -> Column {
-        Column::concat(table[0].planes, table.iter().flat_map(|frozen| frozen.pieces.iter()))
+        Column::concat(table[0].planes, table.iter().flat_map(|evaluated| evaluated.pieces.iter()))
     }
 
-    /// Undoes [`Frozen::concat`].
+    /// Undoes [`Evaluated::concat`].
     pub fn split(whole: &Column, vectors: usize) -> Vec<Self> {
         let (planes, len) = (whole.planes(), whole.len() / vectors);
         let vector = |i: usize| Self {
@@ -32,7 +32,7 @@ impl Frozen {
             span: Span::new([len]),
             pieces: Arc::new([whole.window((i * len) as isize, len)]),
         };
-        (0..vectors).into_par_iter().with_min_len(grain(len)).map(vector).collect()
+        (0..vectors).into_par_iter().with_min_len(columns_per_task(len)).map(vector).collect()
     }
 
     /// In one piece, cut or padded with zeros to `len` bits.
@@ -42,21 +42,21 @@ impl Frozen {
 
     /// As secret bits on `span`, whatever was known about them before. A circuit therefore goes on
     /// in the same way whether or not it passed through a checkpoint.
-    pub fn thaw(&mut self, span: &Span) -> Bits {
+    pub fn on_span(&mut self, span: &Span) -> Bits {
         if self.span != *span || self.pieces.iter().any(|piece| piece.planes() != self.planes) {
             (self.pieces, self.span) = (cut(&self.column(span.len()), 0, span), span.clone());
         }
         Bits::known(span, false, self.pieces.clone())
     }
 
-    /// Like [`Frozen::thaw`], for a scalar that may come from a different number of lanes.
-    pub fn thaw_scalar(&self, lanes: usize) -> Bits {
+    /// Like [`Evaluated::on_span`], for a scalar that may come from a different number of lanes.
+    pub fn as_scalar(&self, lanes: usize) -> Bits {
         Bits::known(&Span::scalar(lanes), false, vec![self.column(1); lanes].into())
     }
 }
 
 /// How many columns of this length are worth waking another thread for.
-pub(crate) fn grain(len: usize) -> usize {
+pub(crate) fn columns_per_task(len: usize) -> usize {
     (1usize << 22).div_ceil(len.max(1))
 }
 

@@ -1,0 +1,87 @@
+//! How tables travel along routes: in batches of a few columns, while the lanes go on with gates.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use rayon::prelude::*;
+
+use crate::evaluated::{columns_per_task, joined};
+use crate::{Abort, Column, RouteId};
+
+/// The most columns in a batch: a byte for each row.
+pub const BATCH_COLUMNS: usize = 8;
+/// From this length on, a batch takes longer to send than to cross the network.
+const LONG_ROWS: usize = 1 << 20;
+
+/// The part of a backend that moves batches.
+pub trait PermutationQueue {
+    /// Sends each batch off as soon as it comes, and delivers it as soon as it arrives, since later
+    /// ones may be waiting for that. After a failure it drops the recipients that it has.
+    fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort>;
+}
+
+/// Some columns on their way along a route.
+#[derive(Debug)]
+pub struct ColumnBatch {
+    /// Where its rows go.
+    pub route: RouteId,
+    /// Each as long as the route. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
+    pub table: Vec<Column>,
+}
+
+/// Takes delivery of a batch's columns.
+pub type Recipient = Box<dyn FnOnce(Arc<Vec<Column>>) + Send>;
+
+/// Cuts a table into batches of about equal width. Few batches take the least CPU. But a long table
+/// spends its time on the links, and it takes several batches to keep them all busy.
+pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = Range<usize>> {
+    let to_fill_links = if rows < LONG_ROWS { 0 } else { (columns / 3).min(4) };
+    let count = columns.div_ceil(BATCH_COLUMNS).max(to_fill_links);
+    let (width, wider) = (columns / count.max(1), columns % count.max(1));
+    let start = move |batch: usize| batch * width + batch.min(wider);
+    (0..count).map(move |batch| start(batch)..start(batch + 1))
+}
+
+/// A whole table that is on its way in batches.
+pub struct PendingTable(Vec<Receiver<Arc<Vec<Column>>>>);
+
+impl PendingTable {
+    /// Cuts up a table, and hands the contents of each batch to `send`.
+    pub fn new(table: Vec<Column>, mut send: impl FnMut(Vec<Column>, Recipient)) -> Self {
+        let ranges = batch_ranges(table.first().map_or(0, Column::len), table.len());
+        let mut columns = table.into_iter();
+        let batch = |range: Range<usize>| {
+            let (reply, arrival) = channel();
+            let recipient = move |arrived| drop(reply.send(arrived));
+            send(columns.by_ref().take(range.len()).collect(), Box::new(recipient));
+            arrival
+        };
+        Self(ranges.map(batch).collect())
+    }
+
+    /// The table, once every batch has been delivered.
+    pub fn arrived(self) -> Vec<Column> {
+        self.0.into_iter().flatten().flat_map(Arc::unwrap_or_clone).collect()
+    }
+}
+
+/// One lane's rows of a batch, and where that lane will wait for what arrives.
+pub(crate) struct Deposit {
+    pub route: RouteId,
+    pub rows: usize,
+    pub pieces: Vec<Column>,
+    pub reply: Sender<Arc<Vec<Column>>>,
+}
+
+/// Puts together the deposits of all lanes, in their order.
+pub(crate) fn assemble(planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, Recipient) {
+    let Deposit { route, rows, ref pieces, .. } = deposits[0];
+    let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), rows);
+    let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(rows)).map(column).collect();
+    let replies: Vec<_> = deposits.into_iter().map(|deposit| deposit.reply).collect();
+    // A lane has stopped listening only if it has failed, and then it says so itself.
+    let deliver =
+        move |arrived: Arc<Vec<Column>>| replies.iter().for_each(|reply| drop(reply.send(arrived.clone())));
+    (ColumnBatch { route, table }, Box::new(deliver))
+}
