@@ -139,7 +139,7 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
     .await;
 }
 
-/// Whether this answer is only given out of the ration of a party that has proved its key. A message of the
+/// Whether this answer is only given out of the rate limit of a party that has proved its key. A message of the
 /// operators proves nothing of who repeats it.
 fn is_paid(response: &Response) -> bool {
     match response {

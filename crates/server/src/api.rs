@@ -14,7 +14,7 @@ use gridlock_runner::ARCHIVE_PART_BYTES;
 
 use crate::ledger::{Ledger, Motion};
 use crate::node::Node;
-use crate::ration::Spending;
+use crate::rate_limit::Spending;
 
 /// How long an operator is kept waiting for the log.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -88,13 +88,13 @@ impl Api {
             Some(firm) => ledger().firm(firm)?.member.key,
             None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
-        // A firm beyond its ration is not worth checking a signature for.
-        core.rations.take(Spending::Requests(signed.question.firm()), 0)?;
+        // A firm beyond its rate limit is not worth checking a signature for.
+        core.rate_limits.take(Spending::Requests(signed.question.firm()), 0)?;
         signed.verify(core.charter.id(), core.me, session, &asker).map_err(|_| Refusal::Unauthorised)?;
-        core.rations.take(Spending::Requests(signed.question.firm()), 1)?;
+        core.rate_limits.take(Spending::Requests(signed.question.firm()), 1)?;
         let turn_to_read = async |bytes| {
-            core.rations.take(Spending::Read(signed.question.firm()), bytes)?;
-            Ok::<_, Refusal>(core.rations.turn(bytes).await)
+            core.rate_limits.take(Spending::Read(signed.question.firm()), bytes)?;
+            Ok::<_, Refusal>(core.rate_limits.turn(bytes).await)
         };
         match signed.question {
             Question::Account(firm) => Ok(Response::Account(Box::new(self.account(firm)?))),
@@ -215,7 +215,7 @@ impl Api {
     /// Anybody who has seen a message of the operators can repeat it. The log needs it once.
     fn submit_once(&self, message: Digest, motion: impl FnOnce() -> Motion) -> Result<(), Refusal> {
         let core = &self.node.core;
-        if core.rations.take(Spending::Submitted(message), PATIENCE.as_secs()).is_ok() {
+        if core.rate_limits.take(Spending::Submitted(message), PATIENCE.as_secs()).is_ok() {
             core.submit(&motion()).ok_or(Refusal::Busy)?;
         }
         Ok(())

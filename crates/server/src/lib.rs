@@ -19,7 +19,7 @@ mod node;
 mod peers;
 mod platform;
 mod process;
-mod ration;
+mod rate_limit;
 mod replica;
 #[cfg(test)]
 mod simulation;

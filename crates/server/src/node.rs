@@ -12,7 +12,7 @@ use crate::ledger::Motion;
 use crate::log::{self, Log, Ticket};
 use crate::peers::{Peers, Query, Transport};
 use crate::platform::{Platform, Runtime};
-use crate::ration::Rations;
+use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
 
@@ -48,7 +48,7 @@ pub struct Core {
     pub replica: Arc<Replica>,
     pub log: Arc<Log>,
     pub halt: Halt,
-    pub rations: Rations,
+    pub rate_limits: RateLimits,
 }
 
 impl Core {
@@ -121,8 +121,8 @@ impl Node {
             snapshot_every_bytes,
         });
         let log = log.map_err(OpenError::Log)?;
-        let rations = Rations::new(platform.clone());
-        let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rations });
+        let rate_limits = RateLimits::new(platform.clone());
+        let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
         let books = Books::open(core.clone(), book_store).map_err(OpenError::Books)?;
         Ok(Self { core, books, stores })
     }

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::{Books, keys_of};
 use crate::ledger::{BOOKS_AN_ENTRY, Motion, PENDING_A_SERVER, Summary};
-use crate::ration::Spending;
+use crate::rate_limit::Spending;
 
 /// How long a firm is kept waiting before it is told to ask again.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -26,10 +26,10 @@ impl Books {
     /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
     pub async fn save(self: &Arc<Self>, deposit: &Deposit) -> Result<Receipt, Refusal> {
         let summary = self.vet(deposit)?;
-        let turn = self.core.rations.turn(summary.bytes()).await;
+        let turn = self.core.rate_limits.turn(summary.bytes()).await;
         let written = turn.work(|| {
             deposit.body.check(&deposit.signed.header)?;
-            Ok::<_, Refusal>(self.shelve(vec![(summary.key(), deposit.clone())]))
+            Ok::<_, Refusal>(self.store_deposits(vec![(summary.key(), deposit.clone())]))
         })?;
         let (reply, receipt) = oneshot::channel();
         let books = self.clone();
@@ -47,8 +47,8 @@ impl Books {
 
     fn await_admission(&self, summary: Summary, reply: oneshot::Sender<Result<Receipt, Refusal>>) {
         {
-            let mut shelf = self.shelf.lock();
-            let waiting = &mut shelf.places.entry(summary.key()).or_default().waiting;
+            let mut index = self.index.lock();
+            let waiting = &mut index.places.entry(summary.key()).or_default().waiting;
             if waiting.len() == MAX_WAITING_A_BOOK {
                 waiting.remove(0);
             }
@@ -74,13 +74,13 @@ impl Books {
         }
         deposit.signed.verify(core.charter.id(), &key).map_err(|_| Refusal::Unauthorised)?;
         header.check()?;
-        // Every server has the signature. Only the firm has our seeds, so only it can spend its rations.
+        // Every server has the signature. Only the firm has our seeds, so only it can spend its rate limits.
         deposit.check_seeds(core.me)?;
-        core.rations.take(Spending::Requests(Some(header.firm)), 1)?;
+        core.rate_limits.take(Spending::Requests(Some(header.firm)), 1)?;
         let summary = Summary::of(header, generation);
         core.replica.ledger.read().verdict(&core.charter, &summary)?;
         let pins: u32 =
-            self.shelf.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
+            self.index.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
         if pins >= MAX_PINS_A_FIRM {
             return Err(Refusal::Busy);
         }
@@ -88,7 +88,7 @@ impl Books {
             true => Spending::Read(Some(header.firm)),
             false => Spending::Written(header.firm),
         };
-        core.rations.take(spending, summary.bytes())?;
+        core.rate_limits.take(spending, summary.bytes())?;
         Ok(summary)
     }
 

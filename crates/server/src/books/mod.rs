@@ -1,12 +1,12 @@
 //! The books on this server's disk, kept in step with the ledger.
 //!
 //! Saving has two steps. In `intake` a server syncs a firm's deposit and says so in the log. Once five
-//! have, the ledger admits the book, and only then does `tend` sign a receipt. `tend` also erases what
+//! have, the ledger admits the book, and only then does `reconcile` sign a receipt. `reconcile` also erases what
 //! the ledger no longer needs, and lists what it needs and we lack, which `repair` fetches.
 
 mod intake;
+mod reconcile;
 pub mod repair;
-mod tend;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub struct Books {
     core: Arc<Core>,
     store: Arc<dyn Store>,
     /// Taken after the ledger's lock, never before.
-    shelf: Mutex<Shelf>,
+    index: Mutex<Index>,
     /// Books on disk of which the log has not been told.
     unlogged: Watched<Vec<Summary>>,
     /// Whether every book admitted before this server started is on its disk.
@@ -49,7 +49,7 @@ pub struct Books {
 /// What is on the disk, what should be, and who is waiting. Writes are queued under its lock, so the
 /// disk sees them in the order in which they were decided.
 #[derive(Default)]
-struct Shelf {
+struct Index {
     places: BTreeMap<BookKey, Place>,
     missing: BTreeSet<BookKey>,
     /// The missing books, with when each was noticed or last tried. It may list some that have come.
@@ -90,8 +90,8 @@ impl Books {
     /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let keys = store.keys(KEY_PREFIX)?;
-        let (shelf, unlogged, is_complete, copying, copying_for) = Default::default();
-        let books = Self { core, store, shelf, unlogged, is_complete, copying, copying_for };
+        let (index, unlogged, is_complete, copying, copying_for) = Default::default();
+        let books = Self { core, store, index, unlogged, is_complete, copying, copying_for };
         let check = |stored_under: &Vec<u8>| {
             Ok(books.load(stored_under)?.map(|(key, deposit)| (key, deposit.signed.header)))
         };
@@ -103,14 +103,16 @@ impl Books {
             place.describe(&header);
             (key, place)
         };
-        books.shelf.lock().places = intact.into_iter().flatten().map(on_disk).collect();
+        books.index.lock().places = intact.into_iter().flatten().map(on_disk).collect();
         Ok(Arc::new(books))
     }
 
     /// The tasks that keep the books in step, by name. None of them ends.
     pub fn tasks(self: &Arc<Self>) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
-        let mut tasks =
-            vec![("tend", self.clone().tend().boxed()), ("intake", self.clone().log_stored().boxed())];
+        let mut tasks = vec![
+            ("reconcile", self.clone().reconcile().boxed()),
+            ("intake", self.clone().log_stored().boxed()),
+        ];
         tasks.extend((0..REPAIRERS).map(|_| ("repair", self.clone().repair().boxed())));
         tasks
     }
@@ -122,12 +124,12 @@ impl Books {
 
     /// How many admitted books have yet to be fetched.
     pub fn missing(&self) -> usize {
-        self.shelf.lock().missing.len()
+        self.index.lock().missing.len()
     }
 
     /// Whether this book is on the disk.
     pub fn holds(&self, key: BookKey) -> bool {
-        self.shelf.lock().places.get(&key).is_some_and(|place| place.is_durable)
+        self.index.lock().places.get(&key).is_some_and(|place| place.is_durable)
     }
 
     /// A book, checked against its id. One that has gone bad is fetched again.
@@ -137,7 +139,7 @@ impl Books {
         }
         let found = self.load(&store_key(key)).ok().flatten();
         if found.is_none()
-            && let Some(place) = self.shelf.lock().places.get_mut(&key)
+            && let Some(place) = self.index.lock().places.get_mut(&key)
         {
             tracing::warn!(book = %key.1, "a stored book is damaged");
             place.is_durable = false;
@@ -148,7 +150,7 @@ impl Books {
 
     /// The header of a book. It reads no large one.
     pub fn header(&self, key: BookKey) -> Option<BookHeader> {
-        let kept = self.shelf.lock().places.get(&key)?.header.as_deref().cloned();
+        let kept = self.index.lock().places.get(&key)?.header.as_deref().cloned();
         kept.or_else(|| Some(self.get(key)?.signed.header))
     }
 
@@ -162,15 +164,18 @@ impl Books {
 
     /// Queues checked deposits for the disk, and leaves a pin on each. The future says when they are there,
     /// and must be polled to its end. If the write fails, the server stops and it never ends.
-    fn shelve(self: &Arc<Self>, deposits: Vec<(BookKey, Deposit)>) -> impl Future<Output = ()> + use<> {
+    fn store_deposits(
+        self: &Arc<Self>,
+        deposits: Vec<(BookKey, Deposit)>,
+    ) -> impl Future<Output = ()> + use<> {
         let keys: Vec<_> = deposits.iter().map(|(key, _)| *key).collect();
         let encoded: Vec<_> = deposits
             .into_iter()
             .map(|(key, deposit)| (key, encode(&deposit), deposit.signed.header))
             .collect();
-        let (mut shelf, mut batch) = (self.shelf.lock(), Batch::default());
+        let (mut index, mut batch) = (self.index.lock(), Batch::default());
         for (key, bytes, header) in encoded {
-            let place = shelf.places.entry(key).or_default();
+            let place = index.places.entry(key).or_default();
             place.pins += 1;
             place.describe(&header);
             if !place.is_durable {
@@ -180,20 +185,20 @@ impl Books {
         let (written, books) = (self.store.write(batch), self.clone());
         async move {
             books.core.halt.unless(written.await).await;
-            let mut shelf = books.shelf.lock();
+            let mut index = books.index.lock();
             for key in keys {
-                shelf.places.entry(key).or_default().is_durable = true;
-                shelf.missing.remove(&key);
+                index.places.entry(key).or_default().is_durable = true;
+                index.missing.remove(&key);
             }
         }
     }
 
     fn unpin(&self, keys: impl Iterator<Item = BookKey> + Clone) {
-        let mut shelf = self.shelf.lock();
+        let mut index = self.index.lock();
         for key in keys.clone() {
-            shelf.places.entry(key).and_modify(|place| place.pins -= 1);
+            index.places.entry(key).and_modify(|place| place.pins -= 1);
         }
-        drop(shelf);
+        drop(index);
         self.core.replica.touch(keys.map(|(firm, _)| firm));
     }
 }

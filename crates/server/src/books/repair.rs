@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Books;
 use crate::ledger::BookKey;
 use crate::peers::Query;
-use crate::ration::Spending;
+use crate::rate_limit::Spending;
 
 /// The firm's own copy is usually just behind, so give it this long. Also the pause between two tries.
 const GRACE: Duration = Duration::from_millis(500);
@@ -28,7 +28,7 @@ const BATCH_BYTES: usize = 1 << 20;
 const ANSWER_BYTES: u64 = 8 << 20;
 /// Books larger than this are read for one peer at a time.
 const SHARED_READ_BYTES: u64 = 8 << 20;
-/// In a peer's ration, a book that is read only for its seeds counts as this many times smaller.
+/// In a peer's rate limit, a book that is read only for its seeds counts as this many times smaller.
 const READS_FOR_A_BYTE_SENT: u64 = 8;
 /// What each book that is asked for counts besides, even if we lack it. Ten seeds take about that.
 const COST_OF_A_KEY: u64 = 384;
@@ -51,14 +51,14 @@ struct Pieces {
 
 impl Books {
     /// Answers [`Query::Books`], with an encoded list in the order asked. It stops early when the answer is
-    /// full, or the asker's ration is spent.
+    /// full, or the asker's rate limit is spent.
     pub fn copies_for(&self, asker: ServerId, keys: &[BookKey], with_contents: bool) -> Vec<u8> {
         let _one_query_at_a_time = self.copying_for[asker.index()].lock();
         let (mut copies, mut bytes, mut one_at_a_time) = (Vec::new(), 0, None);
         for &key in keys.iter().take(BOOKS_A_BATCH) {
             let size = self.bytes_to_read(key);
             let cost = if with_contents { size } else { size / READS_FOR_A_BYTE_SENT } + COST_OF_A_KEY;
-            if bytes > ANSWER_BYTES || self.core.rations.take(Spending::Copied(asker), cost).is_err() {
+            if bytes > ANSWER_BYTES || self.core.rate_limits.take(Spending::Copied(asker), cost).is_err() {
                 break;
             }
             if size > SHARED_READ_BYTES && one_at_a_time.is_none() {
@@ -77,7 +77,7 @@ impl Books {
 
     /// The size of a book on our disk, or zero if it is not there.
     fn bytes_to_read(&self, key: BookKey) -> u64 {
-        self.shelf.lock().places.get(&key).filter(|place| place.is_durable).map_or(0, |place| place.bytes)
+        self.index.lock().places.get(&key).filter(|place| place.is_durable).map_or(0, |place| place.bytes)
     }
 
     pub(super) async fn repair(self: Arc<Self>) {
@@ -93,25 +93,25 @@ impl Books {
             }
             let whole: Vec<_> = batch.iter().filter_map(|pieces| pieces.assemble(self.core.me)).collect();
             let keys: Vec<_> = whole.iter().map(|(key, _)| *key).collect();
-            self.shelve(whole).await;
+            self.store_deposits(whole).await;
             self.unpin(keys.into_iter());
 
-            let (mut shelf, now) = (self.shelf.lock(), self.core.platform.now());
+            let (mut index, now) = (self.index.lock(), self.core.platform.now());
             let failed: Vec<_> =
-                batch.iter().map(|it| it.key).filter(|key| shelf.missing.contains(key)).collect();
-            shelf.repairs.extend(failed.into_iter().map(|key| (now, key)));
+                batch.iter().map(|it| it.key).filter(|key| index.missing.contains(key)).collect();
+            index.repairs.extend(failed.into_iter().map(|key| (now, key)));
         }
     }
 
     fn next_batch(&self) -> (Vec<Pieces>, usize) {
-        let (ledger, mut shelf) = (self.core.replica.ledger.read(), self.shelf.lock());
+        let (ledger, mut index) = (self.core.replica.ledger.read(), self.index.lock());
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BOOKS_A_BATCH
             && bytes < BATCH_BYTES
             && let Some((_, key)) =
-                shelf.repairs.pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
+                index.repairs.pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
         {
-            if shelf.missing.contains(&key)
+            if index.missing.contains(&key)
                 && let Ok(firm) = ledger.firm(key.0)
                 && let Some(book) = firm.book(key.1)
             {

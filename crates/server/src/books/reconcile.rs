@@ -1,4 +1,4 @@
-//! Compares the shelf with the ledger, one firm at a time: signs receipts, erases, and lists repairs.
+//! Compares the index with the ledger, one firm at a time: signs receipts, erases, and lists repairs.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,7 +8,7 @@ use gridlock_book::FirmTag;
 use gridlock_protocol::{Admission, Receipt, Refusal};
 use tokio::sync::oneshot;
 
-use super::{Books, Shelf, keys_of, store_key};
+use super::{Books, Index, keys_of, store_key};
 use crate::ledger::{BookKey, Ledger};
 use crate::store::Batch;
 
@@ -24,7 +24,7 @@ struct Chores {
 }
 
 impl Books {
-    pub(super) async fn tend(self: Arc<Self>) {
+    pub(super) async fn reconcile(self: Arc<Self>) {
         // Before that, our ledger may be old, and we might erase what a newer one needs.
         self.core.log.readmitted().await;
         self.core.replica.touched.update(|touched| touched.everyone = true);
@@ -42,10 +42,10 @@ impl Books {
 
     /// Declares this server complete once the books that are missing now have come or are not needed.
     async fn await_backlog(&self) {
-        let mut backlog: Vec<_> = self.shelf.lock().missing.iter().copied().collect();
+        let mut backlog: Vec<_> = self.index.lock().missing.iter().copied().collect();
         tracing::info!(missing = backlog.len(), "compared the stored books with the ledger");
         while let Some(last) = backlog.last() {
-            if self.shelf.lock().missing.contains(last) {
+            if self.index.lock().missing.contains(last) {
                 self.core.platform.sleep(COMPLETENESS_POLL).await;
             } else {
                 backlog.pop();
@@ -69,10 +69,10 @@ impl Books {
 
         let mut chores = Chores::default();
         {
-            let (ledger, mut shelf) = (core.replica.ledger.read(), self.shelf.lock());
+            let (ledger, mut index) = (core.replica.ledger.read(), self.index.lock());
             for &firm in &firms {
-                self.review_places(&ledger, &mut shelf, firm, &mut chores);
-                self.review_missing(&ledger, &mut shelf, firm);
+                self.review_places(&ledger, &mut index, firm, &mut chores);
+                self.review_missing(&ledger, &mut index, firm);
             }
             if !chores.erase.is_empty() {
                 // If this is lost, the next start erases them again.
@@ -90,9 +90,9 @@ impl Books {
     }
 
     /// Answers those who wait for a book that the ledger has decided on, and drops what nothing needs.
-    fn review_places(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag, chores: &mut Chores) {
+    fn review_places(&self, ledger: &Ledger, index: &mut Index, tag: FirmTag, chores: &mut Chores) {
         let Ok(firm) = ledger.firm(tag) else { return };
-        let erased = shelf.places.extract_if(keys_of(tag), |&(_, id), place| {
+        let erased = index.places.extract_if(keys_of(tag), |&(_, id), place| {
             let is_needed = place.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
             for (summary, reply) in std::mem::take(&mut place.waiting) {
                 match ledger.verdict(&self.core.charter, &summary) {
@@ -109,12 +109,12 @@ impl Books {
     }
 
     /// Lists for repair the firm's admitted books that we lack, and no others.
-    fn review_missing(&self, ledger: &Ledger, shelf: &mut Shelf, tag: FirmTag) {
+    fn review_missing(&self, ledger: &Ledger, index: &mut Index, tag: FirmTag) {
         let Ok(firm) = ledger.firm(tag) else { return };
-        shelf.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
+        index.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
         for key in firm.books.iter().map(|book| book.summary.key()) {
-            if !shelf.places.get(&key).is_some_and(|place| place.is_durable) && shelf.missing.insert(key) {
-                shelf.repairs.push_back((self.core.platform.now(), key));
+            if !index.places.get(&key).is_some_and(|place| place.is_durable) && index.missing.insert(key) {
+                index.repairs.push_back((self.core.platform.now(), key));
             }
         }
     }

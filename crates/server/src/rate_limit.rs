@@ -77,7 +77,7 @@ impl Buckets {
 }
 
 /// One server's accounts of all of them.
-pub struct Rations {
+pub struct RateLimits {
     platform: Platform,
     buckets: Mutex<Buckets>,
     large: Arc<Semaphore>,
@@ -86,7 +86,7 @@ pub struct Rations {
 /// Leave to hold one book or statement in memory.
 pub struct Turn(Option<OwnedSemaphorePermit>);
 
-impl Rations {
+impl RateLimits {
     /// With nothing spent.
     pub fn new(platform: Platform) -> Self {
         let large = Arc::new(Semaphore::new(LARGE_BYTES_AT_ONCE as usize));
@@ -123,7 +123,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_ration_runs_out_comes_back_and_survives_the_clock_being_set_back() {
+    fn an_allowance_runs_out_comes_back_and_survives_the_clock_being_set_back() {
         let mut buckets = Buckets::default();
         let mut granted = |firm, now_ms| {
             let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms);
