@@ -1,4 +1,5 @@
-//! The hot loops. This is the only crate that may use `unsafe`.
+//! SIMD kernels for bit-sliced computation: bit-matrix transposition, gathers and carry-less
+//! multiplication in GF(2⁶⁴). Part of the trusted core, and the only crate that may use `unsafe`.
 //!
 //! Each kernel picks its instructions at run time and is tested against a portable twin.
 #![allow(unsafe_code)]

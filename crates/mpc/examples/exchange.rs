@@ -52,8 +52,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         meter.report("a route", routes, rows);
         let mut tables = vec![table(); routes];
         for _ in 0..calls {
-            let parcels = ids.iter().zip(tables).map(|(&route, table)| ColumnBatch { route, table });
-            tables = member.exchange(parcels.collect())?;
+            let column_batches = ids.iter().zip(tables).map(|(&route, table)| ColumnBatch { route, table });
+            tables = member.exchange(column_batches.collect())?;
         }
         verify(member)?;
         meter.report("a call", calls, rows * routes);

@@ -1,4 +1,12 @@
-//! Five servers run a circuit on Shamir shares, and liars are caught.
+//! Maliciously secure, honest-majority multi-party computation (MPC) with abort, for boolean circuits:
+//! five parties, of whom two may be corrupt, and Shamir sharing over GF(8). Part of the trusted core.
+//!
+//! - `prss`: keys for pseudo-random secret sharing (Cramer, Damgård and Ishai, TCC 2005).
+//! - `mul`: multiplication through a king (Damgård and Nielsen, CRYPTO 2007).
+//! - `verify`: batched verification of products with sublinear traffic (Boneh et al., CRYPTO 2019;
+//!   Goyal and Song, 2020).
+//! - `shuffle`: oblivious permutations (Laur, Willemson and Zhang, ISC 2011), with a check of our own.
+//! - `verified`: opening, which is possible only after all of that has been verified.
 //!
 //! A [`Member`] is one server's [`Backend`](gridlock_circuit::Backend) for one attempt. Up to two
 //! of the five may deviate in any way. They learn nothing, and all they can cause is a [`Fault`].
@@ -6,22 +14,23 @@
 //!
 //! The crate has no sockets, disks or clocks. All traffic goes through a [`Transport`].
 
-mod exchange;
+mod committee;
 mod fault;
-mod gates;
-mod keys;
 mod member;
+mod mul;
 mod party;
-mod seating;
+mod prss;
+mod shuffle;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transport;
 mod tuning;
 mod verified;
+mod verify;
 
+pub use committee::Committee;
 pub use fault::Fault;
 pub use member::Member;
-pub use seating::Committee;
 pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag, Transport};
 pub use tuning::Tuning;
 

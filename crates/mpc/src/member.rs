@@ -6,12 +6,12 @@ use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId};
 use gridlock_kernels::planes::xor;
 use gridlock_sharing::ServerId;
 
-use crate::exchange::Exchanges;
+use crate::committee::LagrangeConstants;
 use crate::fault::Alarm;
-use crate::gates::Lane;
-use crate::keys::Keys;
+use crate::mul::Lane;
 use crate::party::{Party, Wire};
-use crate::seating::Seating;
+use crate::prss::PrssKeys;
+use crate::shuffle::Exchanges;
 use crate::verified::Verified;
 use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
 
@@ -23,7 +23,7 @@ pub struct Member {
     /// For coins, verdicts and short openings.
     party: Party,
     /// They share a long opening among themselves.
-    heralds: Vec<Party>,
+    open_workers: Vec<Party>,
     lanes: Vec<Lane>,
     exchanges: Exchanges,
     tuning: Tuning,
@@ -39,7 +39,7 @@ impl Member {
         tuning: Tuning,
         transport: Arc<dyn Transport>,
     ) -> Result<Self, Fault> {
-        Self::with_keys(me, committee, tuning, transport, |wire| Keys::agree(wire, attempt, tuning))
+        Self::with_keys(me, committee, tuning, transport, |wire| PrssKeys::agree(wire, attempt, tuning))
     }
 
     pub(crate) fn with_keys(
@@ -47,10 +47,10 @@ impl Member {
         committee: Committee,
         tuning: Tuning,
         transport: Arc<dyn Transport>,
-        obtain_keys: impl FnOnce(&mut Wire) -> Result<Keys, Fault>,
+        obtain_keys: impl FnOnce(&mut Wire) -> Result<PrssKeys, Fault>,
     ) -> Result<Self, Fault> {
-        let (seating, alarm) = (Seating::new(committee, me)?, Alarm::new(transport.clone()));
-        let wire = |index| Wire::new(transport.channel(index), seating, alarm.clone());
+        let (lagrange, alarm) = (LagrangeConstants::new(committee, me)?, Alarm::new(transport.clone()));
+        let wire = |index| Wire::new(transport.channel(index), lagrange, alarm.clone());
         let mut own_wire = wire(0);
         let keys = Arc::new(obtain_keys(&mut own_wire)?);
 
@@ -58,10 +58,10 @@ impl Member {
         let lanes = (0..tuning.lanes)
             .map(|lane| Lane::new(lane, party(1 + 2 * lane), party(2 + 2 * lane), tuning))
             .collect();
-        let mut couriers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
-        let heralds = couriers.split_off(tuning.couriers);
+        let mut workers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let open_workers = workers.split_off(tuning.workers);
         let party = Party::new(0, own_wire, &keys, tuning);
-        Ok(Self { party, heralds, lanes, exchanges: Exchanges::new(keys, couriers), tuning, alarm })
+        Ok(Self { party, open_workers, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
     }
 
     /// Verifies everything computed so far, and only then makes `secret ⊕ mask` public, as
@@ -90,7 +90,7 @@ impl Member {
     fn verify(&mut self) -> Result<Verified<'_>, Fault> {
         Verified::establish(
             &mut self.party,
-            &mut self.heralds,
+            &mut self.open_workers,
             &mut self.lanes,
             &mut self.exchanges,
             self.tuning,

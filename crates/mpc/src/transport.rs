@@ -66,7 +66,7 @@ pub enum Step {
     KeyConfirmation,
     /// A layer of AND gates.
     And,
-    /// The number of the layer that a trio has begun, for an outsider.
+    /// The number of the layer that a trio has begun, for a non-receiver.
     AndProgress,
     /// AND check: hashes of what the trios of a batch were told.
     BatchTranscript,

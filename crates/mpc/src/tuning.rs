@@ -1,6 +1,6 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
-/// The most connections that a courier has to one peer.
+/// The most connections that a shuffle worker has to one peer.
 const STRIPES: usize = 2;
 
 /// How a committee divides its work. All five members must use the same, or set-up fails.
@@ -9,9 +9,9 @@ pub struct Tuning {
     /// The number of lanes. Each also has a thread that checks its gates in the background.
     pub lanes: usize,
     /// The number of threads that carry exchanges.
-    pub couriers: usize,
+    pub workers: usize,
     /// A lane's gates are checked in batches of this many words. A lane holds 192 bytes for each.
-    /// It also bounds what an outsider can send ahead: two batches and a window of a layer.
+    /// It also bounds what a non-receiver can send ahead: two batches and a window of a layer.
     pub batch_words: usize,
     /// A layer of up to this many words skips the king: half a round trip, for a third more traffic.
     pub one_trip_words: usize,
@@ -29,7 +29,7 @@ impl Tuning {
     pub fn for_lanes(lanes: usize) -> Self {
         Self {
             lanes,
-            couriers: 4,
+            workers: 4,
             batch_words: 1 << 18,
             one_trip_words: 4096,
             direct_words: 2048,
@@ -44,27 +44,31 @@ impl Tuning {
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
-    /// each lane's and its checker's, then each courier's, then each herald's.
+    /// each lane's and its checker's, then each shuffle worker's, then each open worker's.
     pub fn channels(&self) -> usize {
-        1 + 2 * self.lanes + self.couriers + self.heralds()
+        1 + 2 * self.lanes + self.workers + self.open_workers()
     }
 
     /// The number of threads that announce the pieces of a long opening.
-    pub(crate) fn heralds(&self) -> usize {
+    pub(crate) fn open_workers(&self) -> usize {
         self.lanes.min(8)
     }
 
-    /// For each channel, how many connections should share its messages. A courier sends megabytes
+    /// For each channel, how many connections should share its messages. A shuffle worker sends megabytes
     /// to one peer at a time, and one TCP stream seldom fills a link.
     pub fn connections(&self) -> Vec<usize> {
-        [vec![1; 1 + 2 * self.lanes], vec![self.lanes.min(STRIPES); self.couriers], vec![1; self.heralds()]]
-            .concat()
+        [
+            vec![1; 1 + 2 * self.lanes],
+            vec![self.lanes.min(STRIPES); self.workers],
+            vec![1; self.open_workers()],
+        ]
+        .concat()
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {
-        let Self { lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
+        let Self { lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
             self;
-        [lanes, couriers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
+        [lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
             .map(|size| (size as u64).to_le_bytes())
             .concat()
     }

@@ -8,10 +8,10 @@ use gridlock_kernels::gf64::dot;
 use gridlock_sharing::Prg;
 use rayon::prelude::*;
 
-use crate::exchange::Exchanges;
-use crate::gates::{self, Lane};
+use crate::committee::planes;
+use crate::mul::{self, Lane};
 use crate::party::Party;
-use crate::seating::planes;
+use crate::shuffle::Exchanges;
 use crate::{Fault, PLANES, Step, Tuning};
 
 /// Shows that every gate of every lane and every exchange so far has been checked.
@@ -19,9 +19,9 @@ use crate::{Fault, PLANES, Step, Tuning};
 /// It keeps the lanes and the exchanges borrowed, so nothing more can be computed while it lives.
 pub(crate) struct Verified<'a> {
     party: &'a mut Party,
-    heralds: &'a mut [Party],
+    open_workers: &'a mut [Party],
     tuning: Tuning,
-    _gates: gates::Proved,
+    _gates: mul::Proved,
 }
 
 impl<'a> Verified<'a> {
@@ -30,16 +30,16 @@ impl<'a> Verified<'a> {
     /// compare all their transcripts before either opens its verdict.
     pub fn establish(
         party: &'a mut Party,
-        heralds: &'a mut [Party],
+        open_workers: &'a mut [Party],
         lanes: &'a mut [Lane],
         exchanges: &'a mut Exchanges,
         tuning: Tuning,
     ) -> Result<Self, Fault> {
         party.wire.check()?;
-        let unproved = gates::settle(lanes)?;
+        let unproved = mul::settle(lanes)?;
         exchanges.verify(party)?;
         let gates = unproved.prove(party)?;
-        Ok(Self { party, heralds, tuning, _gates: gates })
+        Ok(Self { party, open_workers, tuning, _gates: gates })
     }
 
     /// Makes a column public. The result is right, or this fails.
@@ -53,7 +53,7 @@ impl<'a> Verified<'a> {
         if bits.len() <= self.tuning.batch_words {
             announce(self.party, planes(column), &mut bits)?;
         } else {
-            announce_in_pieces(self.heralds, planes(column), &mut bits)?;
+            announce_in_pieces(self.open_workers, planes(column), &mut bits)?;
         }
         let error = weighted_error(&self.party.coin(Step::OpenWeights)?, planes(column), &bits);
         if self.party.open_checked(Step::OpenError, &error)? != [0] {
@@ -65,23 +65,23 @@ impl<'a> Verified<'a> {
 
 /// Afterwards all honest members have heard the same `bits`, which must be zero before.
 fn announce(party: &mut Party, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
-    party.seating().add_xor_share(bits, shares);
+    party.lagrange().add_xor_share(bits, shares);
     party.announce(Step::OpenWide, bits)?;
     party.compare_transcripts(Step::OpenTranscript)
 }
 
-/// One thread cannot fill the links, so each herald announces a piece.
+/// One thread cannot fill the links, so each open worker announces a piece.
 fn announce_in_pieces(
-    heralds: &mut [Party],
+    open_workers: &mut [Party],
     shares: [&[u64]; PLANES],
     bits: &mut [u64],
 ) -> Result<(), Fault> {
-    let piece_words = bits.len().div_ceil(heralds.len());
+    let piece_words = bits.len().div_ceil(open_workers.len());
     thread::scope(|scope| {
-        let pieces = heralds.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
-        let threads = Vec::from_iter(pieces.map(|(piece, (herald, bits))| {
+        let pieces = open_workers.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
+        let threads = Vec::from_iter(pieces.map(|(piece, (open_worker, bits))| {
             let shares = shares.map(|plane| &plane[piece * piece_words..][..bits.len()]);
-            scope.spawn(move || announce(herald, shares, bits))
+            scope.spawn(move || announce(open_worker, shares, bits))
         }));
         threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
     })

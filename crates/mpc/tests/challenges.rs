@@ -39,7 +39,7 @@ fn transcript(
         alter(message);
         Fate::Deliver
     });
-    harness.tuning.couriers = 1;
+    harness.tuning.workers = 1;
     harness.tuning.direct_words = 0;
     harness.tuning.batch_words = 512;
     let key = |key_use, holders: &[ServerId]| {

@@ -15,8 +15,8 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
         widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
     let opened = harness.run_honestly(|me, member| {
         let route = member.route(index.share(me))?;
-        let parcels = tables.iter().map(|table| ColumnBatch { route, table: table.share(me) });
-        let arrived = member.exchange(parcels.collect())?;
+        let column_batches = tables.iter().map(|table| ColumnBatch { route, table: table.share(me) });
+        let arrived = member.exchange(column_batches.collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
     });
     let expected: Vec<_> = values.iter().map(|values| moved(values, &destinations)).collect();
@@ -40,10 +40,10 @@ fn any_size_will_do() {
 }
 
 #[test]
-fn any_number_of_couriers_will_do() {
-    for couriers in [1, 2, 7] {
+fn any_number_of_workers_will_do() {
+    for workers in [1, 2, 7] {
         let mut harness = Harness::new(1);
-        harness.tuning.couriers = couriers;
+        harness.tuning.workers = workers;
         exchange_matches_the_plain_permutation(&harness, 100, &[64, 1, 30]);
     }
 }
@@ -98,7 +98,7 @@ fn destinations_must_be_a_permutation() {
     }
 }
 
-/// Long tables go in narrower batches, and their sheets are larger than a sender may send unasked.
+/// Long tables go in narrower batches, and their bit matrices are larger than a sender may send unasked.
 #[test]
 #[ignore = "takes a minute of CPU and 8 GB"]
 fn nine_million_rows() {

@@ -152,7 +152,7 @@ fn a_very_wide_layer_stays_within_what_a_transport_must_buffer() {
 
 /// The trio is stuck in its first layer, for it hears nobody.
 #[test]
-fn outsiders_run_three_layers_ahead_and_no_further() {
+fn non_receivers_run_three_layers_ahead_and_no_further() {
     let senders = Arc::new(Mutex::new(Vec::new()));
     let sink = senders.clone();
     let harness = Harness::new(1).tap(move |message| {
@@ -165,7 +165,7 @@ fn outsiders_run_three_layers_ahead_and_no_further() {
     assert_eq!(harness.committee.members().map(sent), [4, 0, 2, 0, 4]);
 }
 
-/// In each lane three trays fill a batch, and the fourth must wait for its check. Each member's first
+/// In each lane three tile buffers fill a batch, and the fourth must wait for its check. Each member's first
 /// checker is held up until its second has begun.
 #[test]
 fn no_lane_waits_for_the_check_of_another() {

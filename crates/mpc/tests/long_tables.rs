@@ -20,7 +20,7 @@ fn shuffle_zeros(
         tap(message);
         Fate::Deliver
     });
-    harness.tuning.couriers = 1;
+    harness.tuning.workers = 1;
     let outcomes = harness.run(|_, member| {
         member.shuffle(vec![Column::zeros(PLANES, rows); width])?;
         member.open(&Column::zeros(PLANES, 1))
@@ -32,7 +32,7 @@ fn fails_the_check(outcomes: &[Result<Vec<u64>, Fault>]) -> bool {
     outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongExchange))
 }
 
-/// Whether it is of this step, and goes from one seat to another.
+/// Whether it is of this step, and goes from one party index to another.
 fn is_on(message: &Message, step: Step, (from, to): (usize, usize)) -> bool {
     let members = Harness::new(1).committee.members();
     (message.tag, message.from, message.to) == (step.into(), members[from], members[to])
@@ -66,7 +66,8 @@ fn no_pad_repeats_in_any_block_column_or_pass() {
 fn flipping_every_row_before_a_hop_and_after_it_is_caught() {
     const ROWS: usize = 2 * BLOCK_ROWS;
     assert!(fails_the_check(&shuffle_zeros(ROWS, 1, |message| {
-        let is_around = [(0, 4), (1, 3)].iter().any(|&seats| is_on(message, Step::ExchangeHop, seats));
+        let is_around =
+            [(0, 4), (1, 3)].iter().any(|&party_indices| is_on(message, Step::ExchangeHop, party_indices));
         if is_around && is_data(message, ROWS) {
             message.payload.iter_mut().for_each(|byte| *byte = !*byte);
         }

@@ -89,7 +89,7 @@ fn run(
         log.push(original);
         fate
     });
-    harness.tuning.couriers = 1;
+    harness.tuning.workers = 1;
 
     let (index, table) = (Table::index(&secrets.destinations), Table::new(3, &secrets.values));
     let is_right = |mut values: Vec<u64>| {
@@ -107,9 +107,9 @@ fn run(
         } else {
             let route = member.route(index.share(me))?;
             let filler = vec![table.share(me).remove(0); 61];
-            let parcels =
+            let column_batches =
                 [table.share(me), filler, table.share(me)].map(|table| ColumnBatch { route, table });
-            let arrived = member.exchange(parcels.into())?.remove(0);
+            let arrived = member.exchange(column_batches.into())?.remove(0);
             member.forget(route);
             arrived
         };

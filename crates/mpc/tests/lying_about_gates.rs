@@ -61,7 +61,7 @@ fn run(
         fate
     });
     harness.tuning = Tuning {
-        couriers: 1,
+        workers: 1,
         batch_words: 512,
         one_trip_words: 16,
         direct_words: 16,
@@ -206,7 +206,7 @@ fn errors_built_to_cancel_do_not() {
 }
 
 /// The products of one gate share a weight. Two gates never may, whether they lie in one tile, in
-/// two, or in a tray that was not full.
+/// two, or in a tile buffer that was not full.
 #[test]
 fn errors_in_sums_of_products_do_not_cancel() {
     const WORDS: usize = 1100;
@@ -237,7 +237,7 @@ fn errors_in_sums_of_products_do_not_cancel() {
 
 #[test]
 fn a_wrong_gate_is_caught_in_any_batch_of_any_lane() {
-    // This seat is outside the trio of the second lane's only layer, so it never sees its own lie.
+    // This party index is outside the trio of the second lane's only layer, so it never sees its own lie.
     let (liar, second_lane) = (members()[1], LANE + 2);
     let mut outcomes = vec![run(1, &[liar], move |message, _| {
         message.payload[0] ^= u8::from(message.channel == second_lane);
@@ -258,12 +258,12 @@ fn a_wrong_gate_is_caught_in_any_batch_of_any_lane() {
 /// With inputs of zero this error is gone one layer later, and the abort must come all the same.
 #[test]
 fn an_error_that_the_secrets_would_wipe_out_still_aborts() {
-    // The first layer's trio is seats 1 to 3. Seat 0 is outside it, so it never sees its own lie.
-    let [liar, .., outsider] = members();
+    // The first layer's trio is party indices 1 to 3. Party index 0 is outside it, so it never sees its own lie.
+    let [liar, .., non_receiver] = members();
     for word in [0, u64::MAX] {
         let outcome = run(word, &[liar], move |message, _| {
             message.payload[0] ^=
-                u8::from(message.channel == LANE && message.index == 0 && message.to != outsider);
+                u8::from(message.channel == LANE && message.index == 0 && message.to != non_receiver);
             Fate::Deliver
         });
         assert!(
@@ -320,8 +320,8 @@ fn a_two_faced_member_of_a_trio_is_caught_before_any_verdict() {
     });
 }
 
-/// Outsiders are ahead, and reach the end of a batch first. They must not let a coin go while a
-/// liar has yet to choose any of its parts, also if it is an outsider or an outsider's proxy.
+/// Non-receivers are ahead, and reach the end of a batch first. They must not let a coin go while a
+/// liar has yet to choose any of its parts, also if it is a non-receiver or a non-receiver's proxy.
 #[test]
 fn no_coin_is_tossed_while_a_part_of_a_narrow_layer_is_kept_back() {
     let messages = honest_messages();

@@ -41,10 +41,11 @@ impl Plot {
         let pairs = (0..5).flat_map(|a| (0..a).map(move |b| [a, b]));
         pairs.filter_map(move |liars| {
             // The victim is the last that the staller sends to, so that it holds up nobody else.
-            let before = |seat: usize| (seat + 4) % 5;
+            let before = |party_index: usize| (party_index + 4) % 5;
             let [staller, accomplice] =
                 if liars.contains(&before(liars[0])) { [liars[1], liars[0]] } else { liars };
-            let mut rest = (0..5).filter(|seat| !liars.contains(seat) && *seat != before(staller));
+            let mut rest =
+                (0..5).filter(|party_index| !liars.contains(party_index) && *party_index != before(staller));
             let bystanders = [(); 2].map(|()| members[rest.next().unwrap()]);
             let victim = members[before(staller)];
             (victim.point() == bystanders[0].point() + bystanders[1].point()).then(|| Self {

@@ -14,12 +14,12 @@ use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
 
 const ROWS: usize = 192;
-/// Two parcels.
+/// Two column batches.
 const WIDTH: usize = 10;
-/// More parcels than couriers.
+/// More column batches than shuffle workers.
 const ROUNDS: usize = 3;
 
-/// Each round adds what arrives to three times what stayed, so that gates both feed the parcels,
+/// Each round adds what arrives to three times what stayed, so that gates both feed the column batches,
 /// run beside them and wait for them.
 fn circuit(member: &mut Member, index: Vec<Column>, values: Vec<Column>) -> Result<Vec<u64>, Abort> {
     let mut machine = Machine::new(member)?;
@@ -86,12 +86,12 @@ fn neither_secrets_nor_delays_change_which_messages_are_sent() {
 }
 
 #[test]
-fn a_lie_in_a_parcel_or_a_gate_beside_it_stops_everyone_before_anything_is_opened() {
+fn a_lie_in_a_column_batch_or_a_gate_beside_it_stops_everyone_before_anything_is_opened() {
     for lanes in [1, 3] {
         let (_, sent) = run(lanes, &noise(WIDTH, ROWS), |_, _| Fate::Deliver);
-        let parcel_bytes = WIDTH / 2 * ROWS / 8;
+        let column_batch_bytes = WIDTH / 2 * ROWS / 8;
         let mut targets = Vec::from_iter(sent.iter().filter(|message| match message.tag.step {
-            Step::ExchangeHop | Step::ExchangeReturn => message.payload.len() == parcel_bytes,
+            Step::ExchangeHop | Step::ExchangeReturn => message.payload.len() == column_batch_bytes,
             step => step == Step::And && message.index % 8 == 3 && message.from < message.to,
         }));
         targets.sort_by_key(|message| address(message));

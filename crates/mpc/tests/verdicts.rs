@@ -29,7 +29,7 @@ fn run(word: u64, target: Option<Address>) -> Vec<Message> {
         sink.lock().unwrap().push(message.clone());
         Fate::Deliver
     });
-    (harness.tuning.couriers, harness.tuning.direct_words, harness.tuning.batch_words) = (1, 0, 512);
+    (harness.tuning.workers, harness.tuning.direct_words, harness.tuning.batch_words) = (1, 0, 512);
     harness.tuning.one_trip_words = 0;
     let key = |key_use, holders: &[ServerId]| {
         Seed::from_bytes([0; 32]).derive(&Label::new(&format!("{key_use:?} {holders:?}"), &[]))

@@ -1,4 +1,5 @@
-//! Sealed values: degree-2 Shamir shares among seven servers, in compressed form.
+//! Degree-2 Shamir sharing among seven servers, stored in compressed form as a masked value and replicated
+//! seeds (pseudo-random secret sharing, PRSS). We call such a value *sealed*. Part of the trusted core.
 //!
 //! A secret `s` is kept as a public blob `d = s ⊕ r`. The mask `r` is the XOR of 21 keystreams,
 //! one for each [`Pair`] of servers, and the [`Seed`] of a pair is held by the five servers

@@ -4,18 +4,18 @@
 //! with the same lengths. It has a channel, keystreams and a transcript of its own, so parties
 //! never wait for each other and never use the same mask.
 
-mod rota;
+mod receivers;
 mod sum;
 mod wire;
 
 use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Label, Prg};
 
-pub(crate) use self::rota::Rota;
+pub(crate) use self::receivers::ReceiverSchedule;
 pub(crate) use self::sum::Audience;
 pub(crate) use self::wire::Wire;
-use crate::keys::Keys;
-use crate::seating::{Seat, Seating, Trio, add_plane, add_weighted, planes, planes_mut};
+use crate::committee::{LagrangeConstants, PartyIndex, Trio, add_plane, add_weighted, planes, planes_mut};
+use crate::prss::PrssKeys;
 use crate::{Committee, Fault, PLANES, Step, Tuning};
 
 /// Keystreams are applied this much at a time, which stays in the L1 cache.
@@ -38,15 +38,15 @@ pub(crate) struct Party {
 
 impl Party {
     /// `index` is that of the wire's channel, which no other party has.
-    pub fn new(index: usize, wire: Wire, keys: &Keys, tuning: Tuning) -> Self {
+    pub fn new(index: usize, wire: Wire, keys: &PrssKeys, tuning: Tuning) -> Self {
         let label = Label::new("pads of a channel", &[&(index as u64).to_le_bytes()]);
         let mut trios = Trio::all();
         Self {
             wire,
             tuning,
             trio_pads: std::array::from_fn(|_| Some(keys.trio(trios.next()?)?.prg(&label))),
-            pair_pads: Seat::ALL.map(|peer| Some(keys.pair(peer)?.prg(&label))),
-            quartet_pads: Seat::ALL.map(|outsider| Some(keys.quartet(outsider)?.prg(&label))),
+            pair_pads: PartyIndex::ALL.map(|peer| Some(keys.pair(peer)?.prg(&label))),
+            quartet_pads: PartyIndex::ALL.map(|non_receiver| Some(keys.quartet(non_receiver)?.prg(&label))),
             transcript: blake3::Hasher::new(),
             trio_transcripts: vec![blake3::Hasher::new(); Trio::COUNT],
             owes_comparison: false,
@@ -55,12 +55,12 @@ impl Party {
         }
     }
 
-    pub fn seating(&self) -> &Seating {
-        self.wire.seating()
+    pub fn lagrange(&self) -> &LagrangeConstants {
+        self.wire.lagrange()
     }
 
-    pub fn me(&self) -> Seat {
-        self.seating().me()
+    pub fn me(&self) -> PartyIndex {
+        self.lagrange().me()
     }
 
     /// This party's keystream under the key of `trio`, which I must be in. All three must draw alike.
@@ -69,12 +69,12 @@ impl Party {
     }
 
     /// This party's keystream under the key that I share with `peer`. Both must draw alike.
-    pub fn pair_pad(&mut self, peer: Seat) -> &mut Prg {
+    pub fn pair_pad(&mut self, peer: PartyIndex) -> &mut Prg {
         self.pair_pads[peer.index()].as_mut().expect("another member")
     }
 
     /// A sharing of `words` words that no two members know. It needs no messages.
-    pub fn random(&mut self, words: usize) -> Column {
+    pub fn prss_share(&mut self, words: usize) -> Column {
         let mut shares = Column::zeros(PLANES, 64 * words);
         self.fill_random(planes_mut(&mut shares));
         shares
@@ -100,15 +100,15 @@ impl Party {
         xor_share: &mut [u64],
         mut shares: [&mut [u64]; PLANES],
     ) -> Result<(), Fault> {
-        let seating = *self.seating();
+        let lagrange = *self.lagrange();
         for (stride, part) in xor_share.chunks_mut(STRIDE_WORDS).enumerate() {
             let range = stride * STRIDE_WORDS..stride * STRIDE_WORDS + part.len();
             self.fill_random(shares.each_mut().map(|plane| &mut plane[range.clone()]));
-            seating.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
+            lagrange.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
         }
         self.sum(step, audience, xor_share)?;
         let weight = match audience {
-            Audience::Trio(circle) => seating.weight(circle.trio()),
+            Audience::Trio(roles) => lagrange.weight(roles.trio()),
             Audience::Everyone => Gf8::ONE,
         };
         add_weighted(&mut shares, 0, weight, xor_share);
@@ -141,13 +141,18 @@ impl Party {
     /// Two members learn nothing from that, but a member and a stand-by would: the stand-by has a
     /// sixth point on every input and mask, and with it they can tell the terms of a sum apart.
     fn blind(&mut self, mut shares: Column) -> Column {
-        let (seating, words) = (*self.seating(), shares.plane_words());
-        let here = seating.server(seating.me()).point();
-        for (outsider, prg) in Seat::ALL.into_iter().zip(&mut self.quartet_pads) {
+        let (lagrange, words) = (*self.lagrange(), shares.plane_words());
+        let here = lagrange.server(lagrange.me()).point();
+        for (non_receiver, prg) in PartyIndex::ALL.into_iter().zip(&mut self.quartet_pads) {
             let Some(prg) = prg else { continue };
-            let zero_at_the_outsider = here * (here + seating.server(outsider).point());
+            let zero_at_the_non_receiver = here * (here + lagrange.server(non_receiver).point());
             for unit in Gf8::BASIS {
-                add_weighted(&mut planes_mut(&mut shares), 0, unit * zero_at_the_outsider, &prg.words(words));
+                add_weighted(
+                    &mut planes_mut(&mut shares),
+                    0,
+                    unit * zero_at_the_non_receiver,
+                    &prg.words(words),
+                );
             }
         }
         shares.clear_tail();
@@ -155,25 +160,30 @@ impl Party {
     }
 
     fn show_shares(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
-        let (seating, me) = (*self.seating(), self.me());
-        let mut all = Seat::ALL.map(|_| mine.clone());
+        let (lagrange, me) = (*self.lagrange(), self.me());
+        let mut all = PartyIndex::ALL.map(|_| mine.clone());
         for peer in me.others() {
             self.wire.send(peer, step, mine.words())?;
         }
         for peer in me.others() {
             self.wire.recv(peer, step, all[peer.index()].words_mut())?;
         }
-        let [first, second, third, fourth, fifth] = Seat::ALL;
+        let [first, second, third, fourth, fifth] = PartyIndex::ALL;
         let basis = Trio::new([first, second, third]);
         let value_at = |point: Gf8| {
             let mut value = Column::zeros(PLANES, mine.len());
-            for (seat, plane) in basis.seats().flat_map(|seat| (0..PLANES).map(move |plane| (seat, plane))) {
-                let factor = seating.lagrange(basis, seat, point);
-                add_plane(value.plane_mut(plane), plane, factor, planes(&all[seat.index()]));
+            for (party_index, plane) in basis
+                .party_indices()
+                .flat_map(|party_index| (0..PLANES).map(move |plane| (party_index, plane)))
+            {
+                let factor = lagrange.lagrange(basis, party_index, point);
+                add_plane(value.plane_mut(plane), plane, factor, planes(&all[party_index.index()]));
             }
             value
         };
-        let fits = |seat: Seat| value_at(seating.server(seat).point()) == all[seat.index()];
+        let fits = |party_index: PartyIndex| {
+            value_at(lagrange.server(party_index).point()) == all[party_index.index()]
+        };
         let secret = value_at(Gf8::ZERO);
         let (bits, beyond_bits) = secret.words().split_at(secret.plane_words());
         if !fits(fourth) || !fits(fifth) || beyond_bits.iter().any(|&word| word != 0) {
@@ -184,7 +194,7 @@ impl Party {
 
     /// Public randomness that no two members can know until an honest one has called this.
     pub fn coin(&mut self, step: Step) -> Result<[u8; 32], Fault> {
-        let shares = self.random(4);
+        let shares = self.prss_share(4);
         let words = self.show_shares(step, &shares)?;
         Ok(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&words)))
     }
@@ -209,7 +219,7 @@ impl Party {
             let mut theirs = [0; 4];
             self.wire.recv(peer, step, &mut theirs)?;
             if theirs != ours {
-                let peer = self.seating().server(peer);
+                let peer = self.lagrange().server(peer);
                 return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, step }));
             }
         }
@@ -234,7 +244,7 @@ impl Party {
         }
     }
 
-    fn digest_shared_with(&self, peer: Seat) -> [u64; 4] {
+    fn digest_shared_with(&self, peer: PartyIndex) -> [u64; 4] {
         let mut digest = blake3::Hasher::new();
         digest.update(self.transcript.finalize().as_bytes());
         for (trio, transcript) in Trio::all().zip(&self.trio_transcripts) {
@@ -254,7 +264,7 @@ impl Party {
             for (trio, prg) in Trio::all().zip(&mut self.trio_pads) {
                 if let Some(prg) = prg {
                     prg.fill(pad);
-                    add_weighted(&mut shares, start, self.wire.seating.weight(trio), pad);
+                    add_weighted(&mut shares, start, self.wire.lagrange.weight(trio), pad);
                 }
             }
         }

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use gridlock_kernels::planes::xor;
 
-use super::rota::Circle;
+use super::receivers::RoleOrder;
 use super::{Party, STRIDE_WORDS};
-use crate::seating::Seat;
+use crate::committee::PartyIndex;
 use crate::{Fault, MAX_UNREAD_BYTES, Step, Tag};
 
 /// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
@@ -18,16 +18,16 @@ const WINDOW_WORDS: usize = MAX_UNREAD_BYTES / 8;
 pub(crate) enum Audience {
     /// Three members. That is enough to correct a sharing, but the other two cannot tell when it
     /// has happened, so transcripts must be compared before any coin tests it.
-    Trio(Circle),
+    Trio(RoleOrder),
     /// All five.
     Everyone,
 }
 
 impl Audience {
-    fn seats(&self) -> &[Seat] {
+    fn party_indices(&self) -> &[PartyIndex] {
         match self {
-            Self::Trio(circle) => circle.insiders(),
-            Self::Everyone => &Seat::ALL,
+            Self::Trio(roles) => roles.receivers(),
+            Self::Everyone => &PartyIndex::ALL,
         }
     }
 }
@@ -35,7 +35,7 @@ impl Audience {
 /// Part of a sum, and the member who adds it up.
 struct Chunk {
     words: Range<usize>,
-    king: Seat,
+    king: PartyIndex,
 }
 
 impl Party {
@@ -43,8 +43,8 @@ impl Party {
     pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         self.owes_comparison |= audience == Audience::Everyone;
         match audience {
-            Audience::Trio(circle) if words.len() <= self.tuning.one_trip_words => {
-                self.sum_within_trio(step, circle, words)?;
+            Audience::Trio(roles) if words.len() <= self.tuning.one_trip_words => {
+                self.sum_within_trio(step, roles, words)?;
             }
             Audience::Everyone if words.len() <= self.tuning.direct_words => {
                 self.add_zero(words);
@@ -55,28 +55,28 @@ impl Party {
                 .try_for_each(|window| self.sum_through_kings(step, audience, window))?,
         }
         match audience {
-            Audience::Trio(circle) if circle.trio().contains(self.me()) => self.record(circle.trio(), words),
+            Audience::Trio(roles) if roles.trio().contains(self.me()) => self.record(roles.trio(), words),
             Audience::Trio(_) => {}
             Audience::Everyone => drop(self.transcript.update(bytemuck::cast_slice(words))),
         }
         Ok(())
     }
 
-    /// Each outsider leaves its part with a proxy, and the three swap theirs. That is one trip if
-    /// the outsiders are ahead.
-    fn sum_within_trio(&mut self, step: Step, circle: Circle, words: &mut [u64]) -> Result<(), Fault> {
+    /// Each non-receiver leaves its part with a proxy, and the three swap theirs. That is one trip if
+    /// the non-receivers are ahead.
+    fn sum_within_trio(&mut self, step: Step, roles: RoleOrder, words: &mut [u64]) -> Result<(), Fault> {
         self.add_zero(words);
-        if let Some(proxy) = circle.proxy_of(self.me()) {
+        if let Some(proxy) = roles.proxy_of(self.me()) {
             return self.wire.send(proxy, step, words);
         }
-        self.collect(step, circle.spoken_for_by(self.me()), words)?;
-        self.swap_parts(step, Audience::Trio(circle), words)
+        self.collect(step, roles.spoken_for_by(self.me()), words)?;
+        self.swap_parts(step, Audience::Trio(roles), words)
     }
 
     /// Everyone in the audience sends its part to all the rest of it.
     fn swap_parts(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         let me = self.me();
-        let peers = || me.others().filter(|peer| audience.seats().contains(peer));
+        let peers = || me.others().filter(|peer| audience.party_indices().contains(peer));
         peers().try_for_each(|peer| self.wire.send(peer, step, words))?;
         self.collect(step, peers(), words)
     }
@@ -84,7 +84,7 @@ impl Party {
     /// Everyone sends its part to a king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
     fn sum_through_kings(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         let (me, answer) = (self.me(), Tag { step, from_king: true });
-        let chunks = self.deal(words.len(), audience.seats());
+        let chunks = self.deal(words.len(), audience.party_indices());
         for chunk in &chunks {
             let part = &mut words[chunk.words.clone()];
             self.add_zero(part);
@@ -92,13 +92,13 @@ impl Party {
                 self.wire.send(chunk.king, step, part)?;
             }
         }
-        if !audience.seats().contains(&me) {
+        if !audience.party_indices().contains(&me) {
             return Ok(());
         }
         for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
             let part = &mut words[chunk.words.clone()];
             self.collect(step, me.others(), part)?;
-            for peer in me.others().filter(|peer| audience.seats().contains(peer)) {
+            for peer in me.others().filter(|peer| audience.party_indices().contains(peer)) {
                 self.wire.send(peer, answer, part)?;
             }
         }
@@ -109,7 +109,7 @@ impl Party {
     }
 
     /// Cuts `words` words into equal chunks, and gives each to the next of the kings.
-    fn deal(&mut self, words: usize, kings: &[Seat]) -> Vec<Chunk> {
+    fn deal(&mut self, words: usize, kings: &[PartyIndex]) -> Vec<Chunk> {
         let (count, first) = (words.div_ceil(self.tuning.chunk_words), self.next_king);
         let cut = |chunk: usize| words * chunk / count;
         self.next_king += count;
@@ -125,7 +125,7 @@ impl Party {
     fn collect(
         &mut self,
         step: Step,
-        peers: impl IntoIterator<Item = Seat>,
+        peers: impl IntoIterator<Item = PartyIndex>,
         part: &mut [u64],
     ) -> Result<(), Fault> {
         self.inbox.resize(part.len(), 0);

@@ -1,30 +1,30 @@
 //! A party's channel to the other four.
 
+use crate::committee::{LagrangeConstants, PartyIndex};
 use crate::fault::Alarm;
-use crate::seating::{Seat, Seating};
 use crate::{Channel, Fault, MAX_MESSAGE_BYTES, Tag};
 
 const MESSAGE_WORDS: usize = MAX_MESSAGE_BYTES / 8;
 
-/// A channel that speaks in seats and words, and raises the alarm when it fails.
+/// A channel that speaks in parties and words, and raises the alarm when it fails.
 pub(crate) struct Wire {
     channel: Box<dyn Channel>,
-    pub(super) seating: Seating,
+    pub(super) lagrange: LagrangeConstants,
     alarm: Alarm,
 }
 
 impl Wire {
-    pub fn new(channel: Box<dyn Channel>, seating: Seating, alarm: Alarm) -> Self {
-        Self { channel, seating, alarm }
+    pub fn new(channel: Box<dyn Channel>, lagrange: LagrangeConstants, alarm: Alarm) -> Self {
+        Self { channel, lagrange, alarm }
     }
 
-    pub fn seating(&self) -> &Seating {
-        &self.seating
+    pub fn lagrange(&self) -> &LagrangeConstants {
+        &self.lagrange
     }
 
     /// Sends `words`, in as many messages as it takes.
-    pub fn send(&mut self, to: Seat, tag: impl Into<Tag>, words: &[u64]) -> Result<(), Fault> {
-        let (peer, tag) = (self.seating.server(to), tag.into());
+    pub fn send(&mut self, to: PartyIndex, tag: impl Into<Tag>, words: &[u64]) -> Result<(), Fault> {
+        let (peer, tag) = (self.lagrange.server(to), tag.into());
         for message in words.chunks(MESSAGE_WORDS) {
             self.alarm.check()?;
             let sent = self.channel.send(peer, tag, bytemuck::cast_slice(message));
@@ -34,8 +34,8 @@ impl Wire {
     }
 
     /// Receives what one call of [`Wire::send`] sent.
-    pub fn recv(&mut self, from: Seat, tag: impl Into<Tag>, words: &mut [u64]) -> Result<(), Fault> {
-        let (peer, tag) = (self.seating.server(from), tag.into());
+    pub fn recv(&mut self, from: PartyIndex, tag: impl Into<Tag>, words: &mut [u64]) -> Result<(), Fault> {
+        let (peer, tag) = (self.lagrange.server(from), tag.into());
         for message in words.chunks_mut(MESSAGE_WORDS) {
             let received = self.channel.recv(peer, tag, bytemuck::cast_slice_mut(message));
             received.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;

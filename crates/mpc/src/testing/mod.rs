@@ -26,8 +26,8 @@ use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 pub use self::network::{Fate, Message};
 use self::network::{Network, Tap};
 pub use self::shortcuts::{And, Exchange};
-pub use crate::keys::KeyUse;
-use crate::keys::Keys;
+pub use crate::prss::KeyUse;
+use crate::prss::PrssKeys;
 use crate::{Committee, Fault, Member, PLANES, Transport, Tuning};
 
 /// Bits that a test has sealed, as a firm would, so that any server can derive its share.
@@ -116,22 +116,28 @@ impl Harness {
         key: impl Fn(KeyUse, &[ServerId]) -> Seed,
     ) -> Result<Member, Fault> {
         Member::with_keys(me, self.committee, self.tuning, transport, |wire| {
-            let seating = wire.seating();
-            Ok(Keys::from_fn(seating.me(), |key_use, seats| {
-                key(key_use, &seats.iter().map(|&seat| seating.server(seat)).collect::<Vec<_>>())
+            let lagrange = wire.lagrange();
+            Ok(PrssKeys::from_fn(lagrange.me(), |key_use, party_indices| {
+                key(
+                    key_use,
+                    &party_indices
+                        .iter()
+                        .map(|&party_index| lagrange.server(party_index))
+                        .collect::<Vec<_>>(),
+                )
             }))
         })
     }
 
-    /// Like [`Harness::run`], with members that `seat` makes.
+    /// Like [`Harness::run`], with members that `party_index` makes.
     pub fn run_with<T: Send>(
         &self,
-        seat: impl Fn(ServerId, Arc<dyn Transport>) -> Result<Member, Fault> + Sync,
+        party_index: impl Fn(ServerId, Arc<dyn Transport>) -> Result<Member, Fault> + Sync,
         script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
     ) -> [Result<T, Fault>; Committee::SIZE] {
         let network = Network::new(self.tuning.channels(), self.delay, self.tap.clone());
         let take_part = |me| {
-            let mut member = seat(me, network.join(me))?;
+            let mut member = party_index(me, network.join(me))?;
             script(me, &mut member).map_err(|abort| abort.cause::<Fault>().expect("a typed fault").clone())
         };
         thread::scope(|scope| {

@@ -16,14 +16,14 @@ impl<L: Lane + ?Sized> And for L {}
 pub trait Exchange: Backend {
     /// Moves whole tables along their routes, and returns them in order.
     fn exchange(&mut self, tables: Vec<ColumnBatch>) -> Result<Vec<Vec<Column>>, Abort> {
-        let mut parcels = Vec::new();
+        let mut column_batches = Vec::new();
         let ship = |ColumnBatch { route, table }| {
             PendingTable::new(table, |table, recipient| {
-                parcels.push((ColumnBatch { route, table }, recipient))
+                column_batches.push((ColumnBatch { route, table }, recipient))
             })
         };
         let shipments: Vec<_> = tables.into_iter().map(ship).collect();
-        self.engines().1.permute(&mut parcels.into_iter())?;
+        self.engines().1.permute(&mut column_batches.into_iter())?;
         Ok(shipments.into_iter().map(PendingTable::arrived).collect())
     }
 }

@@ -7,7 +7,7 @@ use gridlock_mpc::Committee;
 use gridlock_mpc::testing::{And, Harness};
 use gridlock_sharing::Prg;
 
-use crate::world::{Keyring, Sealed, Seat, World};
+use crate::world::{Keyring, PartyIndex, Sealed, World};
 
 const FIRMS: u64 = 4;
 const SLOTS_A_SIDE: u64 = 16;
@@ -44,13 +44,14 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
-    fn seal(seat: &mut Seat, run: &Run, name: &str) -> Result<Self, Abort> {
-        let seal = |id: PartId| seat.seal(&format!("{name} {id:?}"), &run.part(&id)).map(|part| (id, part));
+    fn seal(party_index: &mut PartyIndex, run: &Run, name: &str) -> Result<Self, Abort> {
+        let seal =
+            |id: PartId| party_index.seal(&format!("{name} {id:?}"), &run.part(&id)).map(|part| (id, part));
         Ok(Self { cursor: run.cursor(), parts: run.parts().into_iter().map(seal).collect::<Result<_, _>>()? })
     }
 
-    fn resume(&self, seat: &Seat, job: &Job) -> Run {
-        let parts = self.parts.iter().map(|(id, sealed)| (id.clone(), seat.unseal(sealed)));
+    fn resume(&self, party_index: &PartyIndex, job: &Job) -> Run {
+        let parts = self.parts.iter().map(|(id, sealed)| (id.clone(), party_index.unseal(sealed)));
         Run::resume(job, &self.cursor, parts.collect()).unwrap()
     }
 }
@@ -62,34 +63,34 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
     let ((job, input), mut world) = (economy(is_busy), World::new(keyring));
     let [first, mut second, third] = committees.map(|committee| {
         let mut harness = Harness::new(1);
-        (harness.committee, harness.tuning.couriers) = (committee, 1);
+        (harness.committee, harness.tuning.workers) = (committee, 1);
         harness
     });
     // So that wide layers and openings, which go through kings, are seen as well.
     (second.tuning.one_trip_words, second.tuning.direct_words) = (128, 128);
 
     let books = world.deposit("books", &Column::from_bytes(&input));
-    let shuffled = world.attempt(&first, |seat| {
-        let mut run = Run::start(&job, seat.unseal(&books)).unwrap();
-        (0..2).for_each(|_| run.step(seat.member).unwrap());
-        Checkpoint::seal(seat, &run, "first")
+    let shuffled = world.attempt(&first, |party_index| {
+        let mut run = Run::start(&job, party_index.unseal(&books)).unwrap();
+        (0..2).for_each(|_| run.step(party_index.member).unwrap());
+        Checkpoint::seal(party_index, &run, "first")
     });
-    let begun = world.attempt(&second, |seat| {
-        let mut run = shuffled.resume(seat, &job);
+    let begun = world.attempt(&second, |party_index| {
+        let mut run = shuffled.resume(party_index, &job);
         while !run.is_iterating() {
-            run.step(seat.member).unwrap();
+            run.step(party_index.member).unwrap();
         }
-        Checkpoint::seal(seat, &run, "second")
+        Checkpoint::seal(party_index, &run, "second")
     });
     let last = if whole { begun } else { after_the_solver(&mut world, &job, &input) };
-    let statements = world.attempt(&third, |seat| {
-        let mut run = last.resume(seat, &job);
+    let statements = world.attempt(&third, |party_index| {
+        let mut run = last.resume(party_index, &job);
         while !run.is_done() {
-            run.step(seat.member).unwrap();
+            run.step(party_index.member).unwrap();
         }
         let output = run.finish();
-        seat.seal("audit", &output.audit)?;
-        seat.seal("statements", &output.statements)
+        party_index.seal("audit", &output.audit)?;
+        party_index.seal("statements", &output.statements)
     });
     assert_eq!(world.read(&statements), rehearse(&job, &input, |_| {}).unwrap().statements);
     world
@@ -107,14 +108,16 @@ fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
 /// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.
 pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
     let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
-    (harness.committee, harness.tuning.couriers, harness.tuning.batch_words) = (committee, 1, 512);
+    (harness.committee, harness.tuning.workers, harness.tuning.batch_words) = (committee, 1, 512);
     harness.tuning.term_layers = 1;
     let input = world.deposit("input", &(0..1024).map(|_| ones).collect());
-    world.attempt(&harness, |seat| {
-        let input = seat.unseal(&input);
-        let square = |_| seat.member.lanes()[0].and(&[(&input, &input)]).unwrap().remove(0);
+    world.attempt(&harness, |party_index| {
+        let input = party_index.unseal(&input);
+        let square = |_| party_index.member.lanes()[0].and(&[(&input, &input)]).unwrap().remove(0);
         let products: Vec<Column> = (0..Committee::SIZE).map(square).collect();
-        (0..).zip(&products).try_for_each(|(i, product)| seat.seal(&format!("square {i}"), product).map(drop))
+        (0..)
+            .zip(&products)
+            .try_for_each(|(i, product)| party_index.seal(&format!("square {i}"), product).map(drop))
     });
     world
 }

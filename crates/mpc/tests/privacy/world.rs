@@ -74,7 +74,7 @@ pub struct World {
 }
 
 /// One member's part in an attempt.
-pub struct Seat<'a> {
+pub struct PartyIndex<'a> {
     pub member: &'a mut Member,
     me: ServerId,
     keyring: &'a Keyring,
@@ -105,16 +105,16 @@ impl World {
     pub fn attempt<T: Send>(
         &mut self,
         harness: &Harness,
-        script: impl Fn(&mut Seat) -> Result<T, Abort> + Sync,
+        script: impl Fn(&mut PartyIndex) -> Result<T, Abort> + Sync,
     ) -> T {
         self.attempts += 1;
         let (keyring, attempt, logs) = (&self.keyring, self.attempts, Logs::default());
         let key = |key_use, holders: &[ServerId]| {
             let kind = match (key_use, holders.len()) {
                 (KeyUse::Hops, _) => Kind::Hop,
-                (KeyUse::Pads, 2) => Kind::ZeroSharing,
-                (KeyUse::Pads, 3) => Kind::Mask,
-                (KeyUse::Pads, _) => Kind::Blinding,
+                (KeyUse::Masks, 2) => Kind::ZeroSharing,
+                (KeyUse::Masks, 3) => Kind::Mask,
+                (KeyUse::Masks, _) => Kind::Blinding,
             };
             keyring.key(kind, &format!("attempt {attempt}"), holders)
         };
@@ -123,8 +123,8 @@ impl World {
                 harness.member_with_keys(me, Arc::new(Watched { inner, me, logs: logs.clone() }), key)
             },
             |me, member| {
-                let mut seat = Seat { member, me, keyring, blobs: Vec::new() };
-                Ok((script(&mut seat)?, seat.blobs))
+                let mut party_index = PartyIndex { member, me, keyring, blobs: Vec::new() };
+                Ok((script(&mut party_index)?, party_index.blobs))
             },
         );
         for ((me, channel), log) in logs.lock().unwrap().iter() {
@@ -136,7 +136,7 @@ impl World {
     }
 }
 
-impl Seat<'_> {
+impl PartyIndex<'_> {
     pub fn unseal(&self, sealed: &Sealed) -> Column {
         let mut share = Column::zeros(PLANES, sealed.bits);
         let planes = planes_of(share.words_mut(), 0..sealed.blob.len());

@@ -2,18 +2,18 @@
 
 use std::ops::Range;
 
-use crate::seating::{Seat, Trio};
+use crate::committee::{PartyIndex, Trio};
 
 /// One hop for each trio.
 pub const HOPS: usize = Trio::COUNT;
 /// Each of the three shares has four holders in turn.
 const LEGS: usize = 4;
 
-/// The seats that hold the three XOR shares, hop by hop.
+/// The parties that hold the three XOR shares, hop by hop.
 ///
-/// Neighbouring trios differ in one seat. Among all such paths this one was picked, by exhaustive
+/// Neighbouring trios differ in one party. Among all such paths this one was picked, by exhaustive
 /// search, for its use of the links: each share changes hands only three times, and nobody sends
-/// or receives more than one share at a time, or more than three sheets in all.
+/// or receives more than one share at a time, or more than three bit matrices in all.
 const HOLDERS: [[usize; 3]; HOPS] = [
     [0, 1, 2],
     [4, 1, 2],
@@ -43,20 +43,24 @@ impl Direction {
 /// The holders of the shares, in the order in which they are visited.
 #[derive(Clone, Copy)]
 pub struct Path {
-    holders: [[Seat; 3]; HOPS],
+    holders: [[PartyIndex; 3]; HOPS],
 }
 
 /// The hops for which one member holds one share without a break.
 pub struct Leg {
     pub hops: Range<usize>,
-    pub from: Option<Seat>,
-    pub to: Option<Seat>,
+    pub from: Option<PartyIndex>,
+    pub to: Option<PartyIndex>,
 }
 
 impl Path {
     /// Paths that are turned by different amounts keep different links busy.
     pub fn new(turn: usize) -> Self {
-        Self { holders: HOLDERS.map(|seats| seats.map(|seat| Seat::ALL[seat].after(turn))) }
+        Self {
+            holders: HOLDERS.map(|party_indices| {
+                party_indices.map(|party_index| PartyIndex::ALL[party_index].after(turn))
+            }),
+        }
     }
 
     pub fn reverse(&mut self) {
@@ -64,7 +68,7 @@ impl Path {
     }
 
     /// The first of them is the king, if the path ends there.
-    pub fn holders(&self, hop: usize) -> [Seat; 3] {
+    pub fn holders(&self, hop: usize) -> [PartyIndex; 3] {
         self.holders[hop]
     }
 
@@ -73,15 +77,16 @@ impl Path {
     }
 
     /// What `me` does as the first holder of a share, as the second, and so on.
-    pub fn legs(&self, me: Seat) -> [Option<Leg>; LEGS] {
+    pub fn legs(&self, me: PartyIndex) -> [Option<Leg>; LEGS] {
         let mut legs = [const { None }; LEGS];
         for share in 0..3 {
-            let seats = self.holders.map(|seats| seats[share]);
+            let party_indices = self.holders.map(|party_indices| party_indices[share]);
             let mut start = 0;
-            for (leg, stay) in legs.iter_mut().zip(seats.chunk_by(|a, b| a == b)) {
+            for (leg, stay) in legs.iter_mut().zip(party_indices.chunk_by(|a, b| a == b)) {
                 let hops = start..start + stay.len();
                 if stay[0] == me {
-                    let (from, to) = (seats[..start].last().copied(), seats.get(hops.end).copied());
+                    let (from, to) =
+                        (party_indices[..start].last().copied(), party_indices.get(hops.end).copied());
                     *leg = Some(Leg { hops: hops.clone(), from, to });
                 }
                 start = hops.end;
@@ -92,12 +97,16 @@ impl Path {
 
     /// With whom `me` shares a pad after `hop`. Whoever is about to send has one with each member
     /// who is not, and before the king the two senders have one with each other.
-    pub fn pad_partners(&self, hop: usize, me: Seat) -> Vec<Seat> {
+    pub fn pad_partners(&self, hop: usize, me: PartyIndex) -> Vec<PartyIndex> {
         let holders = self.holders[hop];
         let Some(next) = self.holders.get(hop + 1) else {
-            return holders[1..].iter().copied().filter(|&seat| me != holders[0] && seat != me).collect();
+            return holders[1..]
+                .iter()
+                .copied()
+                .filter(|&party_index| me != holders[0] && party_index != me)
+                .collect();
         };
-        holders.into_iter().filter(|seat| next.contains(seat) != next.contains(&me)).collect()
+        holders.into_iter().filter(|party_index| next.contains(party_index) != next.contains(&me)).collect()
     }
 }
 
@@ -110,7 +119,7 @@ mod tests {
         let mut path = Path::new(3);
         for _both_directions in 0..2 {
             assert!(Trio::all().all(|trio| (0..HOPS).any(|hop| path.trio(hop) == trio)));
-            for me in Seat::ALL {
+            for me in PartyIndex::ALL {
                 let mut held: Vec<usize> =
                     path.legs(me).into_iter().flatten().flat_map(|leg| leg.hops).collect();
                 held.sort();
@@ -123,7 +132,7 @@ mod tests {
     /// `relay` counts on this: acknowledgements and data would share a stream otherwise.
     #[test]
     fn no_two_members_swap_shares_in_one_round() {
-        for me in Seat::ALL {
+        for me in PartyIndex::ALL {
             for legs in Path::new(0).legs(me).windows(2) {
                 if let [Some(ending), Some(starting)] = legs {
                     assert_ne!(ending.to, starting.from);
@@ -136,8 +145,10 @@ mod tests {
     fn a_sender_has_a_pad_with_everyone_who_stays() {
         let path = Path::new(0);
         for hop in 0..HOPS - 1 {
-            let (stayers, leavers): (Vec<Seat>, Vec<Seat>) =
-                path.holders(hop).into_iter().partition(|&seat| path.trio(hop + 1).contains(seat));
+            let (stayers, leavers): (Vec<PartyIndex>, Vec<PartyIndex>) = path
+                .holders(hop)
+                .into_iter()
+                .partition(|&party_index| path.trio(hop + 1).contains(party_index));
             assert_eq!((leavers.len(), path.pad_partners(hop, leavers[0])), (1, stayers.clone()));
             assert!(stayers.into_iter().all(|stayer| path.pad_partners(hop, stayer) == leavers));
         }

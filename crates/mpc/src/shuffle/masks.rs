@@ -4,43 +4,43 @@ use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Prg, Seed};
 use rayon::prelude::*;
 
-use super::sheet::{BLOCK_WORDS, blocks_of};
+use super::matrix::{CHUNK_WORDS, chunks_of};
+use crate::committee::{PartyIndex, Trio, add_weighted};
 use crate::party::Party;
-use crate::seating::{Seat, Trio, add_weighted};
 use crate::{Committee, PLANES};
 
 /// A seed for each pair and each trio that I am in. No stream of it may be used twice.
-pub struct Pads {
+pub struct Masks {
     pairs: [Option<Seed>; Committee::SIZE],
     /// With my weight in each trio.
     trios: Vec<(Seed, Gf8)>,
 }
 
-impl Pads {
+impl Masks {
     /// All five members must call this, whether or not they need the result.
     pub fn draw(party: &mut Party) -> Self {
-        let (me, seating) = (party.me(), *party.seating());
-        let pairs = Seat::ALL.map(|peer| (peer != me).then(|| next_seed(party.pair_pad(peer))));
+        let (me, lagrange) = (party.me(), *party.lagrange());
+        let pairs = PartyIndex::ALL.map(|peer| (peer != me).then(|| next_seed(party.pair_pad(peer))));
         let trios = Trio::all().filter(|trio| trio.contains(me));
         Self {
             pairs,
-            trios: trios.map(|trio| (next_seed(party.trio_pad(trio)), seating.weight(trio))).collect(),
+            trios: trios.map(|trio| (next_seed(party.trio_pad(trio)), lagrange.weight(trio))).collect(),
         }
     }
 
-    /// The pad that `peer` and I add to one block after `hop`.
-    pub fn pair(&self, peer: Seat, hop: usize, block: usize) -> Prg {
-        keystream(self.pairs[peer.index()].as_ref().expect("another member"), hop, block)
+    /// The pad that `peer` and I add to one chunk after `hop`.
+    pub fn pair(&self, peer: PartyIndex, hop: usize, chunk: usize) -> Prg {
+        keystream(self.pairs[peer.index()].as_ref().expect("another member"), hop, chunk)
     }
 
     /// Shamir shares of a table that no two members know. There is only one.
     pub fn random_table(&self, width: usize, rows: usize) -> Vec<Column> {
         let random_column = |column| {
             let mut shares = Column::zeros(PLANES, rows);
-            blocks_of(&mut shares).enumerate().for_each(|(block, mut planes)| {
-                let bits = &mut [0; BLOCK_WORDS][..planes[0].len()];
+            chunks_of(&mut shares).enumerate().for_each(|(chunk, mut planes)| {
+                let bits = &mut [0; CHUNK_WORDS][..planes[0].len()];
                 for (seed, weight) in &self.trios {
-                    keystream(seed, column, block).fill(bits);
+                    keystream(seed, column, chunk).fill(bits);
                     add_weighted(&mut planes, 0, *weight, bits);
                 }
             });
@@ -51,10 +51,10 @@ impl Pads {
     }
 }
 
-/// A megabyte of keystream for each block of rows of each stream, none of which overlap.
-pub fn keystream(seed: &Seed, stream: usize, block: usize) -> Prg {
+/// A megabyte of keystream for each chunk of rows of each stream, none of which overlap.
+pub fn keystream(seed: &Seed, stream: usize, chunk: usize) -> Prg {
     let mut prg = Prg::new(seed.expose());
-    prg.skip_blocks((stream as u64) << 32 | (block as u64) << 16);
+    prg.skip_blocks((stream as u64) << 32 | (chunk as u64) << 16);
     prg
 }
 
@@ -69,20 +69,20 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
-    use crate::exchange::hops::Hops;
-    use crate::exchange::path::{Direction, HOPS};
-    use crate::keys::Keys;
+    use crate::prss::PrssKeys;
+    use crate::shuffle::hops::Hops;
+    use crate::shuffle::path::{Direction, HOPS};
 
     /// No message would show these repeating, since a permutation lies between any two uses.
     #[test]
     fn hops_directions_and_routes_have_keystreams_of_their_own() {
-        let ([me, peer, ..], mut seen) = (Seat::ALL, HashSet::new());
+        let ([me, peer, ..], mut seen) = (PartyIndex::ALL, HashSet::new());
         let mut is_new = |mut prg: Prg| seen.insert(prg.words(2));
 
-        let pads = Pads { pairs: Seat::ALL.map(|_| Some(Seed::random())), trios: Vec::new() };
+        let pads = Masks { pairs: PartyIndex::ALL.map(|_| Some(Seed::random())), trios: Vec::new() };
         assert!((0..HOPS).all(|hop| is_new(pads.pair(peer, hop, 0))));
 
-        let keys = Keys::from_fn(me, |_, _| Seed::random());
+        let keys = PrssKeys::from_fn(me, |_, _| Seed::random());
         for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, 1)) {
             for hop in (0..HOPS).filter(|&hop| hops.path.trio(hop).contains(me)) {
                 assert!(

@@ -4,26 +4,26 @@ use gridlock_kernels::gather;
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
+use super::matrix::{BitMatrix, CHUNK_ROWS, CHUNK_WORDS, planes_mut, rows_of};
 use super::permutation::next;
-use super::sheet::{BLOCK_ROWS, BLOCK_WORDS, Sheet, planes_mut, rows_of};
 
 /// Runs are short and far apart, so each is fetched this many before it is needed.
 const RUNS_AHEAD: usize = 4;
 
-/// A permutation, factored so that every random access stays inside one block.
+/// A permutation, factored so that every random access stays inside one chunk.
 ///
-/// First each block is *sorted* by the block that its rows are bound for, which leaves one *run*
-/// of rows for each pair of blocks. Then each block collects its runs and *places* their rows.
+/// First each chunk is *sorted* by the chunk that its rows are bound for, which leaves one *run*
+/// of rows for each pair of chunks. Then each chunk collects its runs and *places* their rows.
 pub struct Plan {
-    /// For each row after sorting, where in its block it was.
+    /// For each row after sorting, where in its chunk it was.
     sort: Vec<u16>,
-    /// The runs of each destination block, in the order of their source blocks.
+    /// The runs of each destination chunk, in the order of their source chunks.
     runs: Vec<Vec<Run>>,
     /// For each row in the end, where it was among the collected runs.
     place: Vec<u16>,
 }
 
-/// Some rows of a sorted block.
+/// Some rows of a sorted chunk.
 #[derive(Clone, Copy)]
 struct Run {
     start: u32,
@@ -33,16 +33,16 @@ struct Run {
 impl Plan {
     /// Plans to move row `i` to row `destinations[i]`. They must be a permutation.
     pub fn new(destinations: &[u32]) -> Self {
-        let (rows, blocks) = (destinations.len(), destinations.len().div_ceil(BLOCK_ROWS));
+        let (rows, chunks) = (destinations.len(), destinations.len().div_ceil(CHUNK_ROWS));
         let (mut sort, mut place) = (vec![0; rows], vec![0; rows]);
-        let sorted = destinations.par_chunks(BLOCK_ROWS).zip(sort.par_chunks_mut(BLOCK_ROWS));
+        let sorted = destinations.par_chunks(CHUNK_ROWS).zip(sort.par_chunks_mut(CHUNK_ROWS));
         let (counts, bound_for): (Vec<_>, Vec<_>) = sorted
             .map(|(destinations, sort)| {
-                let (mut counts, mut bound_for) = (vec![0; blocks], vec![0; sort.len()]);
-                destinations.iter().for_each(|&row| counts[row as usize / BLOCK_ROWS] += 1);
+                let (mut counts, mut bound_for) = (vec![0; chunks], vec![0; sort.len()]);
+                destinations.iter().for_each(|&row| counts[row as usize / CHUNK_ROWS] += 1);
                 let mut cursors: Vec<u32> = starts(&counts).collect();
                 for (from, &row) in destinations.iter().enumerate() {
-                    let at = next(&mut cursors[row as usize / BLOCK_ROWS]);
+                    let at = next(&mut cursors[row as usize / CHUNK_ROWS]);
                     (sort[at], bound_for[at]) = (from as u16, row as u16);
                 }
                 (counts, bound_for)
@@ -50,48 +50,48 @@ impl Plan {
             .unzip();
         let runs = runs_by_destination(&counts);
         place
-            .par_chunks_mut(BLOCK_ROWS)
+            .par_chunks_mut(CHUNK_ROWS)
             .zip(&runs)
             .for_each(|(place, runs)| collect(runs, &bound_for, place));
-        invert_blocks(&mut place);
+        invert_chunks(&mut place);
         Self { sort, runs, place }
     }
 
     /// Turns it into the plan that moves every row back.
     pub fn invert(&mut self) {
         std::mem::swap(&mut self.sort, &mut self.place);
-        invert_blocks(&mut self.sort);
-        invert_blocks(&mut self.place);
+        invert_chunks(&mut self.sort);
+        invert_chunks(&mut self.place);
         let counts: Vec<Vec<u32>> =
             self.runs.iter().map(|runs| runs.iter().map(|run| run.len).collect()).collect();
         self.runs = runs_by_destination(&counts);
     }
 
-    /// Moves the rows of a sheet. `finish` gets each block of the result while it is still in cache.
-    pub fn apply(&self, input: &Sheet, finish: impl Fn(usize, &mut [u64]) + Sync) -> Sheet {
+    /// Moves the rows of a bit matrix. `finish` gets each chunk of the result while it is still in cache.
+    pub fn apply(&self, input: &BitMatrix, finish: impl Fn(usize, &mut [u64]) + Sync) -> BitMatrix {
         let (width, rows) = (input.width, self.sort.len());
-        let blocks = self.sort.par_chunks(BLOCK_ROWS).enumerate();
+        let chunks = self.sort.par_chunks(CHUNK_ROWS).enumerate();
         // Two planes moved one by one cost at least as much as eight moved as bytes.
         if width == 1 {
             let sorted: Vec<Vec<u64>> =
-                blocks.map(|(block, sort)| sort_bits(&input.blocks[block], sort)).collect();
-            Sheet::build(width, rows, |block, words| {
-                place_bits(&self.runs[block], &sorted, &self.place[rows_of(block, rows)], words);
-                finish(block, words);
+                chunks.map(|(chunk, sort)| sort_bits(&input.chunks[chunk], sort)).collect();
+            BitMatrix::build(width, rows, |chunk, words| {
+                place_bits(&self.runs[chunk], &sorted, &self.place[rows_of(chunk, rows)], words);
+                finish(chunk, words);
             })
         } else {
-            let planes = |block| input.planes(block).collect::<Vec<_>>();
-            let sorted: Vec<Vec<u8>> = blocks.map(|(block, sort)| sort_bytes(&planes(block), sort)).collect();
-            Sheet::build(width, rows, |block, words| {
-                let place = &self.place[rows_of(block, rows)];
-                place_bytes(&self.runs[block], &sorted, place, &mut planes_mut(words, width));
-                finish(block, words);
+            let planes = |chunk| input.planes(chunk).collect::<Vec<_>>();
+            let sorted: Vec<Vec<u8>> = chunks.map(|(chunk, sort)| sort_bytes(&planes(chunk), sort)).collect();
+            BitMatrix::build(width, rows, |chunk, words| {
+                let place = &self.place[rows_of(chunk, rows)];
+                place_bytes(&self.runs[chunk], &sorted, place, &mut planes_mut(words, width));
+                finish(chunk, words);
             })
         }
     }
 }
 
-// These four keep a block on the stack. Inlined, it would be in every frame of rayon's recursion.
+// These four keep a chunk on the stack. Inlined, it would be in every frame of rayon's recursion.
 
 #[inline(never)]
 fn sort_bytes(planes: &[&[u64]], sort: &[u16]) -> Vec<u8> {
@@ -109,7 +109,7 @@ fn place_bytes(runs: &[Run], sorted: &[Vec<u8>], place: &[u16], planes: &mut [&m
 
 #[inline(never)]
 fn sort_bits(plane: &[u64], sort: &[u16]) -> Vec<u64> {
-    let (mut window, mut sorted) = ([0; BLOCK_WORDS], vec![0; plane.len()]);
+    let (mut window, mut sorted) = ([0; CHUNK_WORDS], vec![0; plane.len()]);
     window[..plane.len()].copy_from_slice(plane);
     gather::bits(&window, sort, &mut sorted);
     sorted
@@ -120,7 +120,7 @@ fn place_bits(runs: &[Run], sorted: &[Vec<u64>], place: &[u16], plane: &mut [u64
     gather::bits(&collect_bits(runs, sorted), place, plane);
 }
 
-/// `counts[source][destination]` is the length of the run between two blocks.
+/// `counts[source][destination]` is the length of the run between two chunks.
 fn runs_by_destination(counts: &[Vec<u32>]) -> Vec<Vec<Run>> {
     let mut runs = vec![Vec::with_capacity(counts.len()); counts.len()];
     for counts in counts {
@@ -135,11 +135,11 @@ fn starts(counts: &[u32]) -> impl Iterator<Item = u32> {
     counts.iter().scan(0, |end, count| Some(std::mem::replace(end, *end + count)))
 }
 
-fn invert_blocks(indices: &mut [u16]) {
-    indices.par_chunks_mut(BLOCK_ROWS).for_each(|block| {
-        let forward = block.to_vec();
+fn invert_chunks(indices: &mut [u16]) {
+    indices.par_chunks_mut(CHUNK_ROWS).for_each(|chunk| {
+        let forward = chunk.to_vec();
         for (at, index) in forward.into_iter().enumerate() {
-            block[usize::from(index)] = at as u16;
+            chunk[usize::from(index)] = at as u16;
         }
     });
 }
@@ -154,11 +154,11 @@ fn collect<T: Copy>(runs: &[Run], sorted: &[Vec<T>], collected: &mut [T]) {
     }
 }
 
-fn collect_bits(runs: &[Run], sorted: &[Vec<u64>]) -> [u64; BLOCK_WORDS] {
+fn collect_bits(runs: &[Run], sorted: &[Vec<u64>]) -> [u64; CHUNK_WORDS] {
     for (run, source) in runs.iter().zip(sorted) {
         gather::prefetch(&source[run.start as usize / 64..(run.start + run.len).div_ceil(64) as usize]);
     }
-    let (mut collected, mut at) = ([0; BLOCK_WORDS], 0);
+    let (mut collected, mut at) = ([0; CHUNK_WORDS], 0);
     for (run, source) in runs.iter().zip(sorted) {
         let (start, len) = (run.start as usize, run.len as usize);
         for done in (0..len).step_by(64) {
@@ -169,7 +169,7 @@ fn collect_bits(runs: &[Run], sorted: &[Vec<u64>]) -> [u64; BLOCK_WORDS] {
             let pair = u128::from(bits) << (to % 64);
             collected[to / 64] |= pair as u64;
             // Nothing spills out of the last word, so wrapping round is harmless.
-            collected[(to / 64 + 1) % BLOCK_WORDS] |= (pair >> 64) as u64;
+            collected[(to / 64 + 1) % CHUNK_WORDS] |= (pair >> 64) as u64;
         }
         at += len;
     }
@@ -181,12 +181,12 @@ mod tests {
     use gridlock_sharing::{Prg, Seed};
 
     use super::*;
-    use crate::exchange::permutation::{draw, is_permutation};
+    use crate::shuffle::permutation::{draw, is_permutation};
 
-    fn values(sheet: &Sheet, len: usize) -> Vec<u32> {
+    fn values(matrix: &BitMatrix, len: usize) -> Vec<u32> {
         let mut rows = vec![0; len];
-        for (block, rows) in rows.chunks_mut(BLOCK_ROWS).enumerate() {
-            to_rows(&sheet.planes(block).collect::<Vec<_>>(), rows);
+        for (chunk, rows) in rows.chunks_mut(CHUNK_ROWS).enumerate() {
+            to_rows(&matrix.planes(chunk).collect::<Vec<_>>(), rows);
         }
         rows
     }
@@ -194,14 +194,15 @@ mod tests {
     #[test]
     fn a_plan_moves_rows_there_and_back() {
         for (len, width) in
-            [(0, 1), (1, 3), (65, 5), (BLOCK_ROWS, 1), (2 * BLOCK_ROWS + 1, 2), (3 * BLOCK_ROWS + 77, 8)]
+            [(0, 1), (1, 3), (65, 5), (CHUNK_ROWS, 1), (2 * CHUNK_ROWS + 1, 2), (3 * CHUNK_ROWS + 77, 8)]
         {
             let destinations = draw(&Seed::from_bytes(blake3::hash(&1_u32.to_le_bytes()).into()), len);
             assert!(is_permutation(&destinations));
-            let sheet = Sheet::build(width, len, |block, words| Prg::new(&[block as u8; 32]).fill(words));
+            let matrix =
+                BitMatrix::build(width, len, |chunk, words| Prg::new(&[chunk as u8; 32]).fill(words));
             let mut plan = Plan::new(&destinations);
-            let moved = plan.apply(&sheet, |_, _| ());
-            let (before, after) = (values(&sheet, len), values(&moved, len));
+            let moved = plan.apply(&matrix, |_, _| ());
+            let (before, after) = (values(&matrix, len), values(&moved, len));
             assert!(before.iter().zip(&destinations).all(|(&row, &to)| after[to as usize] == row));
             plan.invert();
             assert_eq!(values(&plan.apply(&moved, |_, _| ()), len), before);

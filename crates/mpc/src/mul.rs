@@ -1,16 +1,11 @@
-//! The AND gate, and the check that every one of them was right.
+//! The AND gate: a multiplication of Damgård and Nielsen (CRYPTO 2007), verified later in batches.
 //!
 //! A [`Lane`] evaluates gates without waiting for any check, which is safe because everything it
 //! sends is masked afresh. It logs their inputs and outputs in a [`Batch`]. A checker, on a thread
-//! and a channel of its own, turns each full batch into a [`Claim`](claim::Claim) about one inner product, and
+//! and a channel of its own, turns each full batch into a [`Claim`](crate::verify::claim::Claim) about one inner product, and
 //! merges that into the claim it already has. So memory does not grow with the circuit, and the
 //! round trips of the check hide behind later layers. Only when something is to be opened is the
 //! claim shrunk to a single product and tested.
-
-mod batch;
-mod checker;
-mod claim;
-mod tray;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,12 +13,12 @@ use std::ops::Range;
 use gridlock_circuit::{Abort, Column, Product};
 use gridlock_kernels::planes::bilinear;
 
-use self::batch::Batch;
-use self::checker::Checker;
-use self::claim::BlindClaim;
-use self::tray::{Gates, Tray};
-use crate::party::{Audience, Party, Rota};
-use crate::seating::planes;
+use crate::committee::planes;
+use crate::party::{Audience, Party, ReceiverSchedule};
+use crate::verify::batch::Batch;
+use crate::verify::checker::Checker;
+use crate::verify::claim::BlindClaim;
+use crate::verify::tile_buffer::{Gates, TileBuffer};
 use crate::{Fault, PLANES, Step, Tuning};
 
 /// A layer wider than this takes several round trips, which bounds the lane's working space.
@@ -32,11 +27,11 @@ const WINDOW_WORDS: usize = 1 << 19;
 /// One stream of gates, with its own channel and its own checker.
 pub(crate) struct Lane {
     party: Party,
-    rota: Rota,
+    receivers: ReceiverSchedule,
     checker: Checker,
     batch: Batch,
     /// What does not yet fill a tile of the batch, by the number of products in a gate.
-    trays: BTreeMap<usize, Tray>,
+    tile_buffers: BTreeMap<usize, TileBuffer>,
     /// One window of a layer, all gates end to end: my XOR share of the products, then three planes.
     scratch: [Vec<u64>; 1 + PLANES],
 }
@@ -72,7 +67,7 @@ impl gridlock_circuit::Lane for Lane {
         let is_even =
             |gate: &&[Product]| gate.iter().all(|(x, y)| [x.len(), y.len()] == [gate[0].0.len(); 2]);
         assert!(gates.iter().all(is_even), "the columns of a gate differ in length");
-        self.rota.begin_layer(&mut self.party.wire)?;
+        self.receivers.begin_layer(&mut self.party.wire)?;
         let mut sums = vec![Vec::new(); gates.len()];
         for window in windows(gates) {
             self.evaluate(gates, &window, &mut sums)?;
@@ -84,13 +79,13 @@ impl gridlock_circuit::Lane for Lane {
 
 impl Lane {
     pub fn new(number: usize, party: Party, checking: Party, tuning: Tuning) -> Self {
-        let batch = || Batch::new(tuning.batch_words, party.seating().product_form());
+        let batch = || Batch::new(tuning.batch_words, party.lagrange().product_form());
         Self {
             checker: Checker::spawn(checking, batch()),
             batch: batch(),
-            trays: BTreeMap::new(),
+            tile_buffers: BTreeMap::new(),
             party,
-            rota: Rota::new(number, tuning.term_layers),
+            receivers: ReceiverSchedule::new(number, tuning.term_layers),
             scratch: Default::default(),
         }
     }
@@ -108,7 +103,7 @@ impl Lane {
             &mut plane[..len]
         });
 
-        let form = self.party.seating().product_form();
+        let form = self.party.lagrange().product_form();
         for (stretch, place) in places(window) {
             xor_share[place.clone()].fill(0);
             for (x, y) in gates[stretch.gate] {
@@ -117,7 +112,7 @@ impl Lane {
         }
         self.party.reshare_into(
             Step::And,
-            Audience::Trio(self.rota.circle()),
+            Audience::Trio(self.receivers.roles()),
             xor_share,
             shares.each_mut().map(|plane| &mut **plane),
         )?;
@@ -133,18 +128,18 @@ impl Lane {
     fn log(&mut self, mut gates: Gates) -> Result<(), Fault> {
         while !gates.is_empty() {
             let products = gates.pairs.len();
-            let tray = self.trays.entry(products).or_insert_with(|| Tray::new(products));
-            tray.pour(&mut gates, &mut self.batch);
+            let tile_buffer = self.tile_buffers.entry(products).or_insert_with(|| TileBuffer::new(products));
+            tile_buffer.pour(&mut gates, &mut self.batch);
             self.hand_over_if_full()?;
         }
         Ok(())
     }
 
     /// Logs the gates that do not fill a tile.
-    fn empty_trays(&mut self) -> Result<(), Fault> {
-        self.rota.wait_for_trio(&mut self.party.wire)?;
-        for mut tray in std::mem::take(&mut self.trays).into_values() {
-            tray.empty_into(&mut self.batch);
+    fn empty_tile_buffers(&mut self) -> Result<(), Fault> {
+        self.receivers.wait_for_trio(&mut self.party.wire)?;
+        for mut tile_buffer in std::mem::take(&mut self.tile_buffers).into_values() {
+            tile_buffer.empty_into(&mut self.batch);
             self.hand_over_if_full()?;
         }
         Ok(())
@@ -195,9 +190,9 @@ pub(crate) struct Proved(());
 
 /// Brings the check of every lane to the point where only the opening remains.
 pub(crate) fn settle(lanes: &mut [Lane]) -> Result<Unproved, Fault> {
-    // If its trays fill a batch, a lane must wait for that one's check before it hands in the last.
+    // If its tile buffers fill a batch, a lane must wait for that one's check before it hands in the last.
     // With two loops all lanes wait at once.
-    lanes.iter_mut().try_for_each(Lane::empty_trays)?;
+    lanes.iter_mut().try_for_each(Lane::empty_tile_buffers)?;
     for lane in lanes.iter_mut() {
         if !lane.batch.is_empty() {
             lane.hand_over()?;

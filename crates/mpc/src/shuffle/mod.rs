@@ -4,20 +4,20 @@
 //! (Laur, Willemson and Zhang, ISC 2011). `docs/exchange.md` has the protocol and its argument.
 //!
 //! - [`path`] says who holds the data when, and [`hops`] what each trio does to it.
-//! - [`pass`] takes up to eight columns along, with [`pads`] and a [`courier`].
+//! - [`pass`] takes up to eight columns along, with [`masks`] and a [`worker`].
 //! - [`pipeline`] runs many passes at once, and [`check`] holds them to account.
-//! - [`permutation`] draws an order, and a [`plan`] applies it to a [`sheet`].
+//! - [`permutation`] draws an order, and a [`plan`] applies it to a [`matrix`].
 
 mod check;
-mod courier;
 mod hops;
-mod pads;
+mod masks;
+mod matrix;
 mod pass;
 mod path;
 mod permutation;
 mod pipeline;
 mod plan;
-mod sheet;
+mod worker;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,30 +26,30 @@ use gridlock_circuit::{Abort, Column, ColumnBatch, PendingTable, PermutationQueu
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
-use self::check::{Ends, Ledger, TAG_COLUMNS, Tags};
-use self::courier::Courier;
+use self::check::{Ends, ShuffleClaims, TAG_COLUMNS, Tags};
 use self::hops::Hops;
-use self::pads::Pads;
+use self::masks::Masks;
 use self::pass::Pass;
-use self::pipeline::{Errand, carry};
-use crate::keys::Keys;
+use self::pipeline::{Job, carry};
+use self::worker::ShuffleWorker;
 use crate::party::Party;
+use crate::prss::PrssKeys;
 use crate::{Fault, PLANES};
 
 /// One member's routes, and all that it has moved but not yet verified.
 pub(crate) struct Exchanges {
-    keys: Arc<Keys>,
-    couriers: Vec<Courier>,
+    keys: Arc<PrssKeys>,
+    workers: Vec<ShuffleWorker>,
     routes: BTreeMap<RouteId, Route>,
     /// How many sets of hop keys have been made.
     serial: u32,
-    /// My XOR shares of values that must be zero, beside those still in the routes' ledgers.
+    /// My XOR shares of values that must be zero, beside those still in the routes' claim accumulators.
     claims: Vec<u64>,
 }
 
 struct Route {
     hops: Hops,
-    ledger: Ledger,
+    accumulator: ShuffleClaims,
 }
 
 /// A route whose destinations have been shuffled. Finishing it uses it up, so that its keys cannot
@@ -61,9 +61,9 @@ pub(crate) struct HalfRoute {
 }
 
 impl Exchanges {
-    pub fn new(keys: Arc<Keys>, parties: Vec<Party>) -> Self {
-        let couriers = parties.into_iter().map(Courier::new).collect();
-        Self { keys, couriers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
+    pub fn new(keys: Arc<PrssKeys>, parties: Vec<Party>) -> Self {
+        let workers = parties.into_iter().map(ShuffleWorker::new).collect();
+        Self { keys, workers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
     }
 
     pub fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
@@ -92,7 +92,7 @@ impl Exchanges {
         {
             return Err(self.party().wire.fail(Fault::NotAPermutation));
         }
-        let ends = route.ledger.ends.as_mut().expect("a route has tags");
+        let ends = route.accumulator.ends.as_mut().expect("a route has tags");
         rayon::join(|| route.hops.append(&destinations), || ends.output.permute(&destinations));
         self.routes.insert(id, route);
         Ok(id)
@@ -101,18 +101,18 @@ impl Exchanges {
     /// Frees a route. What it moved is still checked.
     pub fn forget(&mut self, id: RouteId) {
         if let Some(mut route) = self.routes.remove(&id) {
-            self.claims.extend(route.ledger.take_claims(&route.hops));
+            self.claims.extend(route.accumulator.take_claims(&route.hops));
         }
     }
 
     /// Checks every shuffle and exchange since the last call.
     pub fn verify(&mut self, party: &mut Party) -> Result<(), Fault> {
         let mut claims = std::mem::take(&mut self.claims);
-        claims.extend(self.routes.values_mut().flat_map(|route| route.ledger.take_claims(&route.hops)));
+        claims.extend(self.routes.values_mut().flat_map(|route| route.accumulator.take_claims(&route.hops)));
         if claims.is_empty() {
             return Ok(());
         }
-        self.couriers.iter().for_each(|courier| party.adopt_transcripts(&courier.party.pass_transcripts()));
+        self.workers.iter().for_each(|worker| party.adopt_transcripts(&worker.party.pass_transcripts()));
         check::test(party, &claims)
     }
 
@@ -125,68 +125,71 @@ impl Exchanges {
 
         // A random probe checks the tags, since wrong ones would make the claims about real data depend
         // on that data. No claim is opened alone, so the table can follow on the probe's heels.
-        let (mut ledger, mut errands) = (Ledger::new(Some(ends)), Vec::new());
-        let probe = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
-        drop(ship(&hops, probe, true, &mut errands));
-        let table = ship(&hops, table, false, &mut errands);
-        carry(&mut self.couriers, errands.into_iter(), &mut [&mut ledger])?;
+        let (mut accumulator, mut jobs) = (ShuffleClaims::new(Some(ends)), Vec::new());
+        let probe = Masks::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
+        drop(enqueue(&hops, probe, true, &mut jobs));
+        let table = enqueue(&hops, table, false, &mut jobs);
+        carry(&mut self.workers, jobs.into_iter(), &mut [&mut accumulator])?;
 
         // Long tags and probes fill two batches: the low and the high half of each field element.
-        let (claims, halves) = (ledger.take_claims(&hops), [1, 1 << (TAG_COLUMNS / 2)]);
+        let (claims, halves) = (accumulator.take_claims(&hops), [1, 1 << (TAG_COLUMNS / 2)]);
         let (forward, of_table) = claims.split_at(backward.len());
         self.claims.push(dot(&halves, &backward) ^ dot(&halves, forward));
         self.claims.extend(of_table);
-        Ok((id, Route { hops, ledger }, table.arrived()))
+        Ok((id, Route { hops, accumulator }, table.arrived()))
     }
 
     /// Runs random tags backward. Also returns that journey's part of the claim about them.
     fn make_tags(&mut self, hops: &mut Hops) -> Result<(Ends, Vec<u64>), Fault> {
-        let form = self.party().seating().product_form();
-        let tags = Pads::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
+        let form = self.party().lagrange().product_form();
+        let tags = Masks::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
         let output = Tags::new(&tags, form);
         hops.reverse();
-        let (mut ledger, mut errands) = (Ledger::new(None), Vec::new());
-        let tags = ship(hops, tags, true, &mut errands);
-        carry(&mut self.couriers, errands.into_iter(), &mut [&mut ledger])?;
-        let claims = ledger.take_claims(hops);
+        let (mut accumulator, mut jobs) = (ShuffleClaims::new(None), Vec::new());
+        let tags = enqueue(hops, tags, true, &mut jobs);
+        carry(&mut self.workers, jobs.into_iter(), &mut [&mut accumulator])?;
+        let claims = accumulator.take_claims(hops);
         hops.reverse();
         Ok((Ends { input: Tags::new(&tags.arrived(), form), output }, claims))
     }
 
     fn party(&mut self) -> &mut Party {
-        &mut self.couriers[0].party
+        &mut self.workers[0].party
     }
 }
 
-/// Adds the passes of a table to the errands for one ledger. `with_offsets` is for the 64 columns of
+/// Adds the passes of a table to the jobs for one claim accumulator. `with_offsets` is for the 64 columns of
 /// the tags or the probe, to which every hop adds its own.
-fn ship<'a>(
+fn enqueue<'a>(
     hops: &'a Hops,
     table: Vec<Column>,
     with_offsets: bool,
-    errands: &mut Vec<Errand<'a>>,
+    jobs: &mut Vec<Job<'a>>,
 ) -> PendingTable {
     let mut bytes = 0..;
     PendingTable::new(table, |input, recipient| {
         let pass = Pass { hops, input, offset_byte: bytes.next().filter(|_| with_offsets) };
-        errands.push(Errand { pass, ledger: 0, recipient });
+        jobs.push(Job { pass, accumulator: 0, recipient });
     })
 }
 
 impl PermutationQueue for Exchanges {
-    fn permute(&mut self, parcels: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
+    fn permute(
+        &mut self,
+        column_batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>,
+    ) -> Result<(), Abort> {
         self.party().wire.check()?;
-        let (known, mut ledgers): (Vec<_>, Vec<_>) =
-            self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.ledger)).unzip();
-        let errand = |(ColumnBatch { route, table }, recipient)| {
-            let ledger =
+        let (known, mut accumulators): (Vec<_>, Vec<_>) =
+            self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.accumulator)).unzip();
+        let job = |(ColumnBatch { route, table }, recipient)| {
+            let accumulator =
                 known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
-            Errand {
-                pass: Pass { hops: known[ledger].1, input: table, offset_byte: None },
-                ledger,
+            Job {
+                pass: Pass { hops: known[accumulator].1, input: table, offset_byte: None },
+                accumulator,
                 recipient,
             }
         };
-        Ok(carry(&mut self.couriers, parcels.map(errand), &mut ledgers)?)
+        Ok(carry(&mut self.workers, column_batches.map(job), &mut accumulators)?)
     }
 }

@@ -10,7 +10,7 @@ use crate::PLANES;
 type Words<'a> = [&'a [u64]; PLANES];
 
 /// Shares of some words of gates, in which `z` should be the XOR of the ANDs of the pairs.
-pub(super) struct Gates<'a> {
+pub(crate) struct Gates<'a> {
     pub pairs: Vec<[Words<'a>; 2]>,
     pub z: Words<'a>,
 }
@@ -34,12 +34,12 @@ impl<'a> Gates<'a> {
 }
 
 /// Less than a tile of gates that all have the same number of products.
-pub(super) struct Tray {
+pub(crate) struct TileBuffer {
     pairs: Vec<[Planes; 2]>,
     z: Planes,
 }
 
-impl Tray {
+impl TileBuffer {
     pub fn new(products: usize) -> Self {
         Self { pairs: vec![Default::default(); products], z: Planes::default() }
     }

@@ -12,9 +12,9 @@ use gridlock_kernels::transpose::to_rows;
 use rayon::prelude::*;
 
 use super::hops::Hops;
+use super::matrix::{CHUNK_ROWS, chunk_of, rows_of};
 use super::pass::Trace;
 use super::path::HOPS;
-use super::sheet::{BLOCK_ROWS, block_of, rows_of};
 use crate::party::Party;
 use crate::{Fault, PLANES, Step};
 
@@ -69,14 +69,14 @@ pub struct Ends {
 /// The passes along one set of hops that have not been verified yet.
 ///
 /// Where a batch ends depends only on the widths of passes, so all members cut alike.
-pub struct Ledger {
+pub struct ShuffleClaims {
     /// `None` while the tags themselves are on their way.
     pub ends: Option<Ends>,
     batch: Vec<Trace>,
     claims: Vec<u64>,
 }
 
-impl Ledger {
+impl ShuffleClaims {
     pub fn new(ends: Option<Ends>) -> Self {
         Self { ends, batch: Vec::new(), claims: Vec::new() }
     }
@@ -102,19 +102,19 @@ impl Ledger {
 
     fn close_batch(&mut self, hops: &Hops) {
         if !self.batch.is_empty() {
-            let blocks = (0..hops.rows.div_ceil(BLOCK_ROWS)).into_par_iter();
-            self.claims.push(blocks.map(|block| self.claim_of_block(hops, block)).reduce(|| 0, |a, b| a ^ b));
+            let chunks = (0..hops.rows.div_ceil(CHUNK_ROWS)).into_par_iter();
+            self.claims.push(chunks.map(|chunk| self.claim_of_chunk(hops, chunk)).reduce(|| 0, |a, b| a ^ b));
             self.batch.clear();
         }
     }
 
-    fn claim_of_block(&self, hops: &Hops, block: usize) -> u64 {
-        let (first, len) = (block * BLOCK_ROWS, rows_of(block, hops.rows).len());
+    fn claim_of_chunk(&self, hops: &Hops, chunk: usize) -> u64 {
+        let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.rows).len());
         let (mut claim, mut weights) = (0, vec![0; TILE_ROWS]);
         for hop in (0..HOPS).filter(|&hop| self.batch[0].entering[hop].is_some()) {
-            let sheets = self.batch.iter().flat_map(|trace| &trace.entering[hop]);
-            let mut offsets = hops.offsets(hop, hops.direction.opposite(), block);
-            for_each_tile(sheets.flat_map(|sheet| sheet.planes(block)), len, |_, rows| {
+            let matrices = self.batch.iter().flat_map(|trace| &trace.entering[hop]);
+            let mut offsets = hops.offsets(hop, hops.direction.opposite(), chunk);
+            for_each_tile(matrices.flat_map(|matrix| matrix.planes(chunk)), len, |_, rows| {
                 offsets.fill(&mut weights[..rows.len()]);
                 claim ^= dot(rows, &weights);
             });
@@ -124,7 +124,7 @@ impl Ledger {
         let outputs: Vec<&Column> = self.batch.iter().flat_map(|trace| trace.output.iter()).collect();
         for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
             for (plane, tags) in tags.0.iter().enumerate() {
-                let planes = table.iter().map(|column| block_of(column.plane(plane), block));
+                let planes = table.iter().map(|column| chunk_of(column.plane(plane), chunk));
                 for_each_tile(planes, len, |start, rows| claim ^= dot(rows, &tags[first + start..]));
             }
         }
@@ -147,7 +147,7 @@ fn for_each_tile<'a>(
     }
 }
 
-/// Fails unless every claim is zero. `party` must have adopted the couriers' transcripts.
+/// Fails unless every claim is zero. `party` must have adopted the shuffle workers' transcripts.
 pub fn test(party: &mut Party, claims: &[u64]) -> Result<(), Fault> {
     party.compare_transcripts(Step::ExchangeTranscript)?;
     let weights = party.toss(Step::ExchangeWeights, claims.len())?;

@@ -3,11 +3,11 @@
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
-use super::pads::keystream;
+use super::masks::keystream;
 use super::path::{Direction, HOPS, Path};
 use super::permutation::draw;
 use super::plan::Plan;
-use crate::keys::Keys;
+use crate::prss::PrssKeys;
 
 /// Ten permutations, of which I know the six whose trios I am in. Hops are numbered in the order
 /// in which they are visited, so reversing renumbers them.
@@ -26,7 +26,7 @@ struct Hop {
 
 impl Hops {
     /// `serial` must never come twice with the same keys.
-    pub fn derive(keys: &Keys, serial: u32, rows: usize) -> Self {
+    pub fn derive(keys: &PrssKeys, serial: u32, rows: usize) -> Self {
         assert!(u32::try_from(rows).is_ok(), "rows are numbered in 32 bits");
         let path = Path::new(serial as usize);
         let known = std::array::from_fn(|hop| {
@@ -59,10 +59,10 @@ impl Hops {
         &self.hop(hop).plan
     }
 
-    /// One block of the vector that a hop adds to the tags (ρ, backward) or to the probe (σ,
+    /// One chunk of the vector that a hop adds to the tags (ρ, backward) or to the probe (σ,
     /// forward). Each row has one word of it.
-    pub fn offsets(&self, hop: usize, direction: Direction, block: usize) -> Prg {
-        keystream(&self.hop(hop).offsets, direction as usize, block)
+    pub fn offsets(&self, hop: usize, direction: Direction, chunk: usize) -> Prg {
+        keystream(&self.hop(hop).offsets, direction as usize, chunk)
     }
 
     fn hop(&self, hop: usize) -> &Hop {

@@ -7,14 +7,14 @@ use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
 
-use super::courier::{Courier, Packing};
 use super::hops::Hops;
-use super::pads::Pads;
+use super::masks::Masks;
+use super::matrix::{BitMatrix, CHUNK_WORDS, chunk_of, planes_mut};
 use super::path::HOPS;
-use super::pipeline::Baton;
-use super::sheet::{BLOCK_WORDS, Sheet, block_of, planes_mut};
+use super::pipeline::TurnToken;
+use super::worker::{Packing, ShuffleWorker};
 use crate::Fault;
-use crate::seating::{self, Seating, Trio, add_plane, add_weighted, planes};
+use crate::committee::{self, LagrangeConstants, Trio, add_plane, add_weighted, planes};
 
 /// Some columns to be moved.
 pub struct Pass<'a> {
@@ -28,19 +28,19 @@ pub struct Pass<'a> {
 pub struct Trace {
     pub input: Vec<Column>,
     /// My XOR share on entering each hop that I took part in.
-    pub entering: [Option<Sheet>; HOPS],
+    pub entering: [Option<BitMatrix>; HOPS],
     pub output: Arc<Vec<Column>>,
 }
 
 impl Pass<'_> {
     /// Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
-    pub fn run(self, courier: &mut Courier, baton: &Baton) -> Result<Trace, Fault> {
+    pub fn run(self, worker: &mut ShuffleWorker, token: &TurnToken) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
         assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
-        let (seating, pads) = (*courier.party.seating(), Pads::draw(&mut courier.party));
-        let legs = path.legs(seating.me());
+        let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));
+        let legs = path.legs(lagrange.me());
         let mut entering = [const { None }; HOPS];
-        courier.begin_pass()?;
+        worker.begin_pass()?;
 
         let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
         for (round, leg) in legs.iter().enumerate() {
@@ -48,37 +48,37 @@ impl Pass<'_> {
             if leg.is_none() && mask.is_none() {
                 mask = Some(pads.random_table(width, rows));
             }
-            let _turn = (round == 0).then(|| baton.take());
+            let _turn = (round == 0).then(|| token.take());
             if round == 0 && leg.is_some() {
-                share = Some(Sheet::build(width, rows, |block, words| {
-                    add_xor_share(words, &self.input, block, path.trio(0), &seating)
+                share = Some(BitMatrix::build(width, rows, |chunk, words| {
+                    add_xor_share(words, &self.input, chunk, path.trio(0), &lagrange)
                 }));
             }
             for hop in leg.iter().flat_map(|leg| leg.hops.clone()) {
                 entering[hop] = share.take();
                 share = entering[hop]
                     .as_ref()
-                    .map(|share| self.hop(hop, share, &pads, mask.as_deref(), &seating));
+                    .map(|share| self.hop(hop, share, &pads, mask.as_deref(), &lagrange));
             }
             if let Some(next) = legs.get(round + 1) {
                 let (to, from) =
                     (leg.as_ref().and_then(|leg| leg.to), next.as_ref().and_then(|leg| leg.from));
-                share = courier.relay(packing, to.zip(share), from)?;
+                share = worker.relay(packing, to.zip(share), from)?;
             }
         }
 
         // The last trio learns the output plus the mask, and corrects its shares of the mask.
         let mut output = mask.expect("every member sits out a round");
         if let Some(share) = share {
-            let weight = seating.weight(path.trio(HOPS - 1));
-            courier.sum(packing, path.holders(HOPS - 1), &share, |block, words| {
+            let weight = lagrange.weight(path.trio(HOPS - 1));
+            worker.sum(packing, path.holders(HOPS - 1), &share, |chunk, words| {
                 for (column, bits) in output.iter_mut().zip(words.chunks(words.len() / width)) {
-                    add_weighted(&mut seating::planes_mut(column), block * BLOCK_WORDS, weight, bits);
+                    add_weighted(&mut committee::planes_mut(column), chunk * CHUNK_WORDS, weight, bits);
                 }
             })?;
             output.iter_mut().for_each(Column::clear_tail);
         }
-        courier.end_pass(width * rows.div_ceil(64))?;
+        worker.end_pass(width * rows.div_ceil(64))?;
         Ok(Trace { input: self.input, entering, output: output.into() })
     }
 
@@ -87,40 +87,46 @@ impl Pass<'_> {
     fn hop(
         &self,
         hop: usize,
-        share: &Sheet,
-        pads: &Pads,
+        share: &BitMatrix,
+        pads: &Masks,
         mask: Option<&[Column]>,
-        seating: &Seating,
-    ) -> Sheet {
-        let (hops, me) = (self.hops, seating.me());
+        lagrange: &LagrangeConstants,
+    ) -> BitMatrix {
+        let (hops, me) = (self.hops, lagrange.me());
         let partners = hops.path.pad_partners(hop, me);
         // One of the three adds the offsets. They take turns, to share the work.
         let offset_byte = self.offset_byte.filter(|_| hops.path.holders(hop)[hop % 3] == me);
         let mask = (hop == HOPS - 1).then(|| mask.expect("the last holders have sat out an earlier round"));
-        hops.plan(hop).apply(share, |block, words| {
-            partners.iter().for_each(|&partner| pads.pair(partner, hop, block).mask(words));
+        hops.plan(hop).apply(share, |chunk, words| {
+            partners.iter().for_each(|&partner| pads.pair(partner, hop, chunk).mask(words));
             if let Some(byte) = offset_byte {
-                add_offsets(words, hops.offsets(hop, hops.direction, block), byte);
+                add_offsets(words, hops.offsets(hop, hops.direction, chunk), byte);
             }
             if let Some(mask) = mask {
-                add_xor_share(words, mask, block, hops.path.trio(hop), seating);
+                add_xor_share(words, mask, chunk, hops.path.trio(hop), lagrange);
             }
         })
     }
 }
 
-/// Adds my part of `trio`'s XOR sharing of one block of a Shamir-shared table.
-fn add_xor_share(words: &mut [u64], table: &[Column], block: usize, trio: Trio, seating: &Seating) {
-    let factor = seating.lagrange(trio, seating.me(), Gf8::ZERO);
+/// Adds my part of `trio`'s XOR sharing of one chunk of a Shamir-shared table.
+fn add_xor_share(
+    words: &mut [u64],
+    table: &[Column],
+    chunk: usize,
+    trio: Trio,
+    lagrange: &LagrangeConstants,
+) {
+    let factor = lagrange.lagrange(trio, lagrange.me(), Gf8::ZERO);
     for (target, column) in planes_mut(words, table.len()).into_iter().zip(table) {
-        add_plane(target, 0, factor, planes(column).map(|plane| block_of(plane, block)));
+        add_plane(target, 0, factor, planes(column).map(|plane| chunk_of(plane, chunk)));
     }
 }
 
-/// Adds one byte of each row's offset to a block of eight planes.
-fn add_offsets(block: &mut [u64], mut offsets: Prg, byte: usize) {
+/// Adds one byte of each row's offset to a chunk of eight planes.
+fn add_offsets(chunk: &mut [u64], mut offsets: Prg, byte: usize) {
     const STRIDE_WORDS: usize = 16;
-    let mut planes = planes_mut(block, BATCH_COLUMNS);
+    let mut planes = planes_mut(chunk, BATCH_COLUMNS);
     let (mut rows, mut bits) = ([0; 64 * STRIDE_WORDS], [[0; STRIDE_WORDS]; BATCH_COLUMNS]);
     for start in (0..planes[0].len()).step_by(STRIDE_WORDS) {
         offsets.fill(&mut rows);

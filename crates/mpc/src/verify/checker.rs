@@ -16,7 +16,7 @@ enum Request {
 /// The lane's end. There are two batches: one fills while the other is checked.
 ///
 /// The thread ends when this is dropped, or at its first fault, which it leaves in both queues.
-pub(super) struct Checker {
+pub(crate) struct Checker {
     requests: Sender<Request>,
     spare: Receiver<Result<Batch, Fault>>,
     claims: Receiver<Result<Option<BlindClaim>, Fault>>,

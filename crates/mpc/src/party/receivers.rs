@@ -1,21 +1,21 @@
 //! Which three members hear the result of a layer.
 //!
-//! The other two, the outsiders, only send. So while a lane keeps its trio they run ahead of it,
+//! The other two, the non-receivers, only send. So while a lane keeps its trio they run ahead of it,
 //! and their parts have arrived by the time they are needed.
 
 use super::Wire;
-use crate::seating::{Seat, Trio};
+use crate::committee::{PartyIndex, Trio};
 use crate::{Committee, Fault, LinkError, Step};
 
-/// How many layers an outsider may be ahead. Two cover the trip to it and back. With no limit it
+/// How many layers a non-receiver may be ahead. Two cover the trip to it and back. With no limit it
 /// would send all it could at once, and the trio's messages would queue behind that or be dropped.
 const LEAD_LAYERS: usize = 3;
 
 /// A lane's trios, one term after another.
 ///
-/// A change costs a trip, since the new outsider is not yet ahead. But without changes, members
+/// A change costs a trip, since the new non-receiver is not yet ahead. But without changes, members
 /// would differ in load and in how long they wait, unless the lanes were a multiple of five.
-pub(crate) struct Rota {
+pub(crate) struct ReceiverSchedule {
     lane: usize,
     term_layers: usize,
     /// How many layers I have begun, and how many I know that the trio has.
@@ -23,27 +23,27 @@ pub(crate) struct Rota {
     trio_has_begun: usize,
 }
 
-impl Rota {
+impl ReceiverSchedule {
     pub fn new(lane: usize, term_layers: usize) -> Self {
         Self { lane, term_layers, begun: 0, trio_has_begun: 0 }
     }
 
     /// For the latest layer. Any five lanes in a row load all members alike, and ten all links.
-    pub fn circle(&self) -> Circle {
+    pub fn roles(&self) -> RoleOrder {
         let (term, stride) =
             (self.begun.saturating_sub(1) / self.term_layers, 1 + self.lane / Committee::SIZE % 2);
-        let first = Seat::ALL[0].after(1 + 2 * self.lane + stride * term);
-        Circle(std::array::from_fn(|place| first.after(place * stride)))
+        let first = PartyIndex::ALL[0].after(1 + 2 * self.lane + stride * term);
+        RoleOrder(std::array::from_fn(|place| first.after(place * stride)))
     }
 
-    /// Each proxy tells its outsider, who waits if it is too far ahead.
+    /// Each proxy tells its non-receiver, who waits if it is too far ahead.
     pub fn begin_layer(&mut self, wire: &mut Wire) -> Result<(), Fault> {
         if self.begun.is_multiple_of(self.term_layers) {
             self.wait_for_trio(wire)?;
         }
         self.begun += 1;
-        if let Some(outsider) = self.circle().spoken_for_by(wire.seating().me()) {
-            wire.send(outsider, Step::AndProgress, &[self.begun as u64])?;
+        if let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me()) {
+            wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
         }
         self.wait_until_begun(wire, self.begun.saturating_sub(LEAD_LAYERS))
     }
@@ -54,12 +54,12 @@ impl Rota {
     }
 
     fn wait_until_begun(&mut self, wire: &mut Wire, layers: usize) -> Result<(), Fault> {
-        if let Some(proxy) = self.circle().proxy_of(wire.seating().me()) {
+        if let Some(proxy) = self.roles().proxy_of(wire.lagrange().me()) {
             for layer in self.trio_has_begun + 1..=layers {
                 let (mut told, tag) = ([0], Step::AndProgress.into());
                 wire.recv(proxy, tag, &mut told)?;
                 if told != [layer as u64] {
-                    let peer = wire.seating().server(proxy);
+                    let peer = wire.lagrange().server(proxy);
                     return Err(wire.fail(Fault::Link { peer, tag, error: LinkError::WrongStep }));
                 }
             }
@@ -69,12 +69,12 @@ impl Rota {
     }
 }
 
-/// The five seats in some order: a trio, and then its two outsiders.
+/// The five parties in some order: a trio, and then its two non-receivers.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Circle([Seat; Committee::SIZE]);
+pub(crate) struct RoleOrder([PartyIndex; Committee::SIZE]);
 
-impl Circle {
-    pub fn insiders(&self) -> &[Seat] {
+impl RoleOrder {
+    pub fn receivers(&self) -> &[PartyIndex] {
         &self.0[..3]
     }
 
@@ -82,14 +82,14 @@ impl Circle {
         Trio::new([self.0[0], self.0[1], self.0[2]])
     }
 
-    /// The member of the trio who speaks for `seat`, if that is an outsider.
-    pub fn proxy_of(self, seat: Seat) -> Option<Seat> {
+    /// The member of the trio who speaks for `party_index`, if that is a non-receiver.
+    pub fn proxy_of(self, party_index: PartyIndex) -> Option<PartyIndex> {
         let [first, _, third, fourth, fifth] = self.0;
-        (seat == fourth).then_some(first).or((seat == fifth).then_some(third))
+        (party_index == fourth).then_some(first).or((party_index == fifth).then_some(third))
     }
 
-    /// The outsider whose proxy `seat` is, if any.
-    pub fn spoken_for_by(self, seat: Seat) -> Option<Seat> {
-        self.0.into_iter().find(|&outsider| self.proxy_of(outsider) == Some(seat))
+    /// The non-receiver whose proxy `party_index` is, if any.
+    pub fn spoken_for_by(self, party_index: PartyIndex) -> Option<PartyIndex> {
+        self.0.into_iter().find(|&non_receiver| self.proxy_of(non_receiver) == Some(party_index))
     }
 }

@@ -49,16 +49,16 @@ impl fmt::Display for Committee {
 
 /// A member's place at the table, from 0 to 4.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Seat(u8);
+pub(crate) struct PartyIndex(u8);
 
-impl Seat {
+impl PartyIndex {
     pub const ALL: [Self; Committee::SIZE] = [Self(0), Self(1), Self(2), Self(3), Self(4)];
 
     pub fn index(self) -> usize {
         self.0.into()
     }
 
-    /// The seat `steps` further round the table.
+    /// The party index `steps` places further, modulo five.
     pub fn after(self, steps: usize) -> Self {
         Self::ALL[(self.index() + steps) % Committee::SIZE]
     }
@@ -69,15 +69,15 @@ impl Seat {
     }
 }
 
-/// Three seats. Whichever two members are corrupt, one trio is all honest.
+/// Three parties. Whichever two members are corrupt, one trio is all honest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Trio(u8);
 
 impl Trio {
     pub const COUNT: usize = 10;
 
-    pub fn new(seats: [Seat; 3]) -> Self {
-        let trio = Self(seats.iter().fold(0, |set, seat| set | 1 << seat.0));
+    pub fn new(party_indices: [PartyIndex; 3]) -> Self {
+        let trio = Self(party_indices.iter().fold(0, |set, party_index| set | 1 << party_index.0));
         assert_eq!(trio.0.count_ones(), 3, "a seat was named twice");
         trio
     }
@@ -91,34 +91,36 @@ impl Trio {
         Self::all().take_while(|&trio| trio != self).count()
     }
 
-    pub fn contains(self, seat: Seat) -> bool {
-        self.0 >> seat.0 & 1 == 1
+    pub fn contains(self, party_index: PartyIndex) -> bool {
+        self.0 >> party_index.0 & 1 == 1
     }
 
-    /// Its seats, in order.
-    pub fn seats(self) -> impl Iterator<Item = Seat> {
-        Seat::ALL.into_iter().filter(move |&seat| self.contains(seat))
+    /// Its party indices, in order.
+    pub fn party_indices(self) -> impl Iterator<Item = PartyIndex> {
+        PartyIndex::ALL.into_iter().filter(move |&party_index| self.contains(party_index))
     }
 }
 
 /// A committee as one of its members sees it.
 #[derive(Clone, Copy)]
-pub(crate) struct Seating {
+pub(crate) struct LagrangeConstants {
     committee: Committee,
-    me: Seat,
+    me: PartyIndex,
     weights: [Gf8; Trio::COUNT],
     lagrange: Gf8,
 }
 
-impl Seating {
+impl LagrangeConstants {
     pub fn new(committee: Committee, server: ServerId) -> Result<Self, Fault> {
-        let seat = Seat::ALL.into_iter().find(|seat| committee.members[seat.index()] == server);
-        let me = seat.ok_or(Fault::NotAMember(server))?;
-        let point = |seat: Seat| committee.members[seat.index()].point();
+        let party_index =
+            PartyIndex::ALL.into_iter().find(|party_index| committee.members[party_index.index()] == server);
+        let me = party_index.ok_or(Fault::NotAMember(server))?;
+        let point = |party_index: PartyIndex| committee.members[party_index.index()].point();
         let mut weights = [Gf8::ZERO; Trio::COUNT];
         for (weight, trio) in weights.iter_mut().zip(Trio::all()) {
-            let outsiders = Seat::ALL.into_iter().filter(|&seat| !trio.contains(seat));
-            *weight = Gf8::lagrange(Gf8::ZERO, outsiders.map(point), point(me));
+            let non_receivers =
+                PartyIndex::ALL.into_iter().filter(|&party_index| !trio.contains(party_index));
+            *weight = Gf8::lagrange(Gf8::ZERO, non_receivers.map(point), point(me));
         }
         let lagrange = Gf8::lagrange(point(me), me.others().map(point), Gf8::ZERO);
         Ok(Self { committee, me, weights, lagrange })
@@ -128,12 +130,12 @@ impl Seating {
         self.committee
     }
 
-    pub fn me(&self) -> Seat {
+    pub fn me(&self) -> PartyIndex {
         self.me
     }
 
-    pub fn server(&self, seat: Seat) -> ServerId {
-        self.committee.members[seat.index()]
+    pub fn server(&self, party_index: PartyIndex) -> ServerId {
+        self.committee.members[party_index.index()]
     }
 
     /// My share of 1 on the polynomial that is zero outside `trio`. Bits that only the trio knows
@@ -142,10 +144,10 @@ impl Seating {
         self.weights[trio.index()]
     }
 
-    /// What `seat`'s share counts for, when the shares of `trio` are interpolated at `at`.
-    pub fn lagrange(&self, trio: Trio, seat: Seat, at: Gf8) -> Gf8 {
-        let others = trio.seats().filter(|&other| other != seat);
-        Gf8::lagrange(self.server(seat).point(), others.map(|other| self.server(other).point()), at)
+    /// What `party_index`'s share counts for, when the shares of `trio` are interpolated at `at`.
+    pub fn lagrange(&self, trio: Trio, party_index: PartyIndex, at: Gf8) -> Gf8 {
+        let others = trio.party_indices().filter(|&other| other != party_index);
+        Gf8::lagrange(self.server(party_index).point(), others.map(|other| self.server(other).point()), at)
     }
 
     /// The matrix `B` with `xᵀ·B·y = φ(λ·x·y)`, where λ is my Lagrange coefficient among all five

@@ -13,15 +13,15 @@ use gridlock_kernels::planes::{self, Matrix};
 use gridlock_kernels::stream;
 
 use super::claim::{Claim, ClaimRef, Planes, bilinear_form, slices};
-use super::tray::Gates;
+use super::tile_buffer::Gates;
+use crate::committee::planes_mut;
 use crate::party::Party;
-use crate::seating::planes_mut;
 use crate::{Fault, PLANES, Step};
 
 /// Shares of `x`, `y` and `z`, in whole tiles. Each tile of `z` should be the XOR of `x AND y` over
 /// the next few of their tiles.
 #[derive(Default)]
-pub(super) struct Batch {
+pub(crate) struct Batch {
     x: Planes,
     /// Multiplied by `form` already, as in a [`Claim`].
     y: Planes,

@@ -3,7 +3,7 @@
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
-use super::sheet::BLOCK_ROWS;
+use super::matrix::CHUNK_ROWS;
 
 /// The destination of each row under a uniform permutation that `seed` determines.
 ///
@@ -11,11 +11,11 @@ use super::sheet::BLOCK_ROWS;
 /// 1962). That is exactly uniform, and unlike one long Fisher-Yates it is parallel and in cache.
 pub fn draw(seed: &Seed, rows: usize) -> Vec<u32> {
     let stream = |purpose, index: usize| seed.prg(&Label::new(purpose, &[&(index as u64).to_le_bytes()]));
-    let bucket_count = rows.div_ceil(BLOCK_ROWS).next_power_of_two().min(256);
+    let bucket_count = rows.div_ceil(CHUNK_ROWS).next_power_of_two().min(256);
     let mut buckets = vec![0_u8; rows];
-    let counts: Vec<[u32; 256]> = (buckets.par_chunks_mut(BLOCK_ROWS).enumerate())
-        .map(|(block, buckets)| {
-            stream("buckets", block).fill_bytes(buckets);
+    let counts: Vec<[u32; 256]> = (buckets.par_chunks_mut(CHUNK_ROWS).enumerate())
+        .map(|(chunk, buckets)| {
+            stream("buckets", chunk).fill_bytes(buckets);
             let mut counts = [0; 256];
             for bucket in buckets {
                 *bucket &= (bucket_count - 1) as u8;
@@ -25,7 +25,7 @@ pub fn draw(seed: &Seed, rows: usize) -> Vec<u32> {
         })
         .collect();
 
-    // A bucket owns a range of destinations, and each block is dealt a stretch of that range.
+    // A bucket owns a range of destinations, and each chunk is dealt a stretch of that range.
     let mut dealt = vec![0_u32; rows];
     let mut cursors = vec![[0; 256]; counts.len()];
     let (mut ranges, mut rest, mut end) = (Vec::new(), &mut dealt[..], 0);
@@ -48,7 +48,7 @@ pub fn draw(seed: &Seed, rows: usize) -> Vec<u32> {
     });
 
     let mut destinations = vec![0; rows];
-    (destinations.par_chunks_mut(BLOCK_ROWS), buckets.par_chunks(BLOCK_ROWS), cursors)
+    (destinations.par_chunks_mut(CHUNK_ROWS), buckets.par_chunks(CHUNK_ROWS), cursors)
         .into_par_iter()
         .for_each(|(destinations, buckets, mut cursors)| {
             for (destination, &bucket) in destinations.iter_mut().zip(buckets) {
@@ -117,18 +117,18 @@ mod tests {
 
     #[test]
     fn buckets_leave_no_trace() {
-        let destinations = draw(&seed(3), 4 * BLOCK_ROWS);
+        let destinations = draw(&seed(3), 4 * CHUNK_ROWS);
         let mut counts = [[0; 16]; 16];
         for (from, &to) in destinations.iter().enumerate() {
             counts[from >> 14][to as usize >> 14] += 1;
         }
         assert!(counts.as_flattened().iter().all(|count| (880..1170).contains(count)), "{counts:?}");
         let rises = destinations.windows(2).filter(|pair| pair[0] < pair[1]).count();
-        assert!(rises.abs_diff(2 * BLOCK_ROWS) < 750, "{rises}");
+        assert!(rises.abs_diff(2 * CHUNK_ROWS) < 750, "{rises}");
         // Blocks that drew the same buckets would keep their rows together.
-        let a_block_apart = destinations.iter().zip(&destinations[BLOCK_ROWS..]);
-        let together = a_block_apart.filter(|&(one, other)| one >> 16 == other >> 16).count();
-        assert!(together.abs_diff(3 * BLOCK_ROWS / 4) < 1000, "{together}");
+        let a_chunk_apart = destinations.iter().zip(&destinations[CHUNK_ROWS..]);
+        let together = a_chunk_apart.filter(|&(one, other)| one >> 16 == other >> 16).count();
+        assert!(together.abs_diff(3 * CHUNK_ROWS / 4) < 1000, "{together}");
     }
 
     #[test]

@@ -8,20 +8,20 @@ use gridlock_circuit::Column;
 use gridlock_kernels::gf64::{add_scaled, dot, mul};
 use gridlock_kernels::planes::{self, Matrix};
 
+use crate::committee::{planes, planes_mut};
 use crate::party::Party;
-use crate::seating::{planes, planes_mut};
 use crate::{Fault, PLANES, Step};
 
 /// A share of a vector. Each element is 64 shared bits, so a word in each plane.
-pub(super) type Planes = [Vec<u64>; PLANES];
+pub(crate) type Planes = [Vec<u64>; PLANES];
 /// A share of one element.
 type Element = [u64; PLANES];
 
 /// Says that `⟨u, v⟩ = product`.
 #[derive(Default)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     pub u: Planes,
-    /// Multiplied by this member's [product form](crate::seating::Seating::product_form), which
+    /// Multiplied by this member's [product form](crate::committee::LagrangeConstants::product_form), which
     /// makes its XOR share of an inner product a plain sum over the planes.
     pub v: Planes,
     pub product: Element,
@@ -29,7 +29,7 @@ pub(super) struct Claim {
 
 /// A [`Claim`] whose vectors are kept elsewhere.
 #[derive(Clone, Copy)]
-pub(super) struct ClaimRef<'a> {
+pub(crate) struct ClaimRef<'a> {
     pub u: [&'a [u64]; PLANES],
     pub v: [&'a [u64]; PLANES],
     pub product: Element,
@@ -74,8 +74,8 @@ impl Claim {
             self.shrink(party)?;
         }
         // The random pair is the claim that is merged *into*, so that no coin can scale it away.
-        let form = party.seating().product_form();
-        let [u, v] = [(); 2].map(|()| planes(&party.random(1)).map(<[u64]>::to_vec));
+        let form = party.lagrange().product_form();
+        let [u, v] = [(); 2].map(|()| planes(&party.prss_share(1)).map(<[u64]>::to_vec));
         let mut blind = Self { u, v: mapped(form, &v), product: Element::default() };
         let product = party.reshare(Step::BlindProduct, vec![inner(slices(&blind.u), slices(&blind.v))])?;
         blind.product = first(planes(&product));
@@ -122,7 +122,7 @@ impl Claim {
 
 /// Shares of `u`, `v` and what `u·v` should be, where `u` and `v` are uniform. Opening them shows
 /// only the error, which is a function of what the liars did and of the coins.
-pub(super) struct BlindClaim([Element; 3]);
+pub(crate) struct BlindClaim([Element; 3]);
 
 impl BlindClaim {
     /// Opens them all at once, and fails unless every one is true.
@@ -142,7 +142,7 @@ impl BlindClaim {
 }
 
 /// A share of `sᵀ·matrix·t`, for a shared matrix given row by row.
-pub(super) fn bilinear_form(s: &[u64], matrix: &Column, t: &[u64]) -> Element {
+pub(crate) fn bilinear_form(s: &[u64], matrix: &Column, t: &[u64]) -> Element {
     planes(matrix).map(|plane| dot(s, &plane.chunks(t.len()).map(|row| dot(row, t)).collect::<Vec<_>>()))
 }
 
@@ -151,7 +151,7 @@ fn inner(u: [&[u64]; PLANES], v: [&[u64]; PLANES]) -> u64 {
     u.into_iter().zip(v).fold(0, |sum, (u, v)| sum ^ dot(u, v))
 }
 
-pub(super) fn slices(vector: &Planes) -> [&[u64]; PLANES] {
+pub(crate) fn slices(vector: &Planes) -> [&[u64]; PLANES] {
     vector.each_ref().map(Vec::as_slice)
 }
 

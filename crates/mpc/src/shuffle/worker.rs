@@ -1,15 +1,15 @@
-//! Sends sheets of any size without running too far ahead of the receiver.
+//! Sends bit matrices of any size without running too far ahead of the receiver.
 
 use std::ops::Range;
 
 use gridlock_kernels::planes::xor;
 
-use super::sheet::{BLOCK_ROWS, BLOCK_WORDS, Sheet, block_words};
+use super::matrix::{BitMatrix, CHUNK_ROWS, CHUNK_WORDS, chunk_words};
+use crate::committee::{PartyIndex, Trio};
 use crate::party::Party;
-use crate::seating::{Seat, Trio};
 use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag};
 
-/// A pass sends at most two sheets from one member to another, and this much of each may be unread.
+/// A pass sends at most two bit matrices from one member to another, and this much of each may be unread.
 const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
 /// What may be unread from earlier passes when one starts.
 const BACKLOG_BYTES: usize = MAX_UNREAD_BYTES / 8;
@@ -18,13 +18,13 @@ const WINDOW_MESSAGES: usize = WINDOW_BYTES / MAX_MESSAGE_BYTES;
 const PROGRESS: [u64; 1] = [0];
 
 /// One thread's end of its channel. It makes one pass at a time.
-pub struct Courier {
+pub struct ShuffleWorker {
     pub party: Party,
     /// The most that anyone has sent anyone since all five last reported. It is the same for all.
     backlog_bytes: usize,
 }
 
-/// How a sheet is cut into messages. Each has as many whole blocks as fit, since small packets are
+/// How a bit matrix is cut into messages. Each has as many whole chunks as fit, since small packets are
 /// slow, and open TCP's window slowly.
 #[derive(Clone, Copy)]
 pub struct Packing {
@@ -33,30 +33,30 @@ pub struct Packing {
 }
 
 impl Packing {
-    fn blocks_a_message(self) -> usize {
-        MAX_MESSAGE_BYTES / (8 * BLOCK_WORDS * self.width)
+    fn chunks_a_message(self) -> usize {
+        MAX_MESSAGE_BYTES / (8 * CHUNK_WORDS * self.width)
     }
 
     fn messages(self) -> usize {
-        self.rows.div_ceil(BLOCK_ROWS * self.blocks_a_message())
+        self.rows.div_ceil(CHUNK_ROWS * self.chunks_a_message())
     }
 
-    fn blocks(self, message: usize) -> Range<usize> {
-        let first = message * self.blocks_a_message();
-        first..self.rows.div_ceil(BLOCK_ROWS).min(first + self.blocks_a_message())
+    fn chunks(self, message: usize) -> Range<usize> {
+        let first = message * self.chunks_a_message();
+        first..self.rows.div_ceil(CHUNK_ROWS).min(first + self.chunks_a_message())
     }
 
     fn words(self, message: usize) -> usize {
-        self.blocks(message).map(|block| block_words(block, self.width, self.rows)).sum()
+        self.chunks(message).map(|chunk| chunk_words(chunk, self.width, self.rows)).sum()
     }
 
-    /// The blocks in a message.
+    /// The chunks in a message.
     fn unpack(self, words: &[u64]) -> std::slice::Chunks<'_, u64> {
-        words.chunks(BLOCK_WORDS * self.width)
+        words.chunks(CHUNK_WORDS * self.width)
     }
 }
 
-impl Courier {
+impl ShuffleWorker {
     pub fn new(party: Party) -> Self {
         Self { party, backlog_bytes: 0 }
     }
@@ -73,8 +73,8 @@ impl Courier {
     }
 
     /// Reports to the others, if they will wait for that.
-    pub fn end_pass(&mut self, sheet_words: usize) -> Result<(), Fault> {
-        self.backlog_bytes += 2 * 8 * sheet_words;
+    pub fn end_pass(&mut self, matrix_words: usize) -> Result<(), Fault> {
+        self.backlog_bytes += 2 * 8 * matrix_words;
         if self.backlog_bytes > BACKLOG_BYTES {
             for peer in self.party.me().others() {
                 self.party.wire.send(peer, Step::ExchangeProgress, &PROGRESS)?;
@@ -87,9 +87,9 @@ impl Courier {
     pub fn relay(
         &mut self,
         packing: Packing,
-        out: Option<(Seat, Sheet)>,
-        from: Option<Seat>,
-    ) -> Result<Option<Sheet>, Fault> {
+        out: Option<(PartyIndex, BitMatrix)>,
+        from: Option<PartyIndex>,
+    ) -> Result<Option<BitMatrix>, Fault> {
         // Once a window has been sent, each further stride waits for the receiver to have read one.
         let (messages, window, stride) = (packing.messages(), WINDOW_MESSAGES, WINDOW_MESSAGES / 6);
         let needs_report = |message: usize| {
@@ -97,41 +97,41 @@ impl Courier {
         };
         // Sending leads, so that a late sender upstream does not hold up the receiver downstream.
         let (lead, wire) = (messages.min(window / 2), &mut self.party.wire);
-        let (mut blocks, mut words) = (Vec::new(), Vec::new());
+        let (mut chunks, mut words) = (Vec::new(), Vec::new());
         for turn in 0..messages + lead {
             if let (Some(message), Some(from)) = (turn.checked_sub(lead), from) {
                 words.resize(packing.words(message), 0);
                 wire.recv(from, Step::ExchangeHop, &mut words)?;
-                blocks.extend(packing.unpack(&words).map(<[u64]>::to_vec));
+                chunks.extend(packing.unpack(&words).map(<[u64]>::to_vec));
                 if needs_report(message + 1 + window - stride) {
                     wire.send(from, Step::ExchangeProgress, &PROGRESS)?;
                 }
             }
-            if let (true, Some((to, sheet))) = (turn < messages, &out) {
+            if let (true, Some((to, matrix))) = (turn < messages, &out) {
                 if needs_report(turn) {
                     wire.recv(*to, Step::ExchangeProgress, &mut [0])?;
                 }
-                wire.send(*to, Step::ExchangeHop, &sheet.blocks[packing.blocks(turn)].concat())?;
+                wire.send(*to, Step::ExchangeHop, &matrix.chunks[packing.chunks(turn)].concat())?;
             }
         }
-        Ok(from.map(|_| Sheet { width: packing.width, blocks }))
+        Ok(from.map(|_| BitMatrix { width: packing.width, chunks }))
     }
 
     /// Adds up the XOR shares of three holders, of whom the first is the king. `learn` gets each
-    /// block of the sum, with its number, while later ones are still on their way.
+    /// chunk of the sum, with its number, while later ones are still on their way.
     pub fn sum(
         &mut self,
         packing: Packing,
-        holders: [Seat; 3],
-        share: &Sheet,
+        holders: [PartyIndex; 3],
+        share: &BitMatrix,
         mut learn: impl FnMut(usize, &[u64]),
     ) -> Result<(), Fault> {
         let ([king, others @ ..], trio, party) = (holders, Trio::new(holders), &mut self.party);
         let (answer, mut words) = (Tag { step: Step::ExchangeReturn, from_king: true }, Vec::new());
-        let mine = |message: usize| share.blocks[packing.blocks(message)].concat();
+        let mine = |message: usize| share.chunks[packing.chunks(message)].concat();
         let mut heard = |party: &mut Party, message: usize, sum: &[u64]| {
             party.record(trio, sum);
-            packing.blocks(message).zip(packing.unpack(sum)).for_each(|(block, words)| learn(block, words));
+            packing.chunks(message).zip(packing.unpack(sum)).for_each(|(chunk, words)| learn(chunk, words));
         };
         if party.me() == king {
             for message in 0..packing.messages() {
@@ -168,38 +168,39 @@ mod tests {
     use super::*;
     use crate::testing::{Fate, Harness};
 
-    /// A ring of relays and a sum, twice over, with sheets larger than a channel may hold. The test
+    /// A ring of relays and a sum, twice over, with bit matrices larger than a channel may hold. The test
     /// network refuses to hold more, and one member dawdles to let the others run ahead.
-    fn send_large_sheets(harness: &Harness, width: usize) -> [Result<(), Fault>; 5] {
-        let rows = (MAX_UNREAD_BYTES / (8 * BLOCK_WORDS * width) + 3) * BLOCK_ROWS + 5;
-        let sheet = |mark: usize| Sheet::build(width, rows, |block, words| words.fill((mark * block) as u64));
+    fn send_large_matrices(harness: &Harness, width: usize) -> [Result<(), Fault>; 5] {
+        let rows = (MAX_UNREAD_BYTES / (8 * CHUNK_WORDS * width) + 3) * CHUNK_ROWS + 5;
+        let matrix =
+            |mark: usize| BitMatrix::build(width, rows, |chunk, words| words.fill((mark * chunk) as u64));
         harness.run(|_, member| {
-            let courier = &mut member.exchanges().couriers[0];
-            let me = courier.party.me();
+            let worker = &mut member.exchanges().workers[0];
+            let me = worker.party.me();
             for _ in 0..2 {
-                courier.begin_pass()?;
+                worker.begin_pass()?;
                 if me.index() == 0 {
                     std::thread::sleep(Duration::from_millis(100));
                 }
                 let (packing, from) = (Packing { width, rows }, me.after(4));
-                let got = courier.relay(packing, Some((me.after(1), sheet(me.index()))), Some(from))?;
-                assert!(got.unwrap().blocks == sheet(from.index()).blocks);
-                let holders = [0, 3, 4].map(|seat| Seat::ALL[seat]);
+                let got = worker.relay(packing, Some((me.after(1), matrix(me.index()))), Some(from))?;
+                assert!(got.unwrap().chunks == matrix(from.index()).chunks);
+                let holders = [0, 3, 4].map(|party_index| PartyIndex::ALL[party_index]);
                 if holders.contains(&me) {
-                    let (part, mut sum) = (sheet(usize::from(me.index() == 3)), Vec::new());
-                    courier.sum(packing, holders, &part, |block, words| sum.push((block, words.to_vec())))?;
-                    assert!(sum.into_iter().eq(sheet(1).blocks.into_iter().enumerate()));
+                    let (part, mut sum) = (matrix(usize::from(me.index() == 3)), Vec::new());
+                    worker.sum(packing, holders, &part, |chunk, words| sum.push((chunk, words.to_vec())))?;
+                    assert!(sum.into_iter().eq(matrix(1).chunks.into_iter().enumerate()));
                 }
-                courier.end_pass(width * rows.div_ceil(64))?;
+                worker.end_pass(width * rows.div_ceil(64))?;
             }
-            Ok(courier.begin_pass()?)
+            Ok(worker.begin_pass()?)
         })
     }
 
     #[test]
-    fn large_sheets_flood_nobody() {
+    fn large_matrices_flood_nobody() {
         for width in [1, 7] {
-            assert_eq!(send_large_sheets(&Harness::new(1), width), [const { Ok(()) }; 5]);
+            assert_eq!(send_large_matrices(&Harness::new(1), width), [const { Ok(()) }; 5]);
         }
     }
 
@@ -219,7 +220,7 @@ mod tests {
                 message.payload = vec![0xff; len];
                 fate
             });
-            assert_eq!(send_large_sheets(&harness, 8).iter().any(Result::is_err), aborts, "{len} {fate:?}");
+            assert_eq!(send_large_matrices(&harness, 8).iter().any(Result::is_err), aborts, "{len} {fate:?}");
         }
     }
 }

@@ -1,0 +1,66 @@
+//! How a few columns are laid out while they travel.
+
+use std::ops::Range;
+
+use gridlock_circuit::Column;
+use rayon::prelude::*;
+
+use crate::{PLANES, committee};
+
+/// Rows in a chunk: the most that a 16-bit index can tell apart, and few enough to stay in cache.
+pub const CHUNK_ROWS: usize = 1 << 16;
+/// Words that one column takes up in a full chunk.
+pub const CHUNK_WORDS: usize = CHUNK_ROWS / 64;
+
+/// One bit-plane for each of a few columns, cut into chunks of rows.
+///
+/// A chunk is a core's unit of work. Its planes lie end to end, and their bits
+/// past the last row mean nothing. Each chunk is allocated by the core that fills it: one large
+/// allocation would be zeroed by a single thread, and often by the operating system too.
+pub struct BitMatrix {
+    pub width: usize,
+    pub chunks: Vec<Vec<u64>>,
+}
+
+impl BitMatrix {
+    /// Calls `fill` on every chunk, in parallel, with its number and its words, which are zero.
+    pub fn build(width: usize, rows: usize, fill: impl Fn(usize, &mut [u64]) + Sync) -> Self {
+        let chunks = (0..rows.div_ceil(CHUNK_ROWS)).into_par_iter().map(|chunk| {
+            let mut words = vec![0; chunk_words(chunk, width, rows)];
+            fill(chunk, &mut words);
+            words
+        });
+        Self { width, chunks: chunks.collect() }
+    }
+
+    /// The planes of one chunk.
+    pub fn planes(&self, chunk: usize) -> impl Iterator<Item = &[u64]> {
+        self.chunks[chunk].chunks(self.chunks[chunk].len() / self.width)
+    }
+}
+
+/// Which of `rows` rows lie in `chunk`.
+pub fn rows_of(chunk: usize, rows: usize) -> Range<usize> {
+    chunk * CHUNK_ROWS..rows.min((chunk + 1) * CHUNK_ROWS)
+}
+
+/// The length of one chunk of a bit matrix.
+pub fn chunk_words(chunk: usize, width: usize, rows: usize) -> usize {
+    width * rows_of(chunk, rows).len().div_ceil(64)
+}
+
+/// Cuts the words of a chunk into its planes.
+pub fn planes_mut(chunk: &mut [u64], width: usize) -> Vec<&mut [u64]> {
+    chunk.chunks_mut(chunk.len() / width).collect()
+}
+
+/// The words of a whole column's plane that belong to `chunk`.
+pub fn chunk_of(plane: &[u64], chunk: usize) -> &[u64] {
+    &plane[chunk * CHUNK_WORDS..plane.len().min((chunk + 1) * CHUNK_WORDS)]
+}
+
+/// The three planes of a share, chunk by chunk.
+pub fn chunks_of(shares: &mut Column) -> impl IndexedParallelIterator<Item = [&mut [u64]; PLANES]> {
+    let [a, b, c] = committee::planes_mut(shares).map(|plane| plane.par_chunks_mut(CHUNK_WORDS));
+    (a, b, c).into_par_iter().map(Into::into)
+}

@@ -1,0 +1,120 @@
+//! Keeps several passes in flight, so that all links and cores have something to do.
+//!
+//! One pass uses a few links at a time, for five rounds. Passes that follow each other a round
+//! apart fill the gaps. Each shuffle worker has a thread, and a check worker works on the check behind them.
+//! Which shuffle worker takes a pass, and where a batch ends, depends only on the order of the passes.
+
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::thread;
+
+use gridlock_circuit::Recipient;
+
+use super::check::ShuffleClaims;
+use super::hops::Hops;
+use super::pass::{Pass, Trace};
+use super::worker::ShuffleWorker;
+use crate::Fault;
+
+/// A pass to be made, which of the claim accumulators is to record it, and who gets its output.
+pub struct Job<'a> {
+    pub pass: Pass<'a>,
+    pub accumulator: usize,
+    pub recipient: Recipient,
+}
+
+/// Makes the passes along one route take their first round one after the other. Left to share its
+/// links, they would reach each round at the same moment, and leave all other links idle.
+pub struct TurnToken {
+    from_previous: Receiver<()>,
+    to_next: Sender<()>,
+}
+
+/// Passes the turn token on when it is dropped.
+pub struct Turn<'a>(&'a TurnToken);
+
+// Either neighbour may be missing or may have failed, and then there is nobody to wait for.
+impl TurnToken {
+    pub fn take(&self) -> Turn<'_> {
+        let _ = self.from_previous.recv();
+        Turn(self)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.to_next.send(());
+    }
+}
+
+/// What the check worker is told when a pass sets out.
+struct Notice<'a> {
+    hops: &'a Hops,
+    accumulator: usize,
+    width: usize,
+    worker: usize,
+}
+
+/// Starts each job as it comes, and returns when all of them are in the claim accumulators.
+pub fn carry<'a>(
+    workers: &mut [ShuffleWorker],
+    jobs: impl Iterator<Item = Job<'a>>,
+    accumulators: &mut [&mut ShuffleClaims],
+) -> Result<(), Fault> {
+    let mut tokens: Vec<Receiver<()>> = accumulators.iter().map(|_| channel().1).collect();
+    thread::scope(|scope| {
+        let start = |worker| {
+            // With no room for traces, a shuffle worker cannot pile them up faster than they are folded.
+            let ((queue, jobs), (report, traces)) = (channel(), sync_channel(0));
+            scope.spawn(move || run_jobs(worker, jobs, report));
+            (queue, traces)
+        };
+        let (queues, traces): (Vec<_>, Vec<_>) = workers.iter_mut().map(start).unzip();
+        let (tell_check_worker, notices) = channel();
+        let check_worker = scope.spawn(move || keep_accumulators(notices, traces, accumulators));
+
+        for (job, worker) in jobs.zip((0..queues.len()).cycle()) {
+            let (to_next, from_this) = channel();
+            let token = TurnToken {
+                from_previous: std::mem::replace(&mut tokens[job.accumulator], from_this),
+                to_next,
+            };
+            let Job { pass: Pass { hops, ref input, .. }, accumulator, .. } = job;
+            let notice = Notice { hops, accumulator, width: input.len(), worker };
+            // Either has stopped only after a fault, which the check worker returns.
+            if tell_check_worker.send(notice).is_err() || queues[worker].send((job, token)).is_err() {
+                break;
+            }
+        }
+        drop((queues, tell_check_worker));
+        check_worker.join().unwrap_or_else(|bug| std::panic::resume_unwind(bug))
+    })
+}
+
+/// The output goes on before its trace is in a claim accumulator. That is safe, because a check needs the
+/// shuffle workers and the claim accumulators, which [`carry`] holds until then.
+fn run_jobs(
+    worker: &mut ShuffleWorker,
+    jobs: Receiver<(Job, TurnToken)>,
+    report: SyncSender<Result<Trace, Fault>>,
+) {
+    for (Job { pass, recipient, .. }, token) in jobs {
+        let trace = pass.run(worker, &token).inspect(|trace| recipient(trace.output.clone()));
+        let failed = trace.is_err();
+        if report.send(trace).is_err() || failed {
+            break;
+        }
+    }
+}
+
+fn keep_accumulators(
+    notices: Receiver<Notice>,
+    traces: Vec<Receiver<Result<Trace, Fault>>>,
+    accumulators: &mut [&mut ShuffleClaims],
+) -> Result<(), Fault> {
+    for Notice { hops, accumulator, width, worker } in notices {
+        accumulators[accumulator].make_room(hops, width);
+        accumulators[accumulator]
+            .record(traces[worker].recv().expect("a courier reports every pass up to its first fault")?);
+    }
+    Ok(())
+}
