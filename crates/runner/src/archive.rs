@@ -10,10 +10,10 @@ use std::io::{self, ErrorKind};
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{RunId, StatementBundle, encode};
+use gridlock_rules::run::{BlobRef, RunState};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobRef, Holding, RunState,
     context::Context,
     results,
     store::{Pin, Store},
@@ -36,20 +36,6 @@ fn key(bundle: &StatementBundle) -> Key {
     (bundle.run(), bundle.slice.firm)
 }
 
-impl RunState {
-    /// That of the last published run.
-    pub(crate) fn archive(&self) -> Option<BlobRef> {
-        self.published().values().next_back()?.outcome.archive
-    }
-
-    /// What it takes to write an archive of these statements.
-    pub(crate) fn archive_sources(&self, wanted: &[Key]) -> Vec<Holding> {
-        let runs = wanted.chunk_by(|a, b| a.0 == b.0).filter_map(|same| self.published().get(&same[0].0));
-        let results = runs.map(|run| Holding::Published(run.outcome.clone()));
-        self.archive().map(Holding::Archive).into_iter().chain(results).collect()
-    }
-}
-
 pub(crate) fn parts(store: &Store, archive: Option<BlobRef>) -> io::Result<Vec<Part>> {
     archive.map_or(Ok(Vec::new()), |archive| store.read_value(archive))
 }
@@ -62,7 +48,7 @@ pub(crate) fn statement(store: &Store, state: &RunState, wanted: Key) -> io::Res
     Ok(bundles.into_iter().find(|bundle| key(bundle) == wanted))
 }
 
-/// Syncs the next archive to the disk, unless it is empty. `wanted` is [`crate::Roster::archived`].
+/// Syncs the next archive to the disk, unless it is empty. `wanted` is [`gridlock_rules::run::Roster::archived`].
 pub(crate) fn write(cx: &Context, mut wanted: &[Key], pin: &mut Pin<'_>) -> io::Result<Option<BlobRef>> {
     if wanted.is_empty() {
         return Ok(None);

@@ -8,10 +8,10 @@ use std::{
     time::Instant,
 };
 
+use gridlock_rules::run::{ActiveRun, Attempt, Complaint, Fault, Stage, Vote};
 use parking_lot::Mutex;
 
 use crate::{
-    ActiveRun, Attempt, Complaint, Fault, Stage, Vote,
     checkpoint::SealedPart,
     context::Context,
     links::{Links, Meter, Plan, Pulse},

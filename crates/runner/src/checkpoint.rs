@@ -8,12 +8,12 @@ use std::io::{self, ErrorKind};
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_protocol::encode;
+use gridlock_rules::run::BlobRef;
 use gridlock_sharing::{HeldSeeds, Label};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobRef,
     keys::{KeyRef, Keys},
     links::Wanted,
     shares,

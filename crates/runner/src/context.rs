@@ -10,10 +10,11 @@ use std::{
 };
 
 use gridlock_protocol::{Charter, SecretKey};
+use gridlock_rules::run::{ActiveRun, RunEntry};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{ActiveRun, Host, RunEntry, links::Port, status::Report, store::Store};
+use crate::{Host, links::Port, status::Report, store::Store};
 
 /// How often a thread that waits for the log looks at it.
 const POLL: Duration = Duration::from_millis(20);

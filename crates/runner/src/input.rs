@@ -10,11 +10,12 @@ use gridlock_book::Shape;
 use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
 use gridlock_protocol::{BookHeader, Publication, RunId};
+use gridlock_rules::run::{Roster, RunState, Sources};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds};
 use rayon::prelude::*;
 
 use crate::{
-    HeldBook, Host, Roster, RunState, Sources,
+    HeldBook, Host,
     context::Context,
     results::OpenResult,
     shares::{self, cut},

@@ -5,14 +5,17 @@
 
 use std::{
     collections::BTreeSet,
-    io,
     time::{Duration, Instant},
 };
 
 use gridlock_protocol::Digest;
+use gridlock_rules::run::Holding;
 
 use crate::{
-    Holding, Outcome, archive, checkpoint, context::Context, links::Wanted, repair::Fetcher, results,
+    artifact::{OnDisk, has},
+    context::Context,
+    links::Wanted,
+    repair::Fetcher,
     store::Store,
 };
 
@@ -30,7 +33,7 @@ pub(crate) fn run(cx: &Context) {
         // Erasing comes first, because a full disk is one reason for a file to be missing.
         sweep(cx);
         for holding in &due {
-            holding.fetch(cx, &mut fetcher);
+            fetch(holding, cx, &mut fetcher);
             if holdings_now(cx).as_ref() != Some(&due) {
                 break;
             }
@@ -63,62 +66,22 @@ fn names(store: &Store, holdings: &[Holding]) -> Option<BTreeSet<Digest>> {
     Some(names)
 }
 
-impl Holding {
-    /// Those of its manifest and of all its files.
-    pub(crate) fn names(&self, store: &Store) -> io::Result<BTreeSet<Digest>> {
-        let name = |file: Wanted| match file {
-            Wanted::Blob(blob) => blob.digest,
-            Wanted::Keys(keys) => keys.name(),
-        };
-        Ok(self.files(store)?.into_iter().map(name).chain([self.manifest().digest]).collect())
-    }
-
-    /// Whether all of it is on disk.
-    pub(crate) fn is_complete(&self, store: &Store) -> bool {
-        self.files(store).is_ok_and(|files| files.iter().all(|file| has(store, file)))
-    }
-
-    fn fetch(&self, cx: &Context, fetcher: &mut Fetcher) {
-        if !cx.store.has_blob(self.manifest()) {
-            if !fetcher.fetch(cx, &Wanted::Blob(self.manifest())) {
-                return;
-            }
-            // Nothing could be erased without it. A stand-by that is kept behind the committee has no
-            // other moment at which it holds the newest manifest.
-            sweep(cx);
-            if !holdings_now(cx).is_some_and(|due| due.contains(self)) {
-                return;
-            }
+fn fetch(holding: &Holding, cx: &Context, fetcher: &mut Fetcher) {
+    if !cx.store.has_blob(holding.manifest()) {
+        if !fetcher.fetch(cx, &Wanted::Blob(holding.manifest())) {
+            return;
         }
-        for file in self.files(&cx.store).unwrap_or_default() {
-            // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
-            if !has(&cx.store, &file) && !fetcher.fetch(cx, &file) {
-                return;
-            }
+        // Nothing could be erased without it. A stand-by that is kept behind the committee has no
+        // other moment at which it holds the newest manifest.
+        sweep(cx);
+        if !holdings_now(cx).is_some_and(|due| due.contains(holding)) {
+            return;
         }
     }
-
-    pub(crate) fn files(&self, store: &Store) -> io::Result<Vec<Wanted>> {
-        let of_result = |outcome: &Outcome| {
-            store.read_value(outcome.manifest).map(|it: results::Manifest| it.files(outcome.publication.run))
-        };
-        match self {
-            Self::Checkpoint(manifest) => Ok(store.read_value::<checkpoint::Manifest>(*manifest)?.files()),
-            Self::Archive(list) => {
-                Ok(archive::parts(store, Some(*list))?.iter().map(|part| Wanted::Blob(part.blob)).collect())
-            }
-            Self::Published(outcome) => of_result(outcome),
-            Self::Unreleased(outcome) => {
-                let release = Wanted::Keys(results::release_keys(&outcome.publication).into());
-                Ok([vec![release], of_result(outcome)?].concat())
-            }
+    for file in holding.files(&cx.store).unwrap_or_default() {
+        // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
+        if !has(&cx.store, &file) && !fetcher.fetch(cx, &file) {
+            return;
         }
-    }
-}
-
-fn has(store: &Store, file: &Wanted) -> bool {
-    match file {
-        Wanted::Blob(blob) => store.has_blob(*blob),
-        Wanted::Keys(keys) => store.read_keys(keys).is_ok(),
     }
 }

@@ -5,14 +5,12 @@
 //! both lack, and its holders are all honest. Each attempt deals afresh, so no mask is used twice.
 
 use gridlock_protocol::{Digest, Publication, RunId};
+use gridlock_rules::run::{Complaint, Fault};
 use gridlock_sharing::{Commitment, Commitments, HeldSeeds, Pair, Seed, ServerId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{
-    Complaint, Fault,
-    links::{Channel, Talk},
-};
+use crate::links::{Channel, Talk};
 
 /// Fixes 21 seeds, and what they are for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

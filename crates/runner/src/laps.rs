@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use gridlock_clearing::Run;
-
-use crate::Timing;
+use gridlock_rules::run::Timing;
 
 /// After a strike, a segment lasts at most this part of the time that its committee has sat. So a liar
 /// who strikes at once throws away one step, and one who waits has first had to do the work.

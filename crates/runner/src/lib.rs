@@ -1,13 +1,11 @@
 //! All that a server does between a run's close and every firm being able to fetch its result.
 //!
 //! Seven store, five compute, and any five can take over. The log decides who computes, which
-//! checkpoints count and what the result is, by the pure rules of [`RunState`]. A [`Runner`] acts on
+//! checkpoints count and what the result is, by the pure rules of [`gridlock_rules::run`]. A [`Runner`] acts on
 //! what the log has decided, and reaches it and the books through a [`Host`].
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `state` | Roll calls, strikes, checkpoints and release, as entries of the log |
-//! | `duty` | What a server should say and keep, given the log |
 //! | `worker` | Gets ready, answers the roll call, releases the result |
 //! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
 //! | `links`, `survey` | The committee's connections, and how far apart the servers are |
@@ -18,10 +16,10 @@
 //! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
 mod archive;
+mod artifact;
 mod attempt;
 mod checkpoint;
 mod context;
-mod duty;
 mod host;
 mod input;
 mod keeper;
@@ -37,7 +35,6 @@ mod scribe;
 mod seed_requests;
 mod segments;
 mod shares;
-mod state;
 mod status;
 mod store;
 mod survey;
@@ -59,17 +56,10 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, StatementBundle};
+use gridlock_rules::run::Published;
 
+pub use self::host::{HeldBook, Host};
 use self::{context::Context, links::Port, repair::Source, store::Store};
-pub use self::{
-    duty::Holding,
-    host::{HeldBook, Host, Roster, Sources},
-    state::{
-        ActiveRun, Attempt, BlobRef, CallForRelief, Checkpoint, Complaint, Fault, MEMBERS, Nonce, Outcome,
-        Published, Release, RevealedSeed, RollCall, RunEntry, RunState, Servers, Setbacks, Stage, Strike,
-        Timing, Vote,
-    },
-};
 pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
 
 /// How a runner is set up.

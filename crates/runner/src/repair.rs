@@ -14,11 +14,12 @@ use std::{
 
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_protocol::Digest;
+use gridlock_rules::run::{BlobRef, Servers};
 use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 
 use crate::{
-    BlobRef, Servers,
+    artifact::OnDisk,
     context::Context,
     keys::KeyRef,
     links::{Hello, Wanted, Wire},

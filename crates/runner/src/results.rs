@@ -17,13 +17,13 @@ use gridlock_protocol::{
     AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
     encode,
 };
+use gridlock_rules::run::{BlobRef, Outcome, Published, Roster};
 use gridlock_sharing::{HeldSeeds, planes_of};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::index::{Index, Row};
 use crate::{
-    BlobRef, Outcome, Published, Roster,
     keys::{KeyRef, Keys, Purpose},
     links::Wanted,
     shares,

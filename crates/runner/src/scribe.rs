@@ -6,9 +6,10 @@
 use std::{io, sync::mpsc::Receiver, time::Instant};
 
 use gridlock_protocol::encode;
+use gridlock_rules::run::{Checkpoint, Complaint, Timing, Vote};
 
 use crate::{
-    Checkpoint, Complaint, Timing, Vote, archive,
+    archive,
     attempt::{Office, computing},
     checkpoint::{self, SealedPart},
     keys::Keys,

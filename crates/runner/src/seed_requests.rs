@@ -10,10 +10,11 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{BookId, Publication, RunId};
+use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 
 use crate::{
-    Config, HeldBook, Host, Roster, RunEntry, RunState, Runner,
+    Config, HeldBook, Host, Runner,
     keys::{KeyRef, Purpose},
     links::{Hello, Port, Wanted},
     testing,

@@ -11,9 +11,9 @@ use gridlock_clearing::{Job, PartId, Run, lanes_for};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
 use gridlock_protocol::WITNESSES;
+use gridlock_rules::run::{Complaint, Fault, Servers};
 
 use crate::{
-    Complaint, Fault, Servers,
     attempt::{Office, computing},
     checkpoint,
     keys::{self, Keys, Purpose},

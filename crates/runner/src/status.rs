@@ -4,10 +4,11 @@ use std::{io, sync::atomic::Ordering};
 
 use gridlock_clearing::Run;
 use gridlock_protocol::{RunId, RunStatus};
+use gridlock_rules::run::{ActiveRun, MEMBERS, RunState, Setbacks, Stage};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
-use crate::{ActiveRun, MEMBERS, RunState, Setbacks, Stage, context::Context};
+use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Report(Mutex<Option<Local>>);

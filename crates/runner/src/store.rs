@@ -13,12 +13,13 @@ use std::{
 };
 
 use gridlock_protocol::{Digest, decode, encode};
+use gridlock_rules::run::BlobRef;
 use gridlock_sharing::HeldSeeds;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::{BlobRef, keys::KeyRef};
+use crate::keys::KeyRef;
 
 const BLOBS: &str = "blobs";
 const KEYS: &str = "keys";
@@ -53,12 +54,6 @@ pub(crate) struct OpenBlob<'a> {
 pub(crate) struct Draft {
     path: PathBuf,
     file: File,
-}
-
-impl BlobRef {
-    pub(crate) fn of(bytes: &[u8]) -> Self {
-        Self { digest: Digest::of_bytes(bytes), bytes: bytes.len() as u64 }
-    }
 }
 
 impl Store {

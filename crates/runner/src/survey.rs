@@ -7,9 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_rules::run::{Servers, Stage, Vote};
 use gridlock_sharing::ServerId;
 
-use crate::{Servers, Stage, Vote, context::Context};
+use crate::context::Context;
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
 const CALLS: usize = 6;

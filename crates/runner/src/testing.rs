@@ -14,10 +14,12 @@ use std::{
 
 use gridlock_mpc::{Channel, LinkError, Member, Tag, Transport, Tuning};
 use gridlock_protocol::{Charter, Digest, Operator, SecretKey, Terms};
+use gridlock_rules::run::Servers;
 use gridlock_sharing::{Pair, Seed, ServerId};
 
 use crate::{
-    Runner, Servers,
+    Runner,
+    artifact::OnDisk,
     context::Context,
     links::{Hello, Links, Meter, Plan, Port, Wanted, Wire},
     segments::committee_of,

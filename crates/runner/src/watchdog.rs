@@ -10,13 +10,10 @@ use std::{
     time::Duration,
 };
 
+use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, Fault, Servers};
 use gridlock_sharing::ServerId;
 
-use crate::{
-    Complaint, Fault, Servers,
-    links::{Meter, Signs},
-    state::FIRST_TIMEOUT,
-};
+use crate::links::{Meter, Signs};
 
 /// How often the watchdog looks, and how often members send heartbeats.
 pub(crate) const TICK: Duration = Duration::from_millis(100);

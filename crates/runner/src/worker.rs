@@ -11,10 +11,13 @@ use std::{
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_protocol::RunId;
+use gridlock_rules::run::{
+    ActiveRun, Attempt, Checkpoint, Fault, Holding, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote,
+};
 use gridlock_sharing::{HeldSeeds, Seed};
 
 use crate::{
-    ActiveRun, Attempt, Checkpoint, Fault, Holding, MEMBERS, Nonce, Release, Roster, RunState, Stage, Vote,
+    artifact::OnDisk,
     attempt,
     checkpoint::{Manifest, SealedPart},
     context::Context,

@@ -5,7 +5,7 @@ use gridlock_protocol::{
     Abandonment, Charter, Digest, EarlyClose, Endorsed, Enrolment, FirmId, Limits, Member, Operator,
     Publication, RunId, Schedule, ScheduleMode, SecretKey, ServerId, Signable, Terms,
 };
-use gridlock_runner::{BlobRef, Outcome, Vote};
+use gridlock_rules::run::{BlobRef, Outcome, Vote};
 use gridlock_sharing::{Label, Seed, Seeds};
 
 pub fn operator_key(server: ServerId) -> SecretKey {

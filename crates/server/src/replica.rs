@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Charter, DecodeError, ServerId, decode, encode};
-use gridlock_runner::RunState;
+use gridlock_rules::run::RunState;
 
 use crate::ledger::{Changed, Ledger};
 use crate::log::Machine;

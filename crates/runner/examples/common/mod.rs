@@ -12,7 +12,8 @@ use std::{
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_clearing::{Job, Mode, Participant};
 use gridlock_mpc::{Member, Tuning};
-use gridlock_runner::{MEMBERS, testing};
+use gridlock_rules::run::MEMBERS;
+use gridlock_runner::testing;
 use gridlock_sharing::ServerId;
 use rustix::time::{ClockId, clock_gettime};
 

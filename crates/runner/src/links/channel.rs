@@ -16,6 +16,7 @@ use std::{
 };
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
+use gridlock_rules::run::{Complaint, Fault};
 use gridlock_sharing::ServerId;
 use rustix::event::{PollFd, PollFlags};
 
@@ -23,7 +24,6 @@ use super::{
     meter::Meter,
     wire::{READ_BYTES, Wire, wait_for_any},
 };
-use crate::{Complaint, Fault};
 
 /// How soon a waiting thread notices that the attempt is over.
 const HALT_LATENCY: Duration = Duration::from_millis(50);

@@ -8,10 +8,9 @@ use std::{
     time::Duration,
 };
 
+use gridlock_rules::run::{Complaint, Fault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
-
-use crate::{Complaint, Fault};
 
 /// TLS 1.3 adds a header, a type and a tag to each record of up to 16 KiB.
 const RECORD_BYTES: usize = 16 << 10;

@@ -21,6 +21,7 @@ use std::{
 };
 
 use gridlock_protocol::Digest;
+use gridlock_rules::run::{Complaint, Fault, Servers};
 use gridlock_sharing::ServerId;
 
 pub(crate) use self::{
@@ -31,7 +32,6 @@ pub(crate) use self::{
     transport::Lanes,
     wire::Wire,
 };
-use crate::{Complaint, Fault, Servers};
 
 /// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
 const DIALLERS: usize = 12;

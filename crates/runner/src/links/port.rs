@@ -14,6 +14,7 @@ use gridlock_net::{
     tls::{self, Audience},
 };
 use gridlock_protocol::{Charter, Digest, SecretKey};
+use gridlock_rules::run::BlobRef;
 use gridlock_sharing::ServerId;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags};
@@ -21,7 +22,7 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Wire, wait_for_any};
-use crate::{BlobRef, keys::KeyRef};
+use crate::keys::KeyRef;
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);

@@ -3,10 +3,10 @@
 
 use std::{io::IoSlice, time::Duration};
 
+use gridlock_rules::run::{Complaint, Fault};
 use gridlock_sharing::ServerId;
 
 use super::wire::Wire;
-use crate::{Complaint, Fault};
 
 pub(crate) struct Pulse {
     /// Each with how long it has been silent.

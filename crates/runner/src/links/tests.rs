@@ -173,7 +173,7 @@ fn a_two_faced_dealer_is_caught_by_all() {
 fn strangers_get_nothing_and_keep_nobody_out() {
     let ((charter, ports), is_open) = (ports(), AtomicBool::new(true));
     let deadline = Instant::now() + Duration::from_secs(60);
-    let hello = Hello::Fetch(Wanted::Blob(crate::BlobRef::of(b"")));
+    let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
     let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let call = || TcpStream::connect(&charter.operator(ONE).run_address).unwrap();
     let answers = thread::scope(|scope| {
@@ -253,7 +253,7 @@ fn a_peer_that_has_used_up_its_calls_is_not_answered_and_others_are() {
     let deadline = Instant::now() + Duration::from_secs(60);
     let an_hour_of_calls = port::CALLS_A_PEER.burst + 3600 * port::CALLS_A_PEER.a_second;
     ports[0].calls.lock()[TWO.index()].reserve(an_hour_of_calls, Instant::now());
-    let hello = Hello::Fetch(Wanted::Blob(crate::BlobRef::of(b"")));
+    let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
     let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let answers = thread::scope(|scope| {
         let name_the_caller = |peer, _, mut wire: Wire| wire.send(&peer, deadline);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use gridlock_mpc::{LinkError, Tag, Transport};
+use gridlock_rules::run::{Complaint, Fault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
 use super::{Channel, Meter};
-use crate::{Complaint, Fault};
 
 /// The circuit's channels, until its threads take them.
 pub(crate) struct Lanes {

@@ -5,10 +5,10 @@ use std::{fs, os::unix::fs::FileExt};
 use gridlock_book::{Book, Padding};
 use gridlock_clearing::{Job, Mode, Participant};
 use gridlock_protocol::BookId;
+use gridlock_rules::run::Sources;
 use gridlock_sharing::{Seeds, ServerId};
 
 use super::*;
-use crate::Sources;
 
 /// The tags of firms are odd, so that there is an absent one on each side of each.
 pub fn tag(firm: u64) -> FirmTag {

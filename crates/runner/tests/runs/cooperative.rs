@@ -15,9 +15,8 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
-use gridlock_runner::{
-    ActiveRun, Config, HeldBook, Host, Published, Roster, RunEntry, RunState, Runner, Servers, Stage, testing,
-};
+use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunState, Servers, Stage};
+use gridlock_runner::{Config, HeldBook, Host, Runner, testing};
 use parking_lot::Mutex;
 
 use crate::night::{Night, Shelved};

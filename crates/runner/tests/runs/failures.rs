@@ -10,7 +10,7 @@ use std::{
 
 use gridlock_clearing::Mode;
 use gridlock_protocol::ServerId;
-use gridlock_runner::{MEMBERS, Servers, Stage, Vote};
+use gridlock_rules::run::{MEMBERS, Servers, Stage, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, cooperative::Meddler, only};
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use gridlock_clearing::Mode;
 use gridlock_mpc::Step;
 use gridlock_protocol::{Digest, ServerId};
-use gridlock_runner::{ActiveRun, Fault, Servers, Stage, Vote};
+use gridlock_rules::run::{ActiveRun, Fault, Servers, Stage, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, failures::damage, only};
 

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Audit, Mode};
 use gridlock_protocol::{AuditShare, Refusal, RunId, ServerId};
-use gridlock_runner::{Fault, Servers, Stage, Vote};
+use gridlock_rules::run::{Fault, Servers, Stage, Vote};
 
 use self::{cooperative::Cooperative, night::Night};
 
@@ -44,7 +44,7 @@ fn each_of_the_21_committees_gives_the_clear_result() {
 fn change_committee_at_every_checkpoint(night: &Night, segment: Duration) {
     let cooperative = Cooperative::new(Servers::ALL, segment);
     cooperative.log.lock().meddler = Some(Box::new(|charter, state, from, entry| {
-        let checkpoint = |state: &gridlock_runner::RunState| state.active().and_then(|it| it.checkpoint);
+        let checkpoint = |state: &gridlock_rules::run::RunState| state.active().and_then(|it| it.checkpoint);
         let before = checkpoint(state);
         state.apply(charter, from, entry);
         if let Some(active) = state.active().filter(|_| checkpoint(state) != before) {

@@ -4,7 +4,7 @@ use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
 use gridlock_circuit::{Clear, Column};
 use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, Run, rehearse};
 use gridlock_protocol::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
-use gridlock_runner::{Published, Roster, Sources};
+use gridlock_rules::run::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
 
 /// A table up to this long is sorted by comparing all pairs. The cost of a longer one depends on its shuffle.

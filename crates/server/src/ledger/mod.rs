@@ -15,7 +15,7 @@ use gridlock_protocol::{
     Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
     RunId, ServerId,
 };
-use gridlock_runner::{RunEntry, RunState};
+use gridlock_rules::run::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;

@@ -2,7 +2,7 @@
 
 use gridlock_clearing::{History, Job, Mode, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
-use gridlock_runner::{Roster, Sources};
+use gridlock_rules::run::{Roster, Sources};
 
 use super::{Ledger, oldest_retained};
 

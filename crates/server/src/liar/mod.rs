@@ -15,7 +15,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use gridlock_protocol::ServerId;
-use gridlock_runner::{Runner, Servers};
+use gridlock_rules::run::Servers;
+use gridlock_runner::Runner;
 
 pub use self::abuse::Abuse;
 pub(crate) use self::abuse::tasks;

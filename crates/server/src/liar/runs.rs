@@ -10,8 +10,9 @@ use std::{io, thread};
 use gridlock_book::FirmTag;
 use gridlock_mpc::{Step, Tag};
 use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
+use gridlock_rules::run::{ActiveRun, Fault, Roster, RunEntry, RunState, Stage, Vote};
 use gridlock_runner::testing::FalseSource;
-use gridlock_runner::{ActiveRun, Fault, HeldBook, Host, Roster, RunEntry, RunState, Runner, Stage, Vote};
+use gridlock_runner::{HeldBook, Host, Runner};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use gridlock_net::Caller;
 use gridlock_protocol::{Request, decode, encode};
+use gridlock_rules::run::{MEMBERS, RunEntry, Stage, Vote};
+use gridlock_runner::Host;
 use gridlock_runner::tap::{self, Leak, Source};
-use gridlock_runner::{Host, MEMBERS, RunEntry, Stage, Vote};
 
 use super::{NODE, PLOT};
 use crate::node::Node;

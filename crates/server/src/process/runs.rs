@@ -9,7 +9,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{AuditShare, BookId, Refusal, RunId, RunStatus, StatementBundle};
-use gridlock_runner::{HeldBook, Host, Roster, RunEntry, RunState, Runner};
+use gridlock_rules::run::{Roster, RunEntry, RunState};
+use gridlock_runner::{HeldBook, Host, Runner};
 
 use crate::api::Runs;
 use crate::ledger::Motion;

@@ -7,7 +7,7 @@ use gridlock_book::FirmTag;
 use gridlock_clearing::{History, Mode};
 use gridlock_client::SealedBook;
 use gridlock_protocol::{Admission, BookId, Deposit, Digest, Receipt, RunId, ServerId, decode};
-use gridlock_runner::Roster;
+use gridlock_rules::run::Roster;
 use parking_lot::Mutex;
 
 use super::model;

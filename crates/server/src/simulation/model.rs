@@ -12,10 +12,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, ready};
 use gridlock_book::FirmTag;
 use gridlock_protocol::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
-use gridlock_runner::{
-    ActiveRun, Attempt, BlobRef, Checkpoint, Fault, Holding, Host, MEMBERS, Nonce, Outcome, Roster, Servers,
-    Stage, Timing, Vote,
+use gridlock_rules::run::{
+    ActiveRun, Attempt, BlobRef, Checkpoint, Fault, Holding, MEMBERS, Nonce, Outcome, Roster, Servers, Stage,
+    Timing, Vote,
 };
+use gridlock_runner::Host;
 use parking_lot::Mutex;
 
 use super::disk::{Disk, Mounted};

@@ -10,7 +10,7 @@ use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOption
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_protocol::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
-use gridlock_runner::BlobRef;
+use gridlock_rules::run::BlobRef;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 

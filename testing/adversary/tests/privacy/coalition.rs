@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use gridlock_runner::Servers;
+use gridlock_rules::run::Servers;
 use gridlock_sharing::{Pair, Seed};
 
 use crate::economy::SLOTS;

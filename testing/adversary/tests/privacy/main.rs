@@ -18,7 +18,7 @@ use std::thread;
 
 use gridlock_book::read_statement;
 use gridlock_protocol::ServerId;
-use gridlock_runner::Servers;
+use gridlock_rules::run::Servers;
 use gridlock_sharing::Pair;
 
 use self::coalition::{Finding, PROOF, View, clues};

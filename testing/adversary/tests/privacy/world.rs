@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gridlock_protocol::{BookHeader, Publication, Request, RunId, SERVERS, ServerId, decode};
-use gridlock_runner::Servers;
+use gridlock_rules::run::Servers;
 use gridlock_runner::tap::{Sight, Source};
 use gridlock_sharing::{HeldSeeds, Label, Pair, Seeds};
 

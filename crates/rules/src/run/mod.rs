@@ -9,11 +9,13 @@
 //! `committees` chooses who sits next, by the `evidence` and by each committee's `pace`.
 
 mod committees;
+mod duty;
 mod entry;
 mod evidence;
 mod pace;
 mod release;
 mod roll_call;
+mod roster;
 mod servers;
 mod setbacks;
 mod tenure;
@@ -29,19 +31,21 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use committees::Committees;
+pub use duty::Holding;
 pub use entry::{
     BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote,
 };
 use pace::Pace;
 pub use release::{Published, Release};
 pub use roll_call::RollCall;
+pub use roster::{Roster, Sources};
 pub use servers::{MEMBERS, Servers};
 pub use setbacks::{Setbacks, Strike};
 pub use tenure::{Attempt, CallForRelief};
 
 /// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
 /// fail every committee.
-pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+pub const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 /// That makes the longest timeout about eleven minutes.
 const MAX_DOUBLINGS: u32 = 7;
 
@@ -177,7 +181,7 @@ impl ActiveRun {
     }
 
     /// The strike that ended the round before this one, if one did.
-    pub(crate) fn last_strike(&self) -> Option<&Strike> {
+    pub fn last_strike(&self) -> Option<&Strike> {
         self.setbacks.strikes.last().filter(|strike| strike.round + 1 == self.round)
     }
 

@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
+use gridlock_book::FirmTag;
+use gridlock_protocol::RunId;
 use gridlock_sharing::ServerId;
 
-use crate::{
+use super::{
     ActiveRun, Attempt, BlobRef, Complaint, Fault, MEMBERS, Nonce, Outcome, RollCall, RunState, Stage, Vote,
 };
 
@@ -75,6 +77,18 @@ impl RunState {
         });
         let archive = vouched.as_ref().and_then(Holding::new_archive);
         self.holdings().into_iter().chain(vouched).chain(archive).collect()
+    }
+
+    /// The archive of the last published run.
+    pub fn archive(&self) -> Option<BlobRef> {
+        self.published().values().next_back()?.outcome.archive
+    }
+
+    /// What it takes to write an archive of these statements.
+    pub fn archive_sources(&self, wanted: &[(RunId, FirmTag)]) -> Vec<Holding> {
+        let runs = wanted.chunk_by(|a, b| a.0 == b.0).filter_map(|same| self.published().get(&same[0].0));
+        let results = runs.map(|run| Holding::Published(run.outcome.clone()));
+        self.archive().map(Holding::Archive).into_iter().chain(results).collect()
     }
 
     /// Whether `me` sits in the committee that is computing.

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use gridlock_protocol::{Digest, Publication, QUORUM};
+use gridlock_protocol::{Digest, Operator, Publication, QUORUM, SecretKey, Terms};
 use gridlock_sharing::Seeds;
 use proptest::prelude::*;
 
 use super::*;
-use crate::testing;
 
 const RUN: RunId = RunId::FIRST;
 
@@ -21,9 +20,24 @@ fn servers(numbers: &[u8]) -> Servers {
     numbers.iter().map(|&number| ServerId::new(number).unwrap()).collect()
 }
 
+fn key(server: ServerId) -> SecretKey {
+    SecretKey::from_bytes(&[server.get(); 32])
+}
+
+fn charter() -> Charter {
+    let operator = |server: ServerId| Operator {
+        name: format!("operator {server}"),
+        key: key(server).public(),
+        address: "localhost:1".into(),
+        peer_address: "localhost:1".into(),
+        run_address: "localhost:1".into(),
+    };
+    Charter::new(Terms::new("test", "EUR", ServerId::ALL.map(operator).into())).unwrap()
+}
+
 impl Log {
     fn new() -> Self {
-        let charter = testing::charter(ServerId::ALL.map(|_| "localhost:1".into()));
+        let charter = Arc::new(charter());
         let mut state = RunState::default();
         state.begin(RUN);
         Self { charter, release: Seeds::deal(), state }
@@ -106,7 +120,7 @@ impl Log {
     }
 
     fn hand_in(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
-        let signature = testing::key(signer).sign(self.charter.id(), &self.outcome().publication);
+        let signature = key(signer).sign(self.charter.id(), &self.outcome().publication);
         let seeds = seeds.held_by(from).iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
         let entry = self.active().entry(Vote::Release { signature, seeds });
         self.state.apply(&self.charter, from, &entry)

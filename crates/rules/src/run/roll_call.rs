@@ -49,12 +49,12 @@ impl ActiveRun {
 
     /// How long to wait for more servers before trying failed committees again. It grows while that leads
     /// nowhere, or liars could for ever keep out an honest server that is slow to get ready.
-    pub(crate) fn wait_before_refill(&self) -> Duration {
+    pub fn wait_before_refill(&self) -> Duration {
         FIRST_TIMEOUT * (1 << self.refills_in_vain.min(MAX_DOUBLINGS))
     }
 
     /// Whether some five of these servers are still untried.
-    pub(crate) fn has_untried_among(&self, servers: Servers) -> bool {
+    pub fn has_untried_among(&self, servers: Servers) -> bool {
         self.committees.best_among(servers).is_some()
     }
 }

@@ -109,6 +109,13 @@ pub struct BlobRef {
     pub bytes: u64,
 }
 
+impl BlobRef {
+    /// The name of these bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { digest: Digest::of_bytes(bytes), bytes: bytes.len() as u64 }
+    }
+}
+
 /// One member's word on why its committee failed. It may be a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Complaint {

@@ -1,0 +1,30 @@
+//! The public description of a run's input.
+
+use gridlock_book::FirmTag;
+use gridlock_clearing::Job;
+use gridlock_protocol::{BookId, RunId};
+
+/// What a run is made from. It is the same on every server.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    /// Its public shape.
+    pub job: Job,
+    /// One for each of the job's firms, in the same order.
+    pub sources: Vec<Sources>,
+    /// The statements that are to be kept although this run ends the retention of theirs, or an earlier one
+    /// did. They are in order, and those that the last run's roster lacked come last.
+    pub archived: Vec<(RunId, FirmTag)>,
+    /// For [`Publication::cutoff`](gridlock_protocol::Publication::cutoff).
+    pub cutoff: jiff::Timestamp,
+}
+
+/// Where one firm's input comes from.
+#[derive(Clone, Debug)]
+pub struct Sources {
+    /// Its book in this run.
+    pub book: BookId,
+    /// The published runs whose statements its [`History`](gridlock_clearing::History) calls for,
+    /// oldest first: the last run for a standing book, and those it missed for a new one. They and
+    /// the books that the firm had in them must be kept until this run is published.
+    pub earlier: Vec<RunId>,
+}
