@@ -5,27 +5,23 @@
 //! are a `node`, which reaches clock, disk and network only through traits. `process` gives it real
 //! ones and a runner for the computation; the `simulation` in the tests gives it seeded, faulty ones.
 
-mod allowance;
 mod api;
 mod books;
 #[cfg(test)]
 mod fixtures;
-mod halt;
 mod ledger;
 #[cfg(feature = "liar")]
 pub mod liar;
-mod log;
 mod node;
-mod peers;
-mod platform;
 mod process;
 mod rate_limit;
 mod replica;
 #[cfg(test)]
 mod simulation;
 mod store;
-mod watched;
 
-pub use self::halt::Halted;
+pub use gridlock_consensus::halt::Halted;
+use gridlock_consensus::{halt, log, peers, platform, watched};
+
 pub use self::process::{ServerDir, ServerError, Settings, allow_many_connections, run};
 pub use self::store::StoreError;

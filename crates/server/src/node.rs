@@ -9,9 +9,9 @@ use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 use crate::books::Books;
 use crate::halt::{Halt, Halted};
 use crate::ledger::Motion;
-use crate::log::{self, Log, Ticket};
+use crate::log::{self, Engine, Log, Ticket};
 use crate::peers::{Peers, Query, Transport};
-use crate::platform::{Platform, Runtime};
+use crate::platform::Platform;
 use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
@@ -128,8 +128,8 @@ impl Node {
     }
 
     /// Runs the server until it cannot go on.
-    pub async fn run(&self, runtime: impl Runtime) -> Halted {
-        let mut tasks = self.core.log.tasks(runtime);
+    pub async fn run(&self, engine: Engine) -> Halted {
+        let mut tasks = self.core.log.tasks(engine);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
         #[cfg(feature = "liar")]

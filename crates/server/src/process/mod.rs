@@ -12,7 +12,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_runtime::{Runner as _, Supervisor};
 use gridlock_net::ListenerLimits;
 use gridlock_protocol::{Charter, SecretKey, ServerId};
 use gridlock_runner::Runner;
@@ -26,7 +25,7 @@ pub use self::settings::Settings;
 use crate::api::Api;
 use crate::ledger::SMALL_BOOK_BYTES;
 use crate::node::{Node, OpenError, Parts};
-use crate::platform::Platform;
+use crate::platform::{Platform, run_on_threads};
 use crate::store::{BySize, FjallStore, StoreError};
 
 const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
@@ -62,20 +61,15 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         .enable_all()
         .build()
         .map_err(ServerError::Threads)?;
-    // The library panics when its journal fails. The log then finds out whether it can carry on.
-    let for_log = commonware_runtime::tokio::Config::new()
-        .with_worker_threads(LOG_THREADS)
-        .with_catch_panics(true)
-        .with_storage_directory(dir.data(Data::Votes));
 
-    let stopped = commonware_runtime::tokio::Runner::new(for_log).start(async |runtime| {
+    let stopped = run_on_threads(LOG_THREADS, &dir.data(Data::Votes), async |platform, engine| {
         let operator = charter.operator(me);
         let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
         let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
         let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
         let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
 
-        let node = open_node(dir, &charter, me, &key, &Platform::new(runtime.child("node")))?;
+        let node = open_node(dir, &charter, me, &key, &platform)?;
         let runs = Arc::new(runs::Blocking::new(start_runner(dir, &settings, &node, for_runs)?));
         let api = Api { node: node.clone(), runs: runs.clone() };
 
@@ -94,7 +88,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
             dir.erase_set_aside();
             dir.note_charter(charter_id);
         });
-        Err(ServerError::Halted(node.run(runtime.child("log")).await))
+        Err(ServerError::Halted(node.run(engine).await))
     });
     for_firms.shutdown_background();
     stopped

@@ -185,10 +185,10 @@ impl World {
             if world.liars.contains(&me) {
                 drop(platform.spawn(liar::make_false_motions(world.clone(), node.clone())));
                 // A liar does not stop when it finds that it has a twin.
-                node.run(context.child("log")).await;
+                node.run(log::Engine::new(context.child("log"))).await;
                 return std::future::pending().await;
             }
-            let reason = node.run(context.child("log")).await;
+            let reason = node.run(log::Engine::new(context.child("log"))).await;
             let has_journal_failed = context.storage_fault_config().read().sync_rate.is_some();
             let was_refused = has_journal_failed || disks.iter().any(|disk| disk.lock().has_refused);
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");

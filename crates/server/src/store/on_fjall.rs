@@ -71,11 +71,13 @@ impl FjallStore {
             .cache_size(CACHE_BYTES)
             .worker_threads(2)
             .journal_compression(CompressionType::None)
-            .open()?;
+            .open()
+            .map_err(classify)?;
         // Values are mostly ciphertext. They go uncompressed into flat files that compaction leaves alone.
         let flat_files = KvSeparationOptions::default().compression(CompressionType::None);
         let keyspace = database
-            .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))?;
+            .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))
+            .map_err(classify)?;
         sync_directories(dir).map_err(failed)?;
         let mut files = Files { database, keyspace, tails: None };
         if has_tails {
@@ -146,7 +148,7 @@ fn commit_groups(files: &Files, failure: &Failure, queued: &mpsc::Receiver<Queue
 
 impl Files {
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
-        self.keyspace.prefix(prefix).map(|item| Ok(item.key()?.to_vec())).collect()
+        self.keyspace.prefix(prefix).map(|item| Ok(item.key().map_err(classify)?.to_vec())).collect()
     }
 
     /// The part of a value that goes into fjall, and the rest.
@@ -174,7 +176,7 @@ impl Files {
 
 impl Store for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let Some(head) = self.files.keyspace.get(key)? else { return Ok(None) };
+        let Some(head) = self.files.keyspace.get(key).map_err(classify)? else { return Ok(None) };
         let tail = self.files.tails.as_ref().map_or(Ok(None), |tails| tails.get(key)).map_err(failed)?;
         Ok(Some(match tail {
             Some(tail) => [&head[..], &tail].concat().into(),
@@ -197,24 +199,22 @@ impl Store for FjallStore {
     }
 }
 
-impl From<fjall::Error> for StoreError {
-    /// Damage leads to a rebuild from the peers, so a full or forbidden disk must not pass for it.
-    fn from(error: fjall::Error) -> Self {
-        let io = match &error {
-            fjall::Error::Io(io) | fjall::Error::Storage(fjall::LsmError::Io(io)) => io,
-            fjall::Error::Locked | fjall::Error::Poisoned => return Self::Failed(error.to_string()),
-            _ => return Self::Damaged(error.to_string()),
-        };
-        match io.kind() {
-            // Where a marker file is missing, fjall tries to create what is already there. Where a file
-            // is cut short, it seeks before the start.
-            ErrorKind::NotFound
-            | ErrorKind::AlreadyExists
-            | ErrorKind::InvalidInput
-            | ErrorKind::UnexpectedEof
-            | ErrorKind::InvalidData => Self::Damaged(error.to_string()),
-            _ => Self::Failed(error.to_string()),
-        }
+/// Damage leads to a rebuild from the peers, so a full or forbidden disk must not pass for it.
+fn classify(error: fjall::Error) -> StoreError {
+    let io = match &error {
+        fjall::Error::Io(io) | fjall::Error::Storage(fjall::LsmError::Io(io)) => io,
+        fjall::Error::Locked | fjall::Error::Poisoned => return StoreError::Failed(error.to_string()),
+        _ => return StoreError::Damaged(error.to_string()),
+    };
+    match io.kind() {
+        // Where a marker file is missing, fjall tries to create what is already there. Where a file
+        // is cut short, it seeks before the start.
+        ErrorKind::NotFound
+        | ErrorKind::AlreadyExists
+        | ErrorKind::InvalidInput
+        | ErrorKind::UnexpectedEof
+        | ErrorKind::InvalidData => StoreError::Damaged(error.to_string()),
+        _ => StoreError::Failed(error.to_string()),
     }
 }
 

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use gridlock_protocol::{Charter, Schedule, ServerId, encode};
 
-use super::entry::{Cursor, Entry, Life};
-use super::leaders::Leaders;
-use super::patience::Patience;
-use super::{Gossip, Log};
+use super::simulate;
 use crate::fixtures::{self, operator_key};
-use crate::simulation::simulate;
+use gridlock_consensus::log::entry::{Cursor, Entry, Life};
+use gridlock_consensus::log::leaders::Leaders;
+use gridlock_consensus::log::patience::Patience;
+use gridlock_consensus::log::{Gossip, Log};
 
 /// Enough for each of the seven to lead twice.
 const BLOCKS_A_TRIAL: u64 = 14;
@@ -32,7 +32,7 @@ fn forgeries(log: &Log, victim: ServerId) -> Vec<(&'static str, Entry)> {
     };
     vec![
         ("the leader's own key", next_entry(log, victim, log.me)),
-        ("a restart", Entry::new(&log.charter, &log.key, victim, next_life, 0, Bytes::new())),
+        ("a restart", Entry::new(&log.charter, &operator_key(log.me), victim, next_life, 0, Bytes::new())),
         ("other words", moved(&log.charter, life, index, &Bytes::new())),
         ("another index", moved(&log.charter, life, index + 1, &payload)),
         ("another life", moved(&log.charter, next_life, index, &payload)),

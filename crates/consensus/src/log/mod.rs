@@ -7,23 +7,19 @@
 //! `docs/resources/log.md` lists what a peer can make the log spend.
 
 mod amnesia;
-mod blocks;
-mod entry;
+pub mod blocks;
+pub mod entry;
 mod follow;
-#[cfg(test)]
-mod forgeries;
-mod leaders;
+pub mod leaders;
 #[cfg(feature = "liar")]
 pub mod lies;
 mod messages;
-mod patience;
-mod queue;
+pub mod patience;
+pub mod queue;
 mod record;
-mod simplex;
-mod snapshot;
-mod stamps;
-#[cfg(test)]
-mod tests;
+pub mod simplex;
+pub mod snapshot;
+pub mod stamps;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -35,7 +31,6 @@ use gridlock_protocol::{Charter, DecodeError, Digest, SERVERS, SecretKey, Server
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-#[cfg(test)]
 pub use self::amnesia::Report;
 pub use self::amnesia::waive_readmission;
 pub use self::blocks::BLOCKS_AN_ANSWER;
@@ -81,18 +76,24 @@ pub enum Standing {
 
 /// How much of the log has been applied. The same on all servers after the same block.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Position {
-    tip: BlockId,
-    height: u64,
-    cursors: Cursors,
-    bytes_to_snapshot: u64,
+pub struct Position {
+    /// The last block applied.
+    pub tip: BlockId,
+    /// How many blocks have been applied.
+    pub height: u64,
+    /// How far each author has come.
+    pub cursors: Cursors,
+    /// By how much the log grows until the next snapshot.
+    pub bytes_to_snapshot: u64,
 }
 
 /// A final block, and the five votes that prove it.
 #[derive(Clone)]
-struct Finality {
-    block: BlockId,
-    certificate: Bytes,
+pub struct Finality {
+    /// The block.
+    pub block: BlockId,
+    /// The votes, as the library encodes them.
+    pub certificate: Bytes,
 }
 
 impl Finality {
@@ -102,15 +103,37 @@ impl Finality {
     }
 }
 
+/// The consensus library on one runtime, with the runtime's type erased. The library's generic code is
+/// large, and is compiled only in the crate that calls [`Engine::new`].
+pub struct Engine(Box<dyn FnOnce(Arc<Log>) -> BoxFuture<'static, ()> + Send>);
+
+impl Engine {
+    /// The library's tasks and its journal will be `runtime`'s.
+    pub fn new(runtime: impl Runtime) -> Self {
+        Self(Box::new(|log| {
+            let on_disk = log.record_at_start.lock().take();
+            log.vote(on_disk, runtime).boxed()
+        }))
+    }
+}
+
 /// What a [`Log`] is made of.
 pub struct Parts {
+    /// The cooperative.
     pub charter: Arc<Charter>,
+    /// Which of the seven this is.
     pub me: ServerId,
+    /// The key that the charter lists for it.
     pub key: SecretKey,
+    /// Time, tasks and randomness.
     pub platform: Platform,
+    /// The other six.
     pub peers: Arc<Peers>,
+    /// Where blocks, snapshots and votes are kept.
     pub store: Arc<dyn Store>,
+    /// What the entries are applied to.
     pub machine: Arc<dyn Machine>,
+    /// Stops the server.
     pub halt: Halt,
     /// The part of the runtime's storage in which the consensus library keeps this server's votes.
     pub journal: String,
@@ -120,12 +143,16 @@ pub struct Parts {
 
 /// One server's end of the log.
 pub struct Log {
-    charter: Arc<Charter>,
-    me: ServerId,
+    /// The cooperative.
+    pub charter: Arc<Charter>,
+    /// Which of the seven this is.
+    pub me: ServerId,
     key: SecretKey,
     keys: simplex::Keys,
-    platform: Platform,
-    peers: Arc<Peers>,
+    /// Time, tasks and randomness.
+    pub platform: Platform,
+    /// The other six.
+    pub peers: Arc<Peers>,
     store: Arc<dyn Store>,
     machine: Arc<dyn Machine>,
     halt: Halt,
@@ -133,17 +160,20 @@ pub struct Log {
     snapshot_every_bytes: u64,
 
     standing: Watched<Standing>,
-    position: Watched<Position>,
+    /// How much has been applied.
+    pub position: Watched<Position>,
     moved_at: Mutex<SystemTime>,
     finality: Watched<Option<Finality>>,
     outbox: Mutex<queue::Outbox>,
-    mempool: Watched<queue::Mempool>,
+    /// The entries that this server would propose.
+    pub mempool: Watched<queue::Mempool>,
     recent: Watched<blocks::Recent>,
     /// What is left to each server, for its entries in our blocks.
     as_author: Allowances,
     /// For its blocks.
     as_leader: Allowances,
-    leaders: Mutex<leaders::Leaders>,
+    /// Whose turns this server skips.
+    pub leaders: Mutex<leaders::Leaders>,
     inboxes: simplex::Inboxes,
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
@@ -211,7 +241,7 @@ impl Log {
     }
 
     /// The tasks that keep the log going, by name. None of them ends.
-    pub fn tasks(self: &Arc<Self>, runtime: impl Runtime) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
+    pub fn tasks(self: &Arc<Self>, engine: Engine) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
         let (prober, author) = (self.clone(), self.clone());
         let probe = async move {
             let attend = |peer| join(prober.probe(peer), prober.witness(peer));
@@ -232,7 +262,7 @@ impl Log {
             ("probe", probe.boxed()),
             ("follow", self.clone().follow().boxed()),
             ("send", send.boxed()),
-            ("vote", self.clone().vote(self.record_at_start.lock().take(), runtime).boxed()),
+            ("vote", engine.0(self.clone())),
         ]
     }
 
@@ -275,7 +305,8 @@ impl Log {
         }
     }
 
-    fn learn(&self, finality: Finality) {
+    /// Takes a block as final. The caller has checked its certificate.
+    pub fn learn(&self, finality: Finality) {
         self.finality.update(|known| {
             if Finality::view(known) < finality.block.view {
                 *known = Some(finality);

@@ -17,15 +17,17 @@ use crate::store::{Batch, StoreError};
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
-pub const KEPT: usize = 2;
+pub(super) const KEPT: usize = 2;
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
 
 /// Describes a snapshot well enough to check each piece of it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub(super) position: Position,
-    pub(super) chunks: Vec<Digest>,
+    /// Where the log was.
+    pub position: Position,
+    /// The hashes of its pieces.
+    pub chunks: Vec<Digest>,
 }
 
 impl Manifest {

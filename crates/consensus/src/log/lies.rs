@@ -1,4 +1,4 @@
-//! The part of the [`liar`](crate::liar) that has to know the log's formats.
+//! The part of the lying server that has to know the log's formats.
 
 use std::collections::BTreeMap;
 

@@ -83,7 +83,6 @@ impl Log {
     }
 }
 
-#[cfg(test)]
 impl Gossip {
     /// The view and the bytes of the vote that this is, if it is one.
     pub fn vote(self) -> Option<(u64, Bytes)> {

@@ -1,20 +1,46 @@
 //! Time, tasks and randomness. A server gets them from here alone, so that the same code runs for
 //! real and under the seeded simulator.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use commonware_runtime::{Clock, Metrics, Runner as _, Spawner, Storage, Supervisor as _, tokio as threaded};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand_chacha::rand_core::CryptoRng;
 
+use crate::log::Engine;
+
 /// What a server runs on: commonware's tokio runtime, or its deterministic one.
 pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
 
 impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
+
+/// Runs `main` on a tokio runtime of `threads` threads, with the library's journal in `journal_dir`.
+pub fn run_on_threads<T>(
+    threads: usize,
+    journal_dir: &Path,
+    main: impl AsyncFnOnce(Platform, Engine) -> T,
+) -> T {
+    // The library panics when its journal fails. The log then finds out whether it can carry on.
+    let config = threaded::Config::new()
+        .with_worker_threads(threads)
+        .with_catch_panics(true)
+        .with_storage_directory(journal_dir);
+    threaded::Runner::new(config).start(async |runtime| {
+        let (platform, engine) = erase(&runtime);
+        main(platform, engine).await
+    })
+}
+
+/// Neither generic nor inlined, so that the library is compiled in this crate and not in the caller's.
+#[inline(never)]
+fn erase(runtime: &threaded::Context) -> (Platform, Engine) {
+    (Platform::new(runtime.child("node")), Engine::new(runtime.child("log")))
+}
 
 /// A handle to the runtime that hides which one it is.
 #[derive(Clone)]
@@ -31,7 +57,6 @@ impl Platform {
     }
 
     /// The same platform with a calendar that is wrong by `skew_s`, as a real machine's may be.
-    #[cfg(test)]
     pub fn with_skew(self, skew_s: Arc<AtomicI64>) -> Self {
         Self { skew_s, ..self }
     }

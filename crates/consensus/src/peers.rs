@@ -5,14 +5,14 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridlock_book::FirmTag;
 use gridlock_net::Rate;
-use gridlock_protocol::{SERVERS, ServerId, decode, encode, list_len};
+use gridlock_protocol::{BookId, SERVERS, ServerId, decode, encode, list_len};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowances;
-use crate::ledger::BookKey;
 use crate::log;
 use crate::platform::Platform;
 
@@ -46,7 +46,7 @@ pub enum Query {
     /// Copies of these books, for a repair.
     Books {
         /// Which books.
-        keys: Vec<BookKey>,
+        keys: Vec<(FirmTag, BookId)>,
         /// Whether to send the contents, or only the seeds that both servers may hold.
         contents: bool,
     },
@@ -195,11 +195,10 @@ impl Drop for Wait<'_> {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_book::FirmTag;
-    use gridlock_protocol::BookId;
-
     use super::*;
-    use crate::books::repair::BookCopy;
+
+    /// Stands for a copy of a book.
+    type BookCopy = [[u8; 32]; 8];
 
     /// "I lack that book" takes one byte to say, and hundreds to hold.
     #[test]

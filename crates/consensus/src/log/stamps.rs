@@ -38,8 +38,10 @@ impl Signable for Stamp {
 /// A stamp as it travels. Only its owner ever checks the signature.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SignedStamp {
-    pub(super) owner: ServerId,
-    pub(super) stamp: Stamp,
+    /// Whose it is.
+    pub owner: ServerId,
+    /// What was signed.
+    pub stamp: Stamp,
     signature: Signature,
 }
 

@@ -123,7 +123,7 @@ impl Recent {
 
 impl Log {
     /// Makes this server's block for `view`.
-    pub(super) async fn propose(&self, view: u64, parent: BlockId) -> Digest {
+    pub async fn propose(&self, view: u64, parent: BlockId) -> Digest {
         let mut cursors = self.position.read().cursors;
         let mut unapplied: Vec<_> = {
             let recent = self.recent.read();
@@ -165,7 +165,7 @@ impl Log {
 
     /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
     /// those that make no sense are ignored later, by all alike.
-    pub(super) async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
+    pub async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
         let block = self.obtain(id).await;
         let cost = block.entries.iter().map(Entry::cost).sum();
         let is_valid = block.parent == parent
@@ -275,7 +275,7 @@ impl Log {
     }
 
     /// Answers [`Query::Blocks`].
-    pub(super) fn serve_blocks(&self, mut id: BlockId, above_view: u64) -> Vec<Bytes> {
+    pub fn serve_blocks(&self, mut id: BlockId, above_view: u64) -> Vec<Bytes> {
         let (mut answer, mut bytes) = (Vec::new(), 0);
         while id.view > above_view && bytes < ANSWER_BYTES && answer.len() < BLOCKS_AN_ANSWER {
             let recent = self.recent.read().get(id);

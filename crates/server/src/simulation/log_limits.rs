@@ -7,13 +7,13 @@ use bytes::Bytes;
 use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
-use super::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
-use super::entry::{Cursors, ENTRY_COST, Entry, Life};
-use super::queue::Mempool;
-use super::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
+use super::{World, clients, simulate};
 use crate::ledger::Motion;
-use crate::simulation::{World, clients, simulate};
 use crate::{fixtures, peers};
+use gridlock_consensus::log::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
+use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Life};
+use gridlock_consensus::log::queue::Mempool;
+use gridlock_consensus::log::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
 
 const HONEST: ServerId = ServerId::ALL[0];
 const LIAR: ServerId = ServerId::ALL[6];
@@ -73,7 +73,8 @@ fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance()
                     let logs = ServerId::ALL.into_iter().filter_map(|server| world.api(server));
                     logs.for_each(|api| api.node.hear(LIAR, &encode(&gossip)));
                 }
-                let is_in = |it: super::entry::Cursor| it.life.number == life && it.next == 200;
+                let is_in =
+                    |it: gridlock_consensus::log::entry::Cursor| it.life.number == life && it.next == 200;
                 log.position.when(|position| is_in(position.cursors.of(LIAR))).await;
                 applied += 200;
             }
@@ -196,8 +197,13 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
         log.readmitted().await;
         ServerId::ALL.into_iter().filter(|&it| it != log.me).for_each(|server| world.crash(server));
         // Far beyond the library's views, so that it changes nothing here.
-        let (view, mut leaders) =
-            (1 << 40, super::leaders::Leaders::new(log.me, super::patience::Patience::LEAST));
+        let (view, mut leaders) = (
+            1 << 40,
+            gridlock_consensus::log::leaders::Leaders::new(
+                log.me,
+                gridlock_consensus::log::patience::Patience::LEAST,
+            ),
+        );
         for (turn, at) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
             leaders.begin(view + turn, LIAR, std::time::SystemTime::UNIX_EPOCH + at * SECOND);
         }
