@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::progress::Progress;
 
-const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Which cooperative, and what to do with it.
 #[derive(clap::Args)]
@@ -76,7 +76,7 @@ pub async fn start(cluster: &Cluster) -> anyhow::Result<()> {
     let _progress = Progress::start("Starting servers");
     cluster.start_all()?;
     let client = Client::new(cluster.operators().charter().clone());
-    let serving = Watch::start(&client).until_serving(STARTUP_PATIENCE).await;
+    let serving = Watch::start(&client).until_serving(STARTUP_TIMEOUT).await;
     serving.map_err(|count| {
         anyhow!("only {count} of 7 servers started. Their logs end:{}", cluster.last_words(3))
     })

@@ -2,7 +2,6 @@
 
 mod charter;
 mod demo;
-mod firm;
 mod generate;
 mod local;
 mod outcome;
@@ -51,18 +50,18 @@ enum Command {
     /// Assemble a charter, enrol firms, replace a key, close a run early, abandon one, or audit one.
     Charter(charter::Args),
     /// A firm's own tool: its key, its book, its statements and its web page.
-    Firm(firm::Args),
+    Firm(gridlock_firm::Args),
     /// Set up, run or recover one operator's server.
     Server(server::Args),
 }
 
 fn main() -> ExitCode {
-    ignore_a_closed_stdout();
+    gridlock_firm::ignore_a_closed_stdout();
     let Cli { json, command } = Cli::parse();
     let outcome = match command {
         Command::Demo(args) => demo::run(args, json),
         Command::Rehearse(args) => rehearse::run(args, json),
-        Command::Firm(args) => firm::run(args, json),
+        Command::Firm(args) => gridlock_firm::run(args, json),
         Command::Generate(args) => generate::run(args, json),
         Command::Local(args) => local::run(args, json),
         Command::Simulate(args) => simulate::run(args, json),
@@ -70,25 +69,5 @@ fn main() -> ExitCode {
         Command::Charter(args) => charter::run(args, json),
         Command::Server(args) => server::run(args, json),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
-}
-
-/// In `gridlock demo | head`, printing panics. The unwinding is wanted, since it stops the servers,
-/// but the message is not.
-fn ignore_a_closed_stdout() {
-    let usual = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        if !panic
-            .payload_as_str()
-            .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
-        {
-            usual(panic);
-        }
-    }));
+    gridlock_firm::exit_code(outcome)
 }

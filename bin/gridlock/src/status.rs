@@ -8,7 +8,7 @@ use gridlock_client::{Client, Trouble};
 use gridlock_protocol::{Charter, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
 use serde_json::json;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Which cooperative to ask.
 #[derive(clap::Args)]
@@ -21,9 +21,9 @@ pub struct Args {
 type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
-    let charter = crate::charter::load(&charter)?;
+    let charter = gridlock_firm::load_charter(&charter)?;
     let client = Client::new(charter.clone());
-    let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(PATIENCE).await) })?;
+    let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(TIMEOUT).await) })?;
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
     let serving = statuses().filter(|status| status.health == Health::Serving).count();
     let summary = summarise(serving, statuses().collect());

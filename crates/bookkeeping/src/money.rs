@@ -138,20 +138,29 @@ fn cents(digits: &str, mark: DecimalMark) -> Option<i64> {
 
 /// Shows cents as `1,234.50`, or with `{:#}` as `1234.50` for programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Money(i128);
+pub struct Money {
+    is_negative: bool,
+    cents: u128,
+}
 
 impl Money {
     /// This many cents.
     pub fn cents(cents: impl Into<i128>) -> Self {
-        Self(cents.into())
+        let cents = cents.into();
+        Self { is_negative: cents < 0, cents: cents.unsigned_abs() }
+    }
+
+    /// A sum of cents over many firms, which is never negative.
+    pub fn total(cents: u128) -> Self {
+        Self { is_negative: false, cents }
     }
 }
 
 impl fmt::Display for Money {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let cents = self.0.unsigned_abs();
+        let cents = self.cents;
         let whole = (cents / 100).to_string();
-        let mut text = String::from(if self.0 < 0 { "-" } else { "" });
+        let mut text = String::from(if self.is_negative { "-" } else { "" });
         for (i, digit) in whole.chars().enumerate() {
             if i > 0 && (whole.len() - i).is_multiple_of(3) && !f.alternate() {
                 text.push(',');

@@ -1,7 +1,7 @@
 //! A firm's client. Books are split here, on the firm's machine, and nothing that a server says is
 //! believed unless it checks itself or enough servers say it.
 //!
-//! # The nightly round
+//! # The nightly routine
 //!
 //! [`Firm`] keeps a firm's key, invoices, receipts and statements in a directory, and does the
 //! accounting that keeps a cent from being set off twice.

@@ -135,7 +135,7 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
     cluster.start_all()?;
     let (operators, crowd) = (cluster.operators(), Crowd::everyone(books));
     let client =
-        Client::with_options(operators.charter().clone(), Options { patience: PATIENCE, connections: 4 });
+        Client::with_options(operators.charter().clone(), Options { timeout: PATIENCE, connections: 4 });
     let mut watch = Watch::start(&client);
     ensure!(watch.until_serving(PATIENCE).await.is_ok(), "the servers did not start");
     operators.enrol(&client, &crowd.members(client.charter())?).await?;

@@ -5,13 +5,14 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use gridlock_firm::Modes;
 use gridlock_protocol::{
     Charter, CutoffRule, Limits, Operator, PublicKey, Schedule, ScheduleMode, SecretKey, ServerId, Terms,
 };
 use jiff::{Timestamp, civil::Time};
 use serde_json::json;
 
-use super::{Modes, Report};
+use super::Report;
 
 #[derive(clap::Args)]
 pub struct Assemble {

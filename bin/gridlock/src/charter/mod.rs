@@ -1,7 +1,6 @@
 //! `gridlock charter`: what the operators do together, and what the auditor does.
 
 mod founding;
-mod modes;
 mod proposal;
 mod roll;
 
@@ -18,7 +17,6 @@ use gridlock_protocol::{
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
-pub use self::modes::Modes;
 use self::proposal::{Proposal, Signing};
 
 /// Which of the operators' common tasks to do.
@@ -65,7 +63,7 @@ struct CharterFile {
 
 impl CharterFile {
     fn load(&self) -> anyhow::Result<Charter> {
-        load(&self.charter)
+        gridlock_firm::load_charter(&self.charter)
     }
 }
 
@@ -206,9 +204,4 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         "fell_back": fell_back,
     });
     Ok(Report { text, json })
-}
-
-/// Reads a charter's file, or says which it could not.
-pub fn load(path: &Path) -> anyhow::Result<Charter> {
-    Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
 }

@@ -21,7 +21,7 @@ use crate::words::grouped;
 
 const RUN: RunId = RunId::FIRST;
 /// Somebody may be killing servers on purpose, and the demo waits for them to come back.
-const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+const TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// The optimum is worked out in the clear where that takes about a second.
 const MAX_ROWS_TO_SOLVE: usize = 1_500_000;
 /// Marks a folder as a demo's own, and so safe to clear for the next.
@@ -127,7 +127,7 @@ struct Night<'a> {
 impl Night<'_> {
     async fn play(&self) -> anyhow::Result<(Vec<u64>, Report)> {
         let (economy, operators) = (self.books.economy(), self.cluster.operators());
-        let options = gridlock_client::Options { patience: PATIENCE, connections: 4 };
+        let options = gridlock_client::Options { timeout: TIMEOUT, connections: 4 };
         let client = Client::with_options(operators.charter().clone(), options);
         let crowd = Crowd::everyone(self.books);
         let (firms, invoices) = (grouped(crowd.firms.len() as u128), grouped(economy.rows().len() as u128));

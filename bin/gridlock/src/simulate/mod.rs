@@ -62,8 +62,8 @@ pub struct Args {
     #[arg(long, alias = "no-annex")]
     no_backup: bool,
     /// How long a firm keeps trying.
-    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
-    patience: u32,
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, alias = "patience")]
+    timeout: u32,
     /// Write `invoice,setoff_cents` for the rows whose debtor is in this part, as the debtors fetched them.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -110,7 +110,7 @@ struct Report {
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     let path = &args.charter;
-    let charter = crate::charter::load(path)?;
+    let charter = gridlock_firm::load_charter(path)?;
     let operators = read_operators(args.operators.as_deref().or(path.parent()).unwrap_or(Path::new(".")));
     let steps = args.steps.clone().unwrap_or_else(|| usual_steps(&args, operators.is_ok()));
     let needs_keys = steps.contains(&Step::Enrol) || steps.contains(&Step::Close);
@@ -155,12 +155,12 @@ async fn play(
     books: &Books<'_>,
     history: &mut History,
 ) -> anyhow::Result<Report> {
-    let patience = Duration::from_secs(args.patience.into());
-    let client = Client::with_options(charter, gridlock_client::Options { patience, connections: 2 });
+    let timeout = Duration::from_secs(args.timeout.into());
+    let client = Client::with_options(charter, gridlock_client::Options { timeout, connections: 2 });
     let run = match args.run {
         Some(run) => RunId(run),
-        None if steps == [Step::Fetch] => RunId((open_run(&client, patience).await?.0 - 1).max(1)),
-        None => open_run(&client, patience).await?,
+        None if steps == [Step::Fetch] => RunId((open_run(&client, timeout).await?.0 - 1).max(1)),
+        None => open_run(&client, timeout).await?,
     };
     let crowd = crowd(args, books, run);
     let operators_for = |step| operators.as_ref().filter(|_| steps.contains(&step));
@@ -221,9 +221,9 @@ fn crowd<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> Crowd<'a> {
 }
 
 /// The middle one of five servers' answers, which lies between two honest ones.
-async fn open_run(client: &Client, patience: Duration) -> anyhow::Result<RunId> {
+async fn open_run(client: &Client, timeout: Duration) -> anyhow::Result<RunId> {
     let mut watch = Watch::start(client);
-    let is_up = watch.until(QUORUM, |status: &Status| status.open_run.is_some(), patience).await;
+    let is_up = watch.until(QUORUM, |status: &Status| status.open_run.is_some(), timeout).await;
     ensure!(is_up, "fewer than {QUORUM} servers answer. `gridlock status` says which");
     let mut runs: Vec<RunId> = watch.statuses().filter_map(|status| status.open_run).collect();
     runs.sort();

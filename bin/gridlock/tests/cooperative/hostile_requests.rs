@@ -25,7 +25,7 @@ impl Target {
     async fn start(limits: Limits) -> Self {
         let cooperative =
             Cooperative::start(&Founding { audited: true, limits, ..Founding::default() }).await;
-        Self { client: cooperative.client.with_patience(PATIENCE), cooperative }
+        Self { client: cooperative.client.with_timeout(PATIENCE), cooperative }
     }
 
     async fn enrol(&self, id: &str, replaced: Option<&Member>, max_slots: u32) -> (Owner, Member) {

@@ -77,7 +77,7 @@ impl Cooperative {
         Cluster::found(dir.path(), founding).unwrap();
         let cluster = Cluster::open(BINARY.as_ref(), dir.path(), Lifetime::WithUs).unwrap();
         cluster.start_all().unwrap();
-        let options = Options { patience: PATIENCE, ..Options::default() };
+        let options = Options { timeout: PATIENCE, ..Options::default() };
         let cooperative = Self {
             client: Client::with_options(cluster.operators().charter().clone(), options),
             cluster,

@@ -1,8 +1,9 @@
 //! The statement as one HTML file with no script, which loads nothing and prints well.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
 use gridlock_book::Side;
+use html_escape::encode_quoted_attribute as escaped;
 
 use super::{Heading, Statement, Sums};
 use crate::Money;
@@ -17,8 +18,7 @@ impl Statement {
 
     fn write_page(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Heading { cooperative, firm, currency, run, date, .. } = &self.heading;
-        let [cooperative, firm, currency, date] =
-            [cooperative, firm, currency, date].map(|text| escaped(text));
+        let [cooperative, firm, currency, date] = [cooperative, firm, currency, date].map(escaped);
         let setoff = Money::cents(self.payables.setoff_cents);
         write!(
             f,
@@ -83,13 +83,4 @@ fn amounts(sums: Sums) -> String {
         [sums.open_cents, sums.setoff_cents, sums.remainder_cents].map(Money::cents);
     let class = if sums.setoff_cents > 0 { "setoff" } else { "none" };
     format!("<td>{open}<td class=\"{class}\">{setoff}<td>{remainder}")
-}
-
-fn escaped(text: &str) -> impl fmt::Display {
-    fmt::from_fn(move |f| {
-        text.chars().try_for_each(|c| match c {
-            '&' | '<' | '>' | '"' | '\'' => write!(f, "&#{};", u32::from(c)),
-            _ => f.write_char(c),
-        })
-    })
 }

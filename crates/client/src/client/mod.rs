@@ -1,7 +1,7 @@
 //! The protocol, from the outside: how many servers must say what before it is believed.
 
+mod fanout;
 mod operator;
-mod poll;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use self::poll::{Poll, Reach, SETTLE};
+use self::fanout::{Fanout, REFUSAL_GRACE, Recipients};
 use crate::{Error, Owner, SealedBook, Trouble};
 
 /// How many saved books may still be on their way to slow servers. Peers repair the rest.
@@ -36,14 +36,14 @@ const MAX_REMEMBERED: usize = 1 << 16;
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// How long an operation is tried before it fails. A large book gets longer.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Connections to each server. One is enough for one firm.
     pub connections: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { patience: Duration::from_secs(60), connections: 1 }
+        Self { timeout: Duration::from_secs(60), connections: 1 }
     }
 }
 
@@ -78,11 +78,11 @@ struct Shared {
 
 /// What the servers say of a firm.
 #[derive(Clone, Debug)]
-pub(crate) enum Survey {
+pub(crate) enum AccountReplies {
     /// Five said the same. That includes every book that was saved before they were asked.
     Agreed(Box<Account>),
     /// Fewer did. These are the accounts heard, any of which may be false.
-    Hearsay(Vec<Account>),
+    Unconfirmed(Vec<Account>),
 }
 
 impl Client {
@@ -113,9 +113,9 @@ impl Client {
         Self { shared: Arc::new(shared), options, download_bytes: 0, observer: None }
     }
 
-    /// The same connections with another patience.
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { options: Options { patience, ..self.options }, ..self.clone() }
+    /// The same connections with another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { options: Options { timeout, ..self.options }, ..self.clone() }
     }
 
     /// The same connections, showing `observer` what each server answers, retries included. It is not
@@ -133,11 +133,11 @@ impl Client {
     }
 
     /// How long an operation is tried before it fails.
-    pub(crate) fn patience(&self) -> Duration {
-        self.options.patience
+    pub(crate) fn timeout(&self) -> Duration {
+        self.options.timeout
     }
 
-    /// A client with the same patience and connections of its own.
+    /// A client with the same timeout and connections of its own.
     pub fn on_new_connections(&self) -> Self {
         Self::with_options(self.charter().clone(), Options { connections: 1, ..self.options })
     }
@@ -166,13 +166,14 @@ impl Client {
     ) -> Result<Saved, Error> {
         let (header, id, copy) = (book.header(), book.id(), book.clone());
         let bytes = book.body.blob.len() + book.body.backup.len();
-        let mut poll =
-            Poll::start(self, Reach::All, bytes, move |server, _| Request::Save(copy.deposit(server).into()));
+        let mut fanout = Fanout::start(self, Recipients::All, bytes, move |server, _| {
+            Request::Save(copy.deposit(server).into())
+        });
         let mut by_run = BTreeMap::<RunId, Vec<Receipt>>::new();
         loop {
-            let (server, response) = poll.next().await?;
+            let (server, response) = fanout.next().await?;
             let Response::Receipt(receipt) = response else {
-                poll.reject(server, Invalid::Mismatch.into());
+                fanout.reject(server, Invalid::Mismatch.into());
                 continue;
             };
             let admission = Admission {
@@ -182,14 +183,14 @@ impl Client {
                 run: receipt.admission.run,
             };
             if let Err(invalid) = self.check_receipt(&receipt, server, admission) {
-                poll.reject(server, invalid.into());
+                fanout.reject(server, invalid.into());
                 continue;
             }
             watch(&receipt);
             let alike = by_run.entry(admission.run).or_default();
             alike.push(*receipt);
             if alike.len() == QUORUM {
-                poll.linger();
+                fanout.linger();
                 return Ok(Saved { admission, receipts: std::mem::take(alike) });
             }
         }
@@ -204,10 +205,10 @@ impl Client {
     /// Fetches and verifies a firm's statement, from whichever server first gives a true one. It is
     /// `None` if the firm had no book in that run. [`SealedBook::read`] reads it.
     pub async fn statement(&self, owner: &Owner, run: RunId) -> Result<Option<StatementBundle>, Error> {
-        let mut poll =
-            self.ask(Reach::OneByOne(owner.tag.0), &owner.key, Question::Statement(owner.tag, run));
+        let mut fanout =
+            self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Statement(owner.tag, run));
         loop {
-            let (server, response) = match poll.next().await {
+            let (server, response) = match fanout.next().await {
                 Err(Error::Refused(Refusal::NotInRun)) => return Ok(None),
                 answer => answer?,
             };
@@ -215,10 +216,10 @@ impl Client {
                 Response::Statement(bundle) if bundle.run() == run && bundle.slice.firm == owner.tag => {
                     match self.check_bundle(&bundle) {
                         Ok(()) => return Ok(Some(*bundle)),
-                        Err(invalid) => poll.reject(server, invalid.into()),
+                        Err(invalid) => fanout.reject(server, invalid.into()),
                     }
                 }
-                _ => poll.reject(server, Invalid::Mismatch.into()),
+                _ => fanout.reject(server, Invalid::Mismatch.into()),
             }
         }
     }
@@ -226,10 +227,11 @@ impl Client {
     /// Fetches one of a firm's books. One honest server is enough if the book was sealed under the
     /// firm's present key. Otherwise it takes the seeds of three.
     pub async fn book(&self, owner: &Owner, id: BookId) -> Result<SealedBook, Error> {
-        let mut poll = self.ask(Reach::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
+        let mut fanout =
+            self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
         let mut held = Vec::new();
         loop {
-            let (server, response) = poll.next().await?;
+            let (server, response) = fanout.next().await?;
             let checked = match response {
                 Response::Book(deposit) if deposit.signed.header.id() == id => {
                     deposit.check(server).map(|()| deposit)
@@ -239,7 +241,7 @@ impl Client {
             let Deposit { signed, body, seeds } = match checked {
                 Ok(deposit) => *deposit,
                 Err(invalid) => {
-                    poll.reject(server, invalid.into());
+                    fanout.reject(server, invalid.into());
                     continue;
                 }
             };
@@ -250,44 +252,45 @@ impl Client {
             held.push(seeds);
             match Seeds::collect(|pair| held.iter().find_map(|seeds| seeds.get(pair)).cloned()) {
                 Some(seeds) => return Ok(SealedBook { seeds, ..book }),
-                None => poll.ask_another(),
+                None => fanout.ask_another(),
             }
         }
     }
 
     /// Where a firm stands, once five servers say the same.
     pub async fn account(&self, owner: &Owner) -> Result<Account, Error> {
-        let mut poll = self.ask(Reach::All, &owner.key, Question::Account(owner.tag));
+        let mut fanout = self.ask(Recipients::All, &owner.key, Question::Account(owner.tag));
         let mut heard = BTreeMap::new();
         loop {
-            if let Some(account) = hear_account(&mut poll, &mut heard).await? {
+            if let Some(account) = hear_account(&mut fanout, &mut heard).await? {
                 return Ok(account);
             }
         }
     }
 
     /// Like [`Self::account`], but it soon settles for what it has heard.
-    pub(crate) async fn survey(&self, owner: &Owner) -> Result<Survey, Error> {
-        let mut poll = self.ask(Reach::All, &owner.key, Question::Account(owner.tag));
+    pub(crate) async fn account_replies(&self, owner: &Owner) -> Result<AccountReplies, Error> {
+        let mut fanout = self.ask(Recipients::All, &owner.key, Question::Account(owner.tag));
         let mut heard = BTreeMap::new();
-        let mut agreed = hear_account(&mut poll, &mut heard).await?;
-        let deadline = Instant::now() + SETTLE;
+        let mut agreed = hear_account(&mut fanout, &mut heard).await?;
+        let deadline = Instant::now() + REFUSAL_GRACE;
         while agreed.is_none()
-            && let Ok(outcome) = timeout_at(deadline, hear_account(&mut poll, &mut heard)).await
+            && let Ok(outcome) = timeout_at(deadline, hear_account(&mut fanout, &mut heard)).await
         {
             match outcome {
                 Err(Error::NoQuorum(_)) => break,
                 outcome => agreed = outcome?,
             }
         }
-        Ok(agreed
-            .map(Box::new)
-            .map_or_else(|| Survey::Hearsay(heard.into_values().collect()), Survey::Agreed))
+        Ok(agreed.map(Box::new).map_or_else(
+            || AccountReplies::Unconfirmed(heard.into_values().collect()),
+            AccountReplies::Agreed,
+        ))
     }
 
-    fn ask(&self, reach: Reach, key: &SecretKey, question: Question) -> Poll<'_> {
+    fn ask(&self, recipients: Recipients, key: &SecretKey, question: Question) -> Fanout<'_> {
         let (charter, key) = (self.charter().id(), key.clone());
-        Poll::start(self, reach, self.download_bytes, move |server, session| {
+        Fanout::start(self, recipients, self.download_bytes, move |server, session| {
             Request::Ask(SignedQuestion::new(charter, server, session, question, &key))
         })
     }
@@ -337,18 +340,18 @@ impl Client {
 /// Waits for one more account, and returns it if five now agree on it. Each server is asked again and
 /// again, since honest ones differ while one is behind.
 async fn hear_account(
-    poll: &mut Poll<'_>,
+    fanout: &mut Fanout<'_>,
     heard: &mut BTreeMap<ServerId, Account>,
 ) -> Result<Option<Account>, Error> {
     loop {
-        match poll.next().await? {
+        match fanout.next().await? {
             (server, Response::Account(account)) => {
                 heard.insert(server, (*account).clone());
-                poll.reject(server, Trouble::Alone);
+                fanout.reject(server, Trouble::Alone);
                 let alike = heard.values().filter(|&other| *other == *account).count();
                 return Ok((alike >= QUORUM).then_some(*account));
             }
-            (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+            (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
         }
     }
 }

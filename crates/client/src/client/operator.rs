@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use super::{
     Client,
-    poll::{Poll, Reach},
+    fanout::{Fanout, Recipients},
 };
 use crate::{Error, Trouble};
 
@@ -22,17 +22,17 @@ impl Client {
     pub async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Vec<u32>, Error> {
         batch.check(self.charter())?;
         let batch = batch.clone();
-        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Enrol(batch.clone()));
+        let mut fanout = Fanout::start(self, Recipients::All, 0, move |_, _| Request::Enrol(batch.clone()));
         let mut heard = Vec::new();
         loop {
-            match poll.next().await? {
+            match fanout.next().await? {
                 (_, Response::Enrolled { rejected }) => {
                     heard.push(rejected.clone());
                     if heard.iter().filter(|&other| *other == rejected).count() == QUORUM {
                         return Ok(rejected);
                     }
                 }
-                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+                (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
             }
         }
     }
@@ -41,19 +41,19 @@ impl Client {
     pub async fn member(&self, firm: FirmTag, operator: &SecretKey) -> Result<Member, Error> {
         let mut lookup = Endorsed::new(Lookup { firm });
         lookup.endorse(self.charter(), operator)?;
-        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| Request::Member(lookup.clone()));
+        let mut fanout = Fanout::start(self, Recipients::All, 0, move |_, _| Request::Member(lookup.clone()));
         let mut heard = BTreeMap::new();
         loop {
-            match poll.next().await? {
+            match fanout.next().await? {
                 (server, Response::Member(member)) => {
                     heard.insert(server, member.clone());
                     if heard.values().filter(|&other| *other == member).count() >= QUORUM {
                         return Ok(*member);
                     }
                     // It may have been behind, so it is asked again until five agree.
-                    poll.reject(server, Invalid::Mismatch.into());
+                    fanout.reject(server, Invalid::Mismatch.into());
                 }
-                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+                (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
             }
         }
     }
@@ -82,12 +82,12 @@ impl Client {
     }
 
     async fn have_confirmed(&self, request: Request, confirms: fn(&Response) -> bool) -> Result<(), Error> {
-        let mut poll = Poll::start(self, Reach::All, 0, move |_, _| request.clone());
+        let mut fanout = Fanout::start(self, Recipients::All, 0, move |_, _| request.clone());
         let mut confirmed = 0;
         while confirmed < QUORUM {
-            match poll.next().await? {
+            match fanout.next().await? {
                 (_, response) if confirms(&response) => confirmed += 1,
-                (server, _) => poll.reject(server, Invalid::Mismatch.into()),
+                (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
             }
         }
         Ok(())
@@ -95,10 +95,10 @@ impl Client {
 
     /// Fetches, verifies and opens a run's audit, from three honest servers.
     pub async fn audit(&self, auditor: &SecretKey, run: RunId) -> Result<Vec<u8>, Error> {
-        let mut poll = self.ask(Reach::All, auditor, Question::Audit(run));
+        let mut fanout = self.ask(Recipients::All, auditor, Question::Audit(run));
         let mut shares = Vec::new();
         loop {
-            let (server, response) = poll.next().await?;
+            let (server, response) = fanout.next().await?;
             let checked = match response {
                 Response::Audit(share) if share.certificate.message.run == run => {
                     share.verify(self.charter()).map(|()| *share)
@@ -107,7 +107,7 @@ impl Client {
             };
             match checked {
                 Ok(share) => shares.push(share),
-                Err(invalid) => poll.reject(server, invalid.into()),
+                Err(invalid) => fanout.reject(server, invalid.into()),
             }
             if let Some(audit) = AuditShare::combine(&shares) {
                 return Ok(audit);
@@ -116,8 +116,8 @@ impl Client {
     }
 
     /// Asks one server how it is, once.
-    pub async fn status(&self, server: ServerId, patience: Duration) -> Result<Status, Trouble> {
-        match self.link(server).request(patience, |_| Request::Status).await? {
+    pub async fn status(&self, server: ServerId, timeout: Duration) -> Result<Status, Trouble> {
+        match self.link(server).request(timeout, |_| Request::Status).await? {
             Response::Status(status) => Ok(*status),
             Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
             _ => Err(Invalid::Mismatch.into()),
@@ -125,10 +125,10 @@ impl Client {
     }
 
     /// Asks all seven at once. The answers are in the servers' order.
-    pub async fn statuses(&self, patience: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
+    pub async fn statuses(&self, timeout: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
         let ask = |server| {
             let client = self.clone();
-            async move { (server, client.status(server, patience).await) }
+            async move { (server, client.status(server, timeout).await) }
         };
         let mut answers = ServerId::ALL.map(ask).into_iter().collect::<JoinSet<_>>().join_all().await;
         answers.sort_by_key(|&(server, _)| server);

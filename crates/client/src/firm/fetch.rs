@@ -7,10 +7,10 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::Firm;
-use crate::{Error, backup::OpenBook, client::Survey};
+use crate::{Error, backup::OpenBook, client::AccountReplies};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
-const HEARSAY_PATIENCE: Duration = Duration::from_secs(10);
+const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many of a firm's statements to look for on hearsay, beyond those that retention keeps. Servers
 /// keep the last of each book that no later book accounts for, which is one or two.
@@ -29,10 +29,10 @@ impl Firm {
     /// Fetches and verifies the statements that are not here yet. One honest server is enough.
     pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
         let before = self.directory.runs()?;
-        let survey = self.client.survey(&self.owner).await?;
-        match &survey {
-            Survey::Agreed(account) => self.catch_up(account).await?,
-            Survey::Hearsay(accounts) => self.follow_hearsay(accounts).await?,
+        let replies = self.client.account_replies(&self.owner).await?;
+        match &replies {
+            AccountReplies::Agreed(account) => self.catch_up(account).await?,
+            AccountReplies::Unconfirmed(accounts) => self.follow_unconfirmed(accounts).await?,
         }
         let mut new: Vec<RunId> = self.directory.runs()?;
         new.retain(|run| !before.contains(run));
@@ -40,7 +40,7 @@ impl Firm {
             let summed = self.history()?.0.runs().into_iter().filter(|run| Some(run) > before.last());
             new = summed.chain(new).collect::<BTreeSet<_>>().into_iter().collect();
         }
-        Ok(Fetched { new, complete: matches!(survey, Survey::Agreed(_)) })
+        Ok(Fetched { new, complete: matches!(replies, AccountReplies::Agreed(_)) })
     }
 
     /// Fetches all that the servers keep for the firm, and makes its newest book the list. This is for
@@ -71,13 +71,13 @@ impl Firm {
         }
     }
 
-    /// Tries every statement that any server mentions. A liar can waste a few seconds by this.
-    async fn follow_hearsay(&self, accounts: &[Account]) -> Result<(), Error> {
+    /// Tries every statement that any server mentions. A malicious server can waste a few seconds by this.
+    async fn follow_unconfirmed(&self, accounts: &[Account]) -> Result<(), Error> {
         let here = self.directory.runs()?;
         let kept = self.charter().limits().statement_retention_runs as usize + MOST_BEYOND_RETENTION;
         let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
         let fetch = |run| {
-            let firm = self.clone().with_patience(HEARSAY_PATIENCE.min(self.client.patience()));
+            let firm = self.clone().with_timeout(UNCONFIRMED_TIMEOUT.min(self.client.timeout()));
             async move { firm.fetch_statement(run).await }
         };
         let wanted: BTreeSet<RunId> = mentioned.copied().filter(|run| !here.contains(run)).collect();

@@ -1,4 +1,4 @@
-//! One firm's nightly round, on its directory.
+//! One firm's nightly routine, on its directory.
 
 mod fetch;
 mod send;
@@ -76,8 +76,8 @@ impl Firm {
     }
 
     /// Sets how long the servers are tried before an operation fails.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { client: self.client.with_patience(patience), ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { client: self.client.with_timeout(timeout), ..self }
     }
 
     /// The firm's id.

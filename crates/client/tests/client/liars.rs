@@ -62,7 +62,7 @@ async fn four_receipts_are_not_saved_and_the_retry_is_the_same_book() {
     let firm = cooperative.enrol("A", &SecretKey::generate());
     firm.replace_invoices(mutual(&firm, 1, 2), Basis::AsIssued).unwrap();
     cooperative.model().conduct[..3].copy_from_slice(&[Mute, WrongRun, forged_receipt]);
-    let outcome = firm.clone().with_patience(BRIEFLY).send(|_| {}).await;
+    let outcome = firm.clone().with_timeout(BRIEFLY).send(|_| {}).await;
     assert!(
         matches!(&outcome, Err(error @ Error::NoQuorum(_)) if error.to_string().contains("server 1: did not"))
     );

@@ -88,9 +88,10 @@ fn page(me: ServerId, status: &Status, now: Timestamp) -> String {
         ]);
         rows.extend(run.strikes.iter().map(|strike| ("Strike", strike.clone())));
     }
-    let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;");
-    let rows: String =
-        rows.iter().map(|(name, value)| format!("<tr><th>{name}<td>{}", escape(value))).collect();
+    let rows: String = rows
+        .iter()
+        .map(|(name, value)| format!("<tr><th>{name}<td>{}", html_escape::encode_text(value)))
+        .collect();
     let title = format!("Gridlock server {}", me.get());
     format!(
         "<!doctype html><html lang=en><meta charset=utf-8><meta http-equiv=refresh content=2><title>{title}</title>\

@@ -146,7 +146,7 @@ async fn test(load: &Load) -> anyhow::Result<()> {
     };
     Cluster::found(dir.path(), &founding)?;
     let cluster = Cluster::open(env!("CARGO_BIN_EXE_liar").as_ref(), dir.path(), Lifetime::WithUs)?;
-    let options = Options { patience: OPERATOR_PATIENCE, ..Options::default() };
+    let options = Options { timeout: OPERATOR_PATIENCE, ..Options::default() };
     let client = Client::with_options(cluster.operators().charter().clone(), options);
     let economy =
         Recipe::plain(Kind::Market, load.firms, INVOICES_A_FIRM * load.firms as usize, 1).generate();
@@ -231,7 +231,7 @@ fn start_attacker(dir: &Path, process: u8) -> io::Result<Child> {
 }
 
 async fn night(load: &Load, cluster: &Cluster, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
-    let (run, firms) = (RunId(load.kept_runs + 1), client.with_patience(FIRM_PATIENCE));
+    let (run, firms) = (RunId(load.kept_runs + 1), client.with_timeout(FIRM_PATIENCE));
     sleep(HEAD_START).await;
     let mut saves = Vec::new();
     crowd.send(&firms, |visit| saves.push(visit.map(|_| true))).await?;

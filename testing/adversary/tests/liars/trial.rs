@@ -66,7 +66,7 @@ impl Trial {
     pub async fn with(plots: [(usize, &str); 2]) -> Self {
         let dir = TempDir::new().unwrap();
         let (cluster, liars) = corrupt_cluster(dir.path(), plots);
-        let options = Options { patience: PATIENCE, ..Options::default() };
+        let options = Options { timeout: PATIENCE, ..Options::default() };
         let mut trial = Self {
             client: Client::with_options(cluster.operators().charter().clone(), options),
             cluster,
@@ -131,7 +131,7 @@ impl Trial {
 
     /// Whether a firm gets its statement at once. What it gets must be right.
     pub async fn try_fetching(&self) -> bool {
-        let client = self.client.with_patience(Duration::from_secs(1));
+        let client = self.client.with_timeout(Duration::from_secs(1));
         let Ok(bundle) = client.statement(&self.firms.honest[0].owner, self.run).await else {
             sleep(POLL).await;
             return false;

@@ -69,7 +69,7 @@ impl Nights {
         Cluster::found(dir.path(), &Founding { audited: true, ..Founding::default() }).unwrap();
         let binary = env!("CARGO_BIN_EXE_liar").as_ref();
         let cluster = Cluster::open(binary, dir.path(), Lifetime::WithUs).unwrap();
-        let options = Options { patience: PATIENCE, ..Options::default() };
+        let options = Options { timeout: PATIENCE, ..Options::default() };
         let client = Client::with_options(cluster.operators().charter().clone(), options);
         let owner = |firm| Owner { tag: FirmTag::of(&id(firm)), key: SecretKey::generate() };
         let (books, sights, disks, released, cleared_cents) = Default::default();

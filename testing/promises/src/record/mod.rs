@@ -103,7 +103,7 @@ impl<'a> Recording<'a> {
     ) -> anyhow::Result<Self> {
         ensure!(load.firms >= 2, "it takes two firms to trade");
         let charter = operators.charter();
-        let options = Options { patience: FIRMS_PATIENCE, ..Options::default() };
+        let options = Options { timeout: FIRMS_PATIENCE, ..Options::default() };
         let client = Client::with_options(charter.clone(), options);
         let patience = Duration::from_secs(load.patience_s);
         let before =

@@ -86,7 +86,7 @@ impl Nights {
         Self {
             cooperative,
             owners,
-            bookkeeper: bookkeeper.unwrap().with_patience(PATIENCE),
+            bookkeeper: bookkeeper.unwrap().with_timeout(PATIENCE),
             model: Model::default(),
         }
     }

@@ -30,7 +30,7 @@ impl Cooperative {
         Cluster::found(dir.path(), founding).unwrap();
         let binary = disk::recording_binary(BINARY, dir.path());
         let cluster = Cluster::open(&binary, dir.path(), Lifetime::WithUs).unwrap();
-        let options = Options { patience: PATIENCE, ..Options::default() };
+        let options = Options { timeout: PATIENCE, ..Options::default() };
         Self { client: Client::with_options(cluster.operators().charter().clone(), options), cluster, dir }
     }
 

@@ -1,12 +1,12 @@
-//! `gridlock firm ui`: the bookkeeper's page.
+//! The `ui` command: the bookkeeper's page.
 //!
 //! The browser only shows things. Files are read, and the book is split, by this program, with the
 //! same code as on the command line. Dropped files are held in memory and never written anywhere.
 
 mod draft;
 mod guard;
+mod overview;
 mod sending;
-mod standing;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use tokio::sync::{Mutex, watch};
 
 use self::guard::Guard;
 use super::Output;
-use super::desk::Desk;
+use super::session::Session;
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 
@@ -45,10 +45,10 @@ pub struct Args {
 }
 
 struct App {
-    desk: Desk,
+    session: Session,
     draft: Mutex<draft::Draft>,
     progress: watch::Sender<sending::Progress>,
-    fetched: Mutex<standing::Fetched>,
+    fetched: Mutex<overview::Fetched>,
 }
 
 type Shared = State<Arc<App>>;
@@ -76,12 +76,16 @@ fn sentence(error: &anyhow::Error) -> String {
     chars.next().into_iter().flat_map(char::to_uppercase).chain(chars).collect()
 }
 
-pub async fn serve(desk: Desk, Args { port }: Args, out: Output) -> anyhow::Result<()> {
+pub async fn serve(session: Session, Args { port }: Args, out: Output) -> anyhow::Result<()> {
     let listening = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listening.with_context(|| format!("cannot listen on port {port}"))?;
     let guard = Arc::new(Guard::new(listener.local_addr()?)?);
-    let app =
-        App { desk, draft: Mutex::default(), progress: watch::Sender::default(), fetched: Mutex::default() };
+    let app = App {
+        session,
+        draft: Mutex::default(),
+        progress: watch::Sender::default(),
+        fetched: Mutex::default(),
+    };
 
     let at = |path: &str| guard.prefix() + path;
     let assets = ASSETS.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
@@ -99,11 +103,11 @@ pub async fn serve(desk: Desk, Args { port }: Args, out: Output) -> anyhow::Resu
         .route(&at("api/contact"), delete(draft::forget_contact))
         .route(&at("api/send"), post(sending::start))
         .route(&at("api/progress"), get(sending::progress))
-        .route(&at("api/standing"), get(standing::standing))
-        .route(&at("statements/{run}/{format}"), get(standing::statement))
+        .route(&at("api/overview"), get(overview::overview))
+        .route(&at("statements/{run}/{format}"), get(overview::statement))
         .layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
         .with_state(Arc::new(app));
-    // The guard goes round the router, so that not even routing sees a stranger's request.
+    // The guard goes round the router, so that not even routing sees an unauthenticated request.
     let guarded = Router::new()
         .fallback_service(router)
         .layer(middleware::from_fn_with_state(guard.clone(), guard::check));
@@ -118,13 +122,13 @@ pub async fn serve(desk: Desk, Args { port }: Args, out: Output) -> anyhow::Resu
 }
 
 async fn firm(State(app): Shared) -> Answer {
-    let (firm, terms) = (&app.desk.firm, app.desk.firm.charter().terms());
+    let (firm, terms) = (&app.session.firm, app.session.firm.charter().terms());
     Ok(Json(json!({
         "id": firm.id(),
         "cooperative": terms.name,
         "currency": terms.currency,
         "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
-        "modes": crate::charter::Modes::of(firm.charter()).to_string(),
+        "modes": crate::Modes::of(firm.charter()).to_string(),
         "hides_partners": firm.padding()?.hide_partners,
     })))
 }

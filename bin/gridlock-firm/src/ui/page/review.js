@@ -143,7 +143,7 @@ function list(className, title, count, header, rows, isPressing = false) {
     el("summary", { onclick }, title, el("span", { className: "count" }, count.toLocaleString("en"))),
     el("div", { className: "scroll" },
       el("table", {}, header && row("th", header), rows.map((cells) => row("td", cells))),
-      rows.length < count && quiet(`These are the first ${rows.length}. “gridlock firm check --json” lists them all.`)));
+      rows.length < count && quiet(`These are the first ${rows.length}. The command “check --json” lists them all.`)));
 }
 
 $("browse").onclick = () => $("picker").click();

@@ -10,9 +10,9 @@ use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
 
 use super::Output;
-use super::desk::{Desk, learn_contacts};
-use crate::charter::Modes;
-use crate::words::count;
+use super::session::{Session, learn_contacts};
+use crate::Modes;
+use crate::count;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -28,7 +28,7 @@ pub struct Init {
 }
 
 pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
-    let charter = crate::charter::load(&args.charter)?;
+    let charter = crate::load_charter(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
     let key = match &args.key {
         Some(path) => SecretKey::load(path).with_context(|| format!("cannot read {}", path.display()))?,
@@ -37,7 +37,7 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
     let firm = Firm::create(dir, &charter, id, &key)?;
     let (id, key, dir) = (firm.id(), firm.public_key(), dir.display());
     let next = match args.key {
-        Some(_) => format!("Now run `gridlock firm recover --dir {dir}`."),
+        Some(_) => format!("Now run `{} recover --dir {dir}`.", crate::program()),
         None => format!(
             "Keep a copy of {dir}/firm.key somewhere safe, and give it to nobody.\n\
              To be enrolled, give the operators these two lines, which are not secret:\n\nid,key\n{id},{key}"
@@ -51,7 +51,7 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
 #[derive(clap::Args)]
 #[command(
     group = clap::ArgGroup::new("answer").requires("name"),
-    override_usage = "gridlock firm contact [NAME <ID|--not-a-member|--forget> | --from FILE]"
+    override_usage = format!("{} contact [NAME <ID|--not-a-member|--forget> | --from FILE]", crate::program())
 )]
 pub struct Contact {
     /// The name, as your accounts have it.
@@ -71,7 +71,7 @@ pub struct Contact {
     from: Option<PathBuf>,
 }
 
-pub fn contact(desk: &Desk, args: Contact, out: Output) -> Result<()> {
+pub fn contact(session: &Session, args: Contact, out: Output) -> Result<()> {
     if let Some(path) = &args.from {
         let lists: Option<Vec<_>> = Source::gather(path)?.iter().map(read_contacts).collect();
         let Some(contacts) = lists.map(|lists| lists.concat()) else {
@@ -80,13 +80,13 @@ pub fn contact(desk: &Desk, args: Contact, out: Output) -> Result<()> {
                 path.display()
             );
         };
-        let learnt = desk.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+        let learnt = session.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
         let without = contacts.len() - learnt;
         let text = format!("Remembered {}. {without} had no id.", count(learnt, "contact"));
         return out.print(json!({"remembered": learnt, "without_id": without}), text);
     }
     let Some(name) = &args.name else {
-        let contacts = desk.settings()?.contacts;
+        let contacts = session.settings()?.contacts;
         let line = |(name, id): (&String, &Option<String>)| {
             format!("{:<18} {name}", id.as_deref().unwrap_or("not a member"))
         };
@@ -94,7 +94,7 @@ pub fn contact(desk: &Desk, args: Contact, out: Output) -> Result<()> {
         return out
             .print(&contacts, if lines.is_empty() { "No contacts yet.".into() } else { lines.join("\n") });
     };
-    desk.change_settings(|settings| {
+    session.change_settings(|settings| {
         if args.forget {
             settings.forget_contact(name);
         } else {
@@ -148,7 +148,7 @@ pub struct Columns {
     month_first: bool,
 }
 
-pub fn columns(desk: &Desk, args: Columns, out: Output) -> Result<()> {
+pub fn columns(session: &Session, args: Columns, out: Output) -> Result<()> {
     let columns = [
         (Field::Number, Some(args.number)),
         (Field::Amount, Some(args.amount)),
@@ -168,7 +168,7 @@ pub fn columns(desk: &Desk, args: Columns, out: Output) -> Result<()> {
             .map(|mark| if mark == "," { DecimalMark::Comma } else { DecimalMark::Point }),
         date_order: args.month_first.then_some(DateOrder::MonthFirst),
     };
-    desk.change_settings(|settings| Ok(settings.add_mapping(mapping.clone())?))?;
+    session.change_settings(|settings| Ok(settings.add_mapping(mapping.clone())?))?;
     out.print(mapping, "Remembered, for every file that has these columns.")
 }
 
@@ -188,11 +188,11 @@ pub struct Meaning {
     answer: Option<String>,
 }
 
-pub fn meaning(desk: &Desk, args: Meaning, out: Output) -> Result<()> {
+pub fn meaning(session: &Session, args: Meaning, out: Output) -> Result<()> {
     if let Meaning { among: Some(among), column: Some(column), value: Some(value), answer: Some(answer) } =
         args
     {
-        desk.change_settings(|settings| {
+        session.change_settings(|settings| {
             settings.set_meaning(
                 Question { among, column, value },
                 (answer != "forget").then_some(answer == "debt"),
@@ -200,7 +200,7 @@ pub fn meaning(desk: &Desk, args: Meaning, out: Output) -> Result<()> {
             Ok(())
         })?;
     }
-    let meanings = desk.settings()?.meanings;
+    let meanings = session.settings()?.meanings;
     let line = |(Question { among, column, value }, is_debt): &(Question, bool)| {
         format!("Among {among}, {column} \"{value}\" is {}.", if *is_debt { "a debt" } else { "no debt" })
     };
@@ -218,11 +218,11 @@ pub struct Hide {
     hide_partners: bool,
 }
 
-pub fn padding(desk: &Desk, args: Hide, out: Output) -> Result<()> {
-    let most = desk.firm.charter().limits().max_book_slots / 2;
+pub fn padding(session: &Session, args: Hide, out: Output) -> Result<()> {
+    let most = session.firm.charter().limits().max_book_slots / 2;
     ensure!(args.at_least <= most, "the charter allows {most} at most");
     let padding = Padding { min_slots_a_side: args.at_least, hide_partners: args.hide_partners };
-    desk.firm.set_padding(padding)?;
+    session.firm.set_padding(padding)?;
     // Each choice replaces the last one whole, so the user is told both halves.
     let size = match args.at_least {
         0 => "roughly how many invoices you have".to_owned(),

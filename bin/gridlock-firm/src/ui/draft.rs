@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::{Answer, App, Shared};
-use crate::firm::desk::learn_contacts;
+use crate::session::learn_contacts;
 
 /// How many rows of each list go to the page.
 const SHOWN: usize = 500;
@@ -56,7 +56,7 @@ pub async fn add_file(State(app): Shared, Query(Named { name }): Query<Named>, b
     let mut draft = app.draft.lock().await;
     let sources = draft.change();
     if let Some(contacts) = read_contacts(&source) {
-        let learnt = app.desk.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+        let learnt = app.session.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
         return Ok(Json(json!({"contacts": learnt})));
     }
     sources.retain(|old| old.name != source.name);
@@ -106,7 +106,7 @@ pub async fn forget_contact(app: Shared, Query(Named { name }): Query<Named>) ->
 async fn change_settings(app: Shared, change: impl FnOnce(&mut Settings) -> anyhow::Result<()>) -> Answer {
     {
         let mut draft = app.draft.lock().await;
-        app.desk.change_settings(change)?;
+        app.session.change_settings(change)?;
         draft.change();
     }
     review(app).await
@@ -115,7 +115,7 @@ async fn change_settings(app: Shared, change: impl FnOnce(&mut Settings) -> anyh
 pub async fn review(State(app): Shared) -> Answer {
     let Draft { sources, revision, import } = &mut *app.draft.lock().await;
     block_in_place(|| {
-        let current = import.take().map_or_else(|| app.desk.import(sources), Ok)?;
+        let current = import.take().map_or_else(|| app.session.import(sources), Ok)?;
         Ok(Json(describe(&app, sources, *revision, import.insert(current))?))
     })
 }
@@ -162,8 +162,8 @@ fn describe(app: &App, sources: &[Source], revision: u64, import: &Import) -> an
         "findings": {"error": findings(Severity::Error), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
         "unknown_contacts": import.unknown_contacts.iter().take(SHOWN).collect::<Vec<_>>(),
         "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
-        "meanings": app.desk.settings()?.meanings,
-        "contacts": app.desk.settings()?.contacts,
-        "runs_to_book": app.desk.runs_to_book(&import.items)?,
+        "meanings": app.session.settings()?.meanings,
+        "contacts": app.session.settings()?.contacts,
+        "runs_to_book": app.session.runs_to_book(&import.items)?,
     }))
 }

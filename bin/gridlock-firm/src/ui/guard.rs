@@ -70,7 +70,7 @@ pub async fn check(State(guard): State<Arc<Guard>>, request: Request, next: Next
     let mut response = if guard.admits(&request) {
         next.run(request).await
     } else {
-        (StatusCode::FORBIDDEN, "Open the link that `gridlock firm ui` printed. It changes at every start.")
+        (StatusCode::FORBIDDEN, "Open the link that the `ui` command printed. It changes at every start.")
             .into_response()
     };
     for (name, value) in HEADERS {

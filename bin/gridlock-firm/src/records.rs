@@ -11,11 +11,11 @@ use gridlock_client::Listed;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
-use super::desk::Desk;
-use super::outlook::Outlook;
+use super::cooperative_status::CooperativeStatus;
+use super::session::Session;
 use super::{Output, printable};
-use crate::charter::Modes;
-use crate::words::count;
+use crate::Modes;
+use crate::count;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -51,12 +51,12 @@ impl Format {
     }
 }
 
-pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
+pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()> {
     let wanted = args.run.map(RunId);
-    let is_here = wanted.is_some_and(|run| desk.firm.statement(run).is_ok());
+    let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
     if !args.offline && !is_here {
         let fetched =
-            desk.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
+            session.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
         if !fetched.complete {
             eprintln!("Fewer than five servers agree, so there may be a newer statement.");
         }
@@ -66,9 +66,13 @@ pub async fn statement(desk: &Desk, args: Show, out: Output) -> Result<()> {
     }
     let run = match wanted {
         Some(run) => run,
-        None => desk.firm.runs()?.pop().context("there is no statement yet: see `gridlock firm status`")?,
+        None => session
+            .firm
+            .runs()?
+            .pop()
+            .with_context(|| format!("there is no statement yet: see `{} status`", crate::program()))?,
     };
-    let statement = desk.statement(run)?;
+    let statement = session.statement(run)?;
     let Some(path) = args.out else {
         return out.print(&statement, as_text(&statement)?);
     };
@@ -111,25 +115,27 @@ fn as_text(statement: &Statement) -> Result<String> {
     Ok(text.trim_end().to_owned())
 }
 
-pub async fn status(desk: &Desk, out: Output) -> Result<()> {
-    let (outlook, account) = tokio::join!(Outlook::of(&desk.firm), desk.firm.account());
+pub async fn status(session: &Session, out: Output) -> Result<()> {
+    let (cooperative, account) = tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
     let account = account?;
     // Only the statements themselves tell whether erased ones had setoffs.
-    desk.firm.fetch_statements().await?;
-    let statements = desk.firm.runs()?;
-    let closes = match outlook.next_cutoff {
-        Some(at) => at.to_zoned(desk.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
+    session.firm.fetch_statements().await?;
+    let statements = session.firm.runs()?;
+    let closes = match cooperative.next_cutoff {
+        Some(at) => at.to_zoned(session.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
         None => "when the operators ask".to_owned(),
     };
-    let mut text =
-        format!("{} of 7 servers answer. Run {} closes {closes}.\n", outlook.servers_up, account.open_run);
-    if outlook.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
+    let mut text = format!(
+        "{} of 7 servers answer. Run {} closes {closes}.\n",
+        cooperative.servers_up, account.open_run
+    );
+    if cooperative.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
         text += "That cutoff has passed: a book sent now is for the next run.\n";
     }
-    if let Some(running) = &outlook.running {
+    if let Some(running) = &cooperative.running {
         writeln!(text, "Run {} is being cleared: {:.0}%.", running.run, 100.0 * running.progress)?;
     }
-    let modes = Modes::of(desk.firm.charter());
+    let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
     text += if account.book.is_some() {
         "The servers hold your book.\n"
@@ -143,7 +149,7 @@ pub async fn status(desk: &Desk, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": outlook, "modes": modes, "has_book": account.book.is_some(), "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "statements": statements}),
         text,
     )
 }
@@ -153,11 +159,11 @@ pub fn describe_saved(saved: &Saved) -> Value {
     json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
 }
 
-pub fn receipts(desk: &Desk, out: Output) -> Result<()> {
-    let books = desk.firm.receipts()?;
+pub fn receipts(session: &Session, out: Output) -> Result<()> {
+    let books = session.firm.receipts()?;
     let line = |Saved { admission, receipts }: &Saved| {
         let signers: Vec<&str> =
-            receipts.iter().map(|receipt| &*desk.firm.charter().operator(receipt.server).name).collect();
+            receipts.iter().map(|receipt| &*session.firm.charter().operator(receipt.server).name).collect();
         format!(
             "Book {} was saved for run {}, signed by {}.",
             admission.sequence,
@@ -170,28 +176,29 @@ pub fn receipts(desk: &Desk, out: Output) -> Result<()> {
     out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
 }
 
-pub fn verify(desk: &Desk, out: Output) -> Result<()> {
-    let verified = desk.firm.verify()?;
+pub fn verify(session: &Session, out: Output) -> Result<()> {
+    let verified = session.firm.verify()?;
     let (books, statements) =
         (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
     out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
 }
 
-pub async fn recover(desk: &Desk, out: Output) -> Result<()> {
-    desk.firm.recover().await?;
-    let (invoices, runs) = (desk.firm.invoices()?, desk.firm.runs()?);
+pub async fn recover(session: &Session, out: Output) -> Result<()> {
+    session.firm.recover().await?;
+    let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
     // The book knows the id that went with each name, so that need not be asked again.
-    desk.change_settings(|settings| {
+    session.change_settings(|settings| {
         let named = invoices.iter().map(|Listed { invoice, .. }| (&*invoice.name, &*invoice.counterparty));
-        for (name, id) in plain_contacts(desk.firm.id().as_str(), named.collect()) {
+        for (name, id) in plain_contacts(session.firm.id().as_str(), named.collect()) {
             settings.contacts.entry(name.to_owned()).or_insert(Some(id.to_owned()));
         }
         Ok(())
     })?;
     let text = format!(
-        "Recovered {} and {}.\nIf you had chosen padding, choose it again before you send: `gridlock firm padding`.",
+        "Recovered {} and {}.\nIf you had chosen padding, choose it again before you send: `{program} padding`.",
         count(invoices.len(), "invoice"),
-        count(runs.len(), "statement")
+        count(runs.len(), "statement"),
+        program = crate::program()
     );
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
 }

@@ -17,11 +17,11 @@ use tokio::task::block_in_place;
 
 use super::guard::STATEMENT_POLICY;
 use super::{Answer, Shared, sentence};
-use crate::firm::outlook::Outlook;
-use crate::firm::records::Format;
+use crate::cooperative_status::CooperativeStatus;
+use crate::records::Format;
 
 /// The page soon asks again.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the page has learnt so far, so that it need not fetch and verify again every few seconds.
 #[derive(Default)]
@@ -31,16 +31,16 @@ pub struct Fetched {
     summaries: BTreeMap<RunId, Value>,
 }
 
-pub async fn standing(State(app): Shared) -> Answer {
-    let firm = &app.desk.firm;
-    let outlook = Outlook::of(firm).await;
+pub async fn overview(State(app): Shared) -> Answer {
+    let firm = &app.session.firm;
+    let cooperative = CooperativeStatus::of(firm).await;
     let mut fetched = app.fetched.lock().await;
     let mut trouble = None;
-    let unpublished = Some(RunId::after(outlook.published));
+    let unpublished = Some(RunId::after(cooperative.published));
     let mut has_news = fetched.summaries.is_empty();
-    if outlook.open_run.is_some() && fetched.complete_before != unpublished {
+    if cooperative.open_run.is_some() && fetched.complete_before != unpublished {
         has_news = true;
-        match firm.clone().with_patience(PATIENCE).fetch_statements().await {
+        match firm.clone().with_timeout(TIMEOUT).fetch_statements().await {
             Ok(outcome) => fetched.complete_before = unpublished.filter(|_| outcome.complete),
             Err(Error::Refused(Refusal::UnknownFirm)) => {
                 let (id, key) = (firm.id(), firm.public_key());
@@ -54,7 +54,7 @@ pub async fn standing(State(app): Shared) -> Answer {
     let runs = if has_news { block_in_place(|| firm.runs())? } else { Vec::new() };
     for run in runs {
         if let Entry::Vacant(entry) = fetched.summaries.entry(run) {
-            let statement = block_in_place(|| app.desk.statement(run))?;
+            let statement = block_in_place(|| app.session.statement(run))?;
             let setoff = Money::cents(statement.total(Side::Payable).setoff_cents).to_string();
             let Heading { date, summed_from, .. } = statement.heading();
             entry.insert(json!({"run": run, "summed_from": summed_from, "date": date, "setoff": setoff}));
@@ -63,22 +63,22 @@ pub async fn standing(State(app): Shared) -> Answer {
 
     let mut book = None;
     if let Some(Saved { admission, receipts }) = firm.receipts()?.pop() {
-        let has_expired = has_expired(firm, admission.run, outlook.open_run).await;
+        let has_expired = has_expired(firm, admission.run, cooperative.open_run).await;
         book = Some(json!({"run": admission.run, "receipts": receipts.len(), "has_expired": has_expired}));
     }
-    let mut standing = json!(outlook);
-    standing["trouble"] = json!(trouble);
-    standing["book"] = json!(book);
-    standing["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
-    Ok(Json(standing))
+    let mut overview = json!(cooperative);
+    overview["trouble"] = json!(trouble);
+    overview["book"] = json!(book);
+    overview["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
+    Ok(Json(overview))
 }
 
 /// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.
 async fn has_expired(firm: &Firm, first_run: RunId, open_run: Option<RunId>) -> bool {
     let is_past =
         |abandoned: &[RunId]| open_run >= Some(firm.charter().limits().expiry(first_run, abandoned));
-    let impatient = firm.clone().with_patience(PATIENCE);
-    is_past(&[]) && impatient.account().await.is_ok_and(|account| is_past(&account.abandoned))
+    let with_short_timeout = firm.clone().with_timeout(TIMEOUT);
+    is_past(&[]) && with_short_timeout.account().await.is_ok_and(|account| is_past(&account.abandoned))
 }
 
 pub async fn statement(
@@ -90,6 +90,6 @@ pub async fn statement(
         Format::Csv => "text/csv; charset=utf-8",
         Format::Json => "application/json",
     };
-    let bytes = block_in_place(|| format.render(&app.desk.statement(RunId(run))?))?;
+    let bytes = block_in_place(|| format.render(&app.session.statement(RunId(run))?))?;
     Ok(([(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, STATEMENT_POLICY)], bytes))
 }

@@ -22,7 +22,7 @@ const BYTES_A_SECOND: u64 = 100_000;
 /// How long one server has to itself, bulk data aside, before the next is asked as well.
 const HEDGE: Duration = Duration::from_secs(1);
 /// How long a refusal by only three or four must stand. One of them may be honest and merely behind.
-pub const SETTLE: Duration = Duration::from_secs(2);
+pub const REFUSAL_GRACE: Duration = Duration::from_secs(2);
 /// How long the slowest servers may go on receiving a book that is already saved.
 const LINGER: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(5);
 
 /// Whom to ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reach {
+pub enum Recipients {
     /// All at once.
     All,
     /// One, then another whenever those asked are slow or no help. The number spreads the load.
@@ -40,7 +40,7 @@ pub enum Reach {
 type Build = dyn Fn(ServerId, Session) -> Request + Send + Sync;
 
 /// One request, put to some or all of the servers. Dropping it abandons what is under way.
-pub struct Poll<'a> {
+pub struct Fanout<'a> {
     client: &'a Client,
     build: Arc<Build>,
     /// Time allowed on top of the usual, for bulk data.
@@ -50,47 +50,47 @@ pub struct Poll<'a> {
     /// Those not asked yet, the next one last.
     unasked: Vec<ServerId>,
     hedge_at: Instant,
-    servers: [Standing; SERVERS],
+    servers: [ServerState; SERVERS],
     /// When a refusal that three have given becomes final.
-    settles_at: Option<Instant>,
-    reach: Reach,
+    refusal_final_at: Option<Instant>,
+    recipients: Recipients,
 }
 
 #[derive(Clone, Default)]
-struct Standing {
+struct ServerState {
     asked: u32,
     heard: bool,
     trouble: Option<Trouble>,
 }
 
-impl<'a> Poll<'a> {
+impl<'a> Fanout<'a> {
     /// Starts asking. `bulk_bytes` is about what has to travel.
     pub fn start(
         client: &'a Client,
-        reach: Reach,
+        recipients: Recipients,
         bulk_bytes: usize,
         build: impl Fn(ServerId, Session) -> Request + Send + Sync + 'static,
     ) -> Self {
         let (now, extra) = (Instant::now(), Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
         let mut unasked = ServerId::ALL.to_vec();
-        if let Reach::OneByOne(spread) = reach {
+        if let Recipients::OneByOne(spread) = recipients {
             unasked.rotate_left((spread % SERVERS as u64) as usize);
             unasked.sort_by_cached_key(|server| !client.shared.suspect[server.index()].load(Relaxed));
         }
-        let mut poll = Self {
+        let mut fanout = Self {
             client,
             build: Arc::new(build),
             extra,
-            deadline: now + client.options.patience + extra,
+            deadline: now + client.options.timeout + extra,
             attempts: JoinSet::new(),
             unasked,
             hedge_at: now,
             servers: Default::default(),
-            settles_at: None,
-            reach,
+            refusal_final_at: None,
+            recipients,
         };
-        (0..if reach == Reach::All { SERVERS } else { 1 }).for_each(|_| poll.ask_another());
-        poll
+        (0..if recipients == Recipients::All { SERVERS } else { 1 }).for_each(|_| fanout.ask_another());
+        fanout
     }
 
     /// The next answer that is not a refusal. Servers that fail or refuse are asked again meanwhile.
@@ -100,7 +100,7 @@ impl<'a> Poll<'a> {
                 return Err(Error::Refused(refusal));
             }
             let hedge_at = Some(self.hedge_at).filter(|_| !self.unasked.is_empty());
-            let wake_at = hedge_at.into_iter().chain(self.settles_at).fold(self.deadline, Instant::min);
+            let wake_at = hedge_at.into_iter().chain(self.refusal_final_at).fold(self.deadline, Instant::min);
             tokio::select! {
                 Some(Ok((server, answer))) = self.attempts.join_next() => {
                     self.servers[server.index()].heard = true;
@@ -129,9 +129,9 @@ impl<'a> Poll<'a> {
 
     /// Notes that a server's answer will not do, and asks it again after a pause.
     pub fn reject(&mut self, server: ServerId, trouble: Trouble) {
-        let standing = &mut self.servers[server.index()];
-        standing.trouble = Some(trouble);
-        let ceiling = FIRST_BACKOFF.saturating_mul(1 << standing.asked.min(16)).min(LAST_BACKOFF);
+        let state = &mut self.servers[server.index()];
+        state.trouble = Some(trouble);
+        let ceiling = FIRST_BACKOFF.saturating_mul(1 << state.asked.min(16)).min(LAST_BACKOFF);
         // Jitter keeps firms that were turned away together from coming back together.
         let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
         self.ask(server, ceiling.mul_f64(0.5 + jitter / 2.0));
@@ -160,14 +160,14 @@ impl<'a> Poll<'a> {
 
     fn ask(&mut self, server: ServerId, pause: Duration) {
         self.servers[server.index()].asked += 1;
-        let (link, build, patience) = (self.client.link(server), self.build.clone(), ATTEMPT + self.extra);
+        let (link, build, timeout) = (self.client.link(server), self.build.clone(), ATTEMPT + self.extra);
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
             let asked_at = Instant::now();
-            let answer = link.request(patience, |session| build(server, session)).await;
+            let answer = link.request(timeout, |session| build(server, session)).await;
             if let Some(observer) = observer {
                 observer(server, &build(server, Session([0; 32])), asked_at.elapsed(), &answer);
             }
@@ -176,22 +176,22 @@ impl<'a> Poll<'a> {
     }
 
     fn has_heard_all(&self) -> bool {
-        self.servers.iter().all(|standing| standing.heard)
+        self.servers.iter().all(|state| state.heard)
     }
 
-    /// Later polls ask these last.
+    /// Later requests ask these last.
     fn suspect_the_silent(&self) {
-        for (standing, suspect) in self.servers.iter().zip(&self.client.shared.suspect) {
-            suspect.fetch_or(standing.asked > 0 && !standing.heard, Relaxed);
+        for (state, suspect) in self.servers.iter().zip(&self.client.shared.suspect) {
+            suspect.fetch_or(state.asked > 0 && !state.heard, Relaxed);
         }
     }
 
-    /// The refusal that ends the poll, if any. It takes three alike, so two liars cannot end it, and
-    /// they must stand for [`SETTLE`]. Five alike end it at once, unless a server that has yet to answer
+    /// The refusal that ends the request, if any. It takes three alike, so two malicious servers cannot end it, and
+    /// they must stand for [`REFUSAL_GRACE`]. Five alike end it at once, unless a server that has yet to answer
     /// could settle the matter alone, as with a statement.
     fn final_refusal(&mut self) -> Option<Refusal> {
         let refusals = || {
-            self.servers.iter().filter_map(|standing| match &standing.trouble {
+            self.servers.iter().filter_map(|state| match &state.trouble {
                 Some(Trouble::Refused(refusal)) if !refusal.is_temporary() => Some(refusal),
                 _ => None,
             })
@@ -201,19 +201,19 @@ impl<'a> Poll<'a> {
         let Some((refusal, alike)) =
             counted.max_by_key(|&(_, alike)| alike).filter(|&(_, alike)| alike >= WITNESSES)
         else {
-            self.settles_at = None;
+            self.refusal_final_at = None;
             return None;
         };
         let now = Instant::now();
-        let is_hopeless = alike >= QUORUM && (self.reach == Reach::All || self.has_heard_all());
-        let settled = now >= *self.settles_at.get_or_insert(now + SETTLE);
+        let is_hopeless = alike >= QUORUM && (self.recipients == Recipients::All || self.has_heard_all());
+        let settled = now >= *self.refusal_final_at.get_or_insert(now + REFUSAL_GRACE);
         (settled || is_hopeless).then(|| refusal.clone())
     }
 
     fn troubles(&self) -> Troubles {
-        let trouble = |(server, standing): (ServerId, &Standing)| {
-            let silence = (!standing.heard).then_some(NetError::TimedOut.into());
-            Some((server, standing.trouble.clone().or(silence)?))
+        let trouble = |(server, state): (ServerId, &ServerState)| {
+            let silence = (!state.heard).then_some(NetError::TimedOut.into());
+            Some((server, state.trouble.clone().or(silence)?))
         };
         Troubles(ServerId::ALL.into_iter().zip(&self.servers).filter_map(trouble).collect())
     }

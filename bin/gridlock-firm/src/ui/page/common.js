@@ -23,7 +23,7 @@ export async function call(method, path, body) {
   const isJson = body !== undefined && !(body instanceof Blob);
   const request = isJson ? { body: JSON.stringify(body), headers: { "Content-Type": "application/json" } } : { body };
   const response = await fetch(`api/${path}`, { method, ...request }).catch(() => {
-    throw new Error("This page has lost its program. Run “gridlock firm ui” again, and open the new link.");
+    throw new Error("This page has lost its program. Run the “ui” command again, and open the new link.");
   });
   if (!response.ok) throw new Error(await response.text());
   return response.json();

@@ -11,9 +11,9 @@ use gridlock_client::Doubt;
 use gridlock_protocol::Receipt;
 use serde_json::{Value, json};
 
-use super::desk::{Booked, Desk, Earlier, describe_doubt};
+use super::session::{Booked, Earlier, Session, describe_doubt};
 use super::{Output, printable};
-use crate::words::count;
+use crate::count;
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ pub struct Files {
 }
 
 impl Files {
-    fn import(&self, desk: &Desk) -> Result<Option<Import>> {
+    fn import(&self, session: &Session) -> Result<Option<Import>> {
         let groups = [
             (&self.files, None),
             (&self.payables, Some(Side::Payable)),
@@ -44,15 +44,15 @@ impl Files {
                 sources.extend(Source::gather(path)?.into_iter().map(|source| Source { side, ..source }));
             }
         }
-        groups.iter().any(|(paths, _)| !paths.is_empty()).then(|| desk.import(&sources)).transpose()
+        groups.iter().any(|(paths, _)| !paths.is_empty()).then(|| session.import(&sources)).transpose()
     }
 }
 
-pub fn check(desk: &Desk, files: &Files, out: Output) -> Result<()> {
-    let import = files.import(desk)?.context("name the files to check")?;
+pub fn check(session: &Session, files: &Files, out: Output) -> Result<()> {
+    let import = files.import(session)?.context("name the files to check")?;
     let mut report = summary(&import);
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
-    out.print(report, describe(&import, desk.currency())?)?;
+    out.print(report, describe(&import, session.currency())?)?;
     let errors = import.count(Severity::Error);
     ensure!(errors == 0, "{} to put right", count(errors, "thing"));
     Ok(())
@@ -80,18 +80,18 @@ pub struct Send {
     despite_errors: bool,
 }
 
-pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
-    let Some(import) = args.files.import(desk)? else {
-        ensure!(!desk.firm.invoices()?.is_empty(), "name the files to send");
+pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
+    let Some(import) = args.files.import(session)? else {
+        ensure!(!session.firm.invoices()?.is_empty(), "name the files to send");
         if args.as_stated {
-            desk.firm.confirm_invoices(|_| true)?;
+            session.firm.confirm_invoices(|_| true)?;
         }
-        return save(desk, json!({}), out).await;
+        return save(session, json!({}), out).await;
     };
     let (report, errors) = (summary(&import), import.count(Severity::Error));
     let is_refused = import.items.is_empty() || (errors > 0 && !args.despite_errors);
     if is_refused || !out.json {
-        out.print(&report, describe(&import, desk.currency())?)?;
+        out.print(&report, describe(&import, session.currency())?)?;
     }
     ensure!(
         errors == 0 || args.despite_errors,
@@ -102,11 +102,11 @@ pub async fn send(desk: &Desk, args: Send, out: Output) -> Result<()> {
         "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`"
     );
 
-    desk.firm.fetch_statements().await.context("not saved")?;
+    session.firm.fetch_statements().await.context("not saved")?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
-    desk.list(import.items, booked, earlier).context("nothing was sent")?;
-    save(desk, report, out).await
+    session.list(import.items, booked, earlier).context("nothing was sent")?;
+    save(session, report, out).await
 }
 
 #[derive(clap::Args)]
@@ -123,29 +123,30 @@ pub struct Withdraw {
     all: bool,
 }
 
-pub async fn withdraw(desk: &Desk, args: Withdraw, out: Output) -> Result<()> {
+pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<()> {
     let id = args.counterparty.as_deref().map(normalise_firm_id);
     let number = args.number.as_deref().map(normalise_number);
-    let withdrawn = desk.firm.withdraw_invoices(|invoice: &Invoice| {
+    let withdrawn = session.firm.withdraw_invoices(|invoice: &Invoice| {
         id.as_ref().is_none_or(|id| *id == normalise_firm_id(&invoice.counterparty))
             && number.as_ref().is_none_or(|number| *number == normalise_number(&invoice.number))
     })?;
     ensure!(
         withdrawn > 0 || args.all,
-        "no such invoice is listed. If withdrawing it failed before, run `gridlock firm send`"
+        "no such invoice is listed. If withdrawing it failed before, run `{} send`",
+        crate::program()
     );
-    save(desk, json!({"withdrawn": withdrawn}), out).await
+    save(session, json!({"withdrawn": withdrawn}), out).await
 }
 
 /// Sends the list, and prints `report` with the receipts added.
-async fn save(desk: &Desk, mut report: Value, out: Output) -> Result<()> {
+async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
     let show = |receipt: &Receipt| {
         if !out.json {
-            eprintln!("  receipt from {}", printable(&desk.firm.charter().operator(receipt.server).name));
+            eprintln!("  receipt from {}", printable(&session.firm.charter().operator(receipt.server).name));
         }
     };
-    let saved = desk.firm.send(show).await.context("not saved")?;
-    let doubts = desk.firm.doubts()?;
+    let saved = session.firm.send(show).await.context("not saved")?;
+    let doubts = session.firm.doubts()?;
     for doubt in &doubts {
         eprintln!(
             "Held back: {}. If the amount is right, send with --as-stated.",
@@ -154,12 +155,13 @@ async fn save(desk: &Desk, mut report: Value, out: Output) -> Result<()> {
     }
     let held_back = |doubt: &Doubt| json!({"invoice": doubt.invoice, "run": doubt.run, "code": doubt.reason, "message": describe_doubt(doubt)});
     report["held_back"] = doubts.iter().map(held_back).collect();
-    let (run, listed) = (saved.admission.run, count(desk.firm.invoices()?.len() - doubts.len(), "invoice"));
+    let (run, listed) =
+        (saved.admission.run, count(session.firm.invoices()?.len() - doubts.len(), "invoice"));
     let text =
         format!("Saved for run {run}: {listed}, with receipts from {} of 7 servers.", saved.receipts.len());
     report["saved"] = super::records::describe_saved(&saved);
     out.print(report, text)?;
-    desk.firm.client().linger(LINGER).await;
+    session.firm.client().linger(LINGER).await;
     Ok(())
 }
 
@@ -200,13 +202,16 @@ fn describe(import: &Import, currency: &str) -> Result<String> {
     let has = |problem| import.findings.iter().any(|finding| finding.problem == problem);
     let mut hints = Vec::new();
     if !import.unknown_contacts.is_empty() {
-        hints.push("gridlock firm contact NAME ID    (or NAME --not-a-member, or --from CONTACTS.csv)");
+        hints.push(format!(
+            "{} contact NAME ID    (or NAME --not-a-member, or --from CONTACTS.csv)",
+            crate::program()
+        ));
     }
     if has(Problem::UnknownColumns) {
-        hints.push("gridlock firm columns --name HEADER --number HEADER --amount HEADER");
+        hints.push(format!("{} columns --name HEADER --number HEADER --amount HEADER", crate::program()));
     }
     if has(Problem::UnknownSide) {
-        hints.push("put --payables or --receivables before the file's name");
+        hints.push("put --payables or --receivables before the file's name".into());
     }
     if !hints.is_empty() {
         writeln!(text, "\nTo put these right:\n  {}", hints.join("\n  "))?;

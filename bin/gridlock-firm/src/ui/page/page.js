@@ -9,7 +9,7 @@ const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 let review;
 let isSending = false;
-let shownStanding;
+let shownOverview;
 let shownRuns;
 
 function showSendForm() {
@@ -46,7 +46,7 @@ async function send() {
     isSending = false;
     showSendForm();
   }
-  await showStanding();
+  await showOverview();
 }
 
 /** Returns whether it is over. */
@@ -106,22 +106,22 @@ function statementRow({ run, summed_from, date, setoff }) {
       el("a", { href: path("json"), download: `statement-${run}.json` }, "JSON")));
 }
 
-async function showStanding() {
-  const standing = await call("GET", "standing");
-  fill($("cutoff"), cutoffView(standing));
+async function showOverview() {
+  const overview = await call("GET", "overview");
+  fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([standing.trouble, standing.book, standing.statements]);
-  const runs = standing.statements.length;
-  if (lasting !== shownStanding) {
-    fill($("enrolment"), standing.trouble).hidden = standing.trouble === null;
-    fill($("book"), bookView(standing.book));
-    fill($("statements"), standing.statements.length > 0 ? standing.statements.map(statementRow) : quiet("The first comes after your first run."));
+  const lasting = JSON.stringify([overview.trouble, overview.book, overview.statements]);
+  const runs = overview.statements.length;
+  if (lasting !== shownOverview) {
+    fill($("enrolment"), overview.trouble).hidden = overview.trouble === null;
+    fill($("book"), bookView(overview.book));
+    fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : quiet("The first comes after your first run."));
   }
   if (runs !== shownRuns && !isSending) {
     shownRuns = runs;
     await change("GET", "review");
   }
-  shownStanding = lasting;
+  shownOverview = lasting;
 }
 
 reviews.addEventListener("change", ({ detail }) => {
@@ -143,6 +143,6 @@ fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }
 
 await guarded(() => change("GET", "review"))();
 for (;;) {
-  await showStanding().catch((error) => fill($("cutoff"), el("p", { className: "bad" }, error.message)));
+  await showOverview().catch((error) => fill($("cutoff"), el("p", { className: "bad" }, error.message)));
   await pause(STANDING_EVERY_MS);
 }

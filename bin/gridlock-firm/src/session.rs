@@ -22,7 +22,7 @@ struct Stored {
 }
 
 /// A firm, with the contacts and column mappings that it keeps in its directory.
-pub struct Desk {
+pub struct Session {
     pub firm: Firm,
     dir: PathBuf,
 }
@@ -43,12 +43,13 @@ pub struct Booked {
     pub is_confirmed: bool,
 }
 
-impl Desk {
+impl Session {
     pub fn open(dir: &Path) -> Result<Self> {
         ensure!(
             dir.is_dir(),
-            "there is no firm in {}: give --dir, or run `gridlock firm init`",
-            dir.display()
+            "there is no firm in {}: give --dir, or run `{} init`",
+            dir.display(),
+            crate::program()
         );
         Ok(Self { firm: Firm::open(dir)?, dir: dir.to_owned() })
     }

@@ -14,6 +14,7 @@ pub struct Modes {
 }
 
 impl Modes {
+    /// The modes of this charter.
     pub fn of(charter: &Charter) -> Self {
         let schedule = &charter.terms().schedule;
         Self {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Answer, App, Shared, sentence};
-use crate::firm::desk::{Booked, Earlier, describe_doubt};
+use crate::session::{Booked, Earlier, describe_doubt};
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -65,13 +65,13 @@ pub async fn start(State(app): Shared, Json(order): Json<Order>) -> Answer {
 }
 
 async fn send(app: &App, items: Vec<Item>, order: Order) -> Result<RunId> {
-    let firm = &app.desk.firm;
+    let firm = &app.session.firm;
     firm.fetch_statements().await?;
-    let is_answered = order.booked_through.is_some() || app.desk.runs_to_book(&items)?.is_empty();
+    let is_answered = order.booked_through.is_some() || app.session.runs_to_book(&items)?.is_empty();
     ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
     firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
     let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-    app.desk.list(items, booked, Earlier::Withdraw)?;
+    app.session.list(items, booked, Earlier::Withdraw)?;
     let show = |receipt: &Receipt| {
         app.progress.send_modify(|progress| {
             let server = receipt.server.get();

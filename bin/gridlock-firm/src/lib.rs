@@ -1,19 +1,31 @@
-//! `gridlock firm`: a firm's own tool. Everything that it reads stays on the firm's machine.
+//! A firm's commands and its web page. The program `gridlock-firm` is these commands alone, and
+//! `gridlock firm` runs the same ones.
+//!
+//! There is no cryptography here. `gridlock-bookkeeping` reads the firm's files, and `gridlock-client`
+//! secret-shares the book on this machine, so that no invoice leaves it in the clear. The crate depends
+//! on no server code (`tests/standalone.rs` checks that), and builds for Windows too.
 
-mod desk;
-mod outlook;
+mod cooperative_status;
+mod modes;
+mod process;
 mod records;
 mod sending;
+mod session;
 mod setup;
 mod ui;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use gridlock_protocol::Charter;
 use serde::Serialize;
 
-use self::desk::Desk;
+pub use self::modes::Modes;
+use self::process::program;
+pub use self::process::{exit_code, ignore_a_closed_stdout, set_program_name};
+use self::session::Session;
 
+/// A firm's own tool: its key, its book, its statements and its web page.
 #[derive(clap::Args)]
 pub struct Args {
     /// The firm's folder: its key, contacts, receipts and statements.
@@ -55,25 +67,26 @@ enum Command {
     Padding(setup::Hide),
 }
 
+/// Runs one command, and prints its outcome as text or as JSON.
 #[tokio::main]
 pub async fn run(Args { dir, command }: Args, json: bool) -> Result<()> {
-    let desk = || Desk::open(&dir);
+    let session = || Session::open(&dir);
     let out = Output { json };
     match command {
         Command::Init(args) => setup::init(&dir, args, out),
-        Command::Ui(args) => ui::serve(desk()?, args, out).await,
-        Command::Check(files) => sending::check(&desk()?, &files, out),
-        Command::Send(args) => sending::send(&desk()?, args, out).await,
-        Command::Withdraw(args) => sending::withdraw(&desk()?, args, out).await,
-        Command::Statement(args) => records::statement(&desk()?, args, out).await,
-        Command::Status => records::status(&desk()?, out).await,
-        Command::Receipts => records::receipts(&desk()?, out),
-        Command::Verify => records::verify(&desk()?, out),
-        Command::Recover => records::recover(&desk()?, out).await,
-        Command::Contact(args) => setup::contact(&desk()?, args, out),
-        Command::Columns(args) => setup::columns(&desk()?, args, out),
-        Command::Meaning(args) => setup::meaning(&desk()?, args, out),
-        Command::Padding(args) => setup::padding(&desk()?, args, out),
+        Command::Ui(args) => ui::serve(session()?, args, out).await,
+        Command::Check(files) => sending::check(&session()?, &files, out),
+        Command::Send(args) => sending::send(&session()?, args, out).await,
+        Command::Withdraw(args) => sending::withdraw(&session()?, args, out).await,
+        Command::Statement(args) => records::statement(&session()?, args, out).await,
+        Command::Status => records::status(&session()?, out).await,
+        Command::Receipts => records::receipts(&session()?, out),
+        Command::Verify => records::verify(&session()?, out),
+        Command::Recover => records::recover(&session()?, out).await,
+        Command::Contact(args) => setup::contact(&session()?, args, out),
+        Command::Columns(args) => setup::columns(&session()?, args, out),
+        Command::Meaning(args) => setup::meaning(&session()?, args, out),
+        Command::Padding(args) => setup::padding(&session()?, args, out),
     }
 }
 
@@ -93,4 +106,14 @@ impl Output {
 /// Names and numbers come from other firms' files, and must not steer the terminal.
 fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n', " ")
+}
+
+/// Reads a charter's file, or says which it could not.
+pub fn load_charter(path: &Path) -> Result<Charter> {
+    Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
+}
+
+/// `1 invoice`, `2 invoices`.
+fn count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

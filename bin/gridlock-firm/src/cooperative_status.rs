@@ -7,11 +7,11 @@ use gridlock_protocol::{Health, RunId, Status};
 use jiff::Timestamp;
 use serde::Serialize;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// This is the servers' word alone, so it is only shown, and nothing is decided by it.
 #[derive(Serialize)]
-pub struct Outlook {
+pub struct CooperativeStatus {
     pub servers_up: usize,
     pub open_run: Option<RunId>,
     pub published: Option<RunId>,
@@ -26,11 +26,11 @@ pub struct Running {
     pub progress: f64,
 }
 
-impl Outlook {
+impl CooperativeStatus {
     pub async fn of(firm: &Firm) -> Self {
-        let answers = firm.client().statuses(PATIENCE).await.into_iter();
+        let answers = firm.client().statuses(TIMEOUT).await.into_iter();
         let mut statuses: Vec<Status> = answers.filter_map(|(_, status)| status.ok()).collect();
-        // The median, so that neither a straggler nor a liar sets what is shown.
+        // The median, so that neither a straggler nor a malicious server sets what is shown.
         let progress = |status: &Status| status.run.as_ref().map_or(0.0, |run| run.progress);
         statuses.sort_by(|a, b| {
             (a.published, a.open_run)

@@ -1,0 +1,40 @@
+//! What the two programs do alike as processes: their name in hints, their exit code and their output.
+
+use std::process::ExitCode;
+use std::sync::OnceLock;
+
+static PROGRAM_NAME: OnceLock<&str> = OnceLock::new();
+
+/// Sets what hints tell the user to type before a command. Only the first call counts.
+pub fn set_program_name(name: &'static str) {
+    PROGRAM_NAME.get_or_init(|| name);
+}
+
+pub(crate) fn program() -> &'static str {
+    PROGRAM_NAME.get().unwrap_or(&"gridlock firm")
+}
+
+/// Prints a command's error, if it has one.
+pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// In `gridlock demo | head`, printing panics. The unwinding is wanted, since it stops the servers,
+/// but the message is not.
+pub fn ignore_a_closed_stdout() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !panic
+            .payload_as_str()
+            .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
+        {
+            usual(panic);
+        }
+    }));
+}

@@ -1,0 +1,27 @@
+//! What sets `gridlock-firm` apart from `gridlock firm`. The commands themselves are tested against
+//! servers in `bin/gridlock/tests/firm.rs`.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+#[test]
+fn links_no_server_code() {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args("tree --frozen --package gridlock-firm --edges normal --prefix none".split(' '));
+    let output = cargo.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    let tree = String::from_utf8(output.stdout).unwrap();
+    let ours: BTreeSet<&str> =
+        tree.lines().filter_map(|line| line.strip_prefix("gridlock-")?.split(' ').next()).collect();
+    let expected = ["book", "bookkeeping", "client", "firm", "kernels", "net", "protocol", "sharing"];
+    assert_eq!(ours, expected.into());
+}
+
+#[test]
+fn hints_name_the_program_that_was_run() {
+    let mut program = Command::new(env!("CARGO_BIN_EXE_gridlock-firm"));
+    let output = program.args(["--json", "status", "--dir", "no-such-folder"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("run `gridlock-firm init`"));
+}
