@@ -5,3 +5,4 @@
 //! in this crate touches a socket, a disk or a clock. Where time matters, servers say so in log entries.
 
 pub mod run;
+pub mod state;

@@ -12,9 +12,9 @@ use gridlock_protocol::{
 };
 use gridlock_runner::ARCHIVE_PART_BYTES;
 
-use crate::ledger::{Ledger, Motion};
 use crate::node::Node;
 use crate::rate_limit::Spending;
+use gridlock_rules::state::{Command, State};
 
 /// How long an operator is kept waiting for the log.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -40,7 +40,9 @@ pub trait Runs: Send + Sync {
 /// A server's public face.
 #[derive(Clone)]
 pub struct Api {
+    /// The server that answers.
     pub node: Node,
+    /// Where the results of runs come from.
     pub runs: Arc<dyn Runs>,
 }
 
@@ -76,16 +78,16 @@ impl Api {
             Request::Member(lookup) => {
                 let core = &self.node.core;
                 let firm = lookup.verify(&core.charter, 1).map_err(|_| Refusal::Unauthorised)?.firm;
-                Ok(Response::Member(Box::new(core.replica.ledger.read().firm(firm)?.member.clone())))
+                Ok(Response::Member(Box::new(core.replica.state.read().firm(firm)?.member.clone())))
             }
         }
     }
 
     async fn ask(&self, session: Session, signed: &SignedQuestion) -> Result<Response, Refusal> {
         let (core, books) = (&self.node.core, &self.node.books);
-        let ledger = || core.replica.ledger.read();
+        let state = || core.replica.state.read();
         let asker = match signed.question.firm() {
-            Some(firm) => ledger().firm(firm)?.member.key,
+            Some(firm) => state().firm(firm)?.member.key,
             None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
         // A firm beyond its rate limit is not worth checking a signature for.
@@ -99,26 +101,26 @@ impl Api {
         match signed.question {
             Question::Account(firm) => Ok(Response::Account(Box::new(self.account(firm)?))),
             Question::Book(firm, id) => {
-                let bytes = ledger().firm(firm)?.book(id).ok_or(Refusal::NotKept)?.summary.bytes();
+                let bytes = state().firm(firm)?.book(id).ok_or(Refusal::NotKept)?.summary.bytes();
                 let turn = turn_to_read(bytes).await?;
                 Ok(Response::Book(Box::new(turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?)))
             }
             Question::Statement(firm, run) => {
                 let bytes = {
-                    let ledger = ledger();
-                    if !ledger.statements_of(ledger.firm(firm)?).contains(&run) {
-                        check_published(&ledger, run)?;
+                    let state = state();
+                    if !state.statements_of(state.firm(firm)?).contains(&run) {
+                        check_published(&state, run)?;
                         return Err(Refusal::NotInRun);
                     }
-                    let shape = ledger.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?.summary.shape;
-                    let is_archived = !ledger.runs().published().contains_key(&run);
+                    let shape = state.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?.summary.shape;
+                    let is_archived = !state.runs().published().contains_key(&run);
                     shape.statement_bytes().max(if is_archived { ARCHIVE_PART_BYTES } else { 0 })
                 };
                 let _turn = turn_to_read(bytes as u64).await?;
                 Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
             }
             Question::Audit(run) => {
-                check_published(&ledger(), run)?;
+                check_published(&state(), run)?;
                 let _turn = turn_to_read(Request::MAX_PLAIN_BYTES as u64).await?;
                 Ok(Response::Audit(Box::new(self.runs.audit(run).await?)))
             }
@@ -128,17 +130,17 @@ impl Api {
     fn account(&self, tag: FirmTag) -> Result<Account, Refusal> {
         let core = &self.node.core;
         let (mut account, newest) = {
-            let ledger = core.replica.ledger.read();
-            let firm = ledger.firm(tag)?;
+            let state = core.replica.state.read();
+            let firm = state.firm(tag)?;
             let account = Account {
                 generation: firm.generation,
                 max_slots: firm.quota(core.charter.limits()),
                 sequence: firm.sequence,
                 book: None,
-                open_run: ledger.open_run(),
-                published: ledger.published(),
-                statements: ledger.statements_of(firm),
-                abandoned: ledger.abandoned().iter().copied().collect(),
+                open_run: state.open_run(),
+                published: state.published(),
+                statements: state.statements_of(firm),
+                abandoned: state.abandoned().iter().copied().collect(),
             };
             (account, firm.books.last().map(|book| book.summary.key()))
         };
@@ -152,17 +154,17 @@ impl Api {
         let core = &self.node.core;
         let members = batch.check(&core.charter)?;
         let settled =
-            || core.replica.ledger.when(|ledger| !members.iter().any(|member| ledger.would_enrol(member)));
+            || core.replica.state.when(|state| !members.iter().any(|member| state.would_enrol(member)));
         // Operators send a batch to all seven, and the log needs it once. So the servers take turns.
         let digest = batch.message.digest(core.charter.id());
         let turn = (usize::from(digest.0[0]) + core.me.index()) % SERVERS;
         if core.platform.within(ENROLMENT_TURN * turn as u32, settled()).await.is_none() {
-            self.submit_once(digest, || Motion::Enrol(batch.clone()))?;
+            self.submit_once(digest, || Command::Enrol(batch.clone()))?;
             core.platform.within(PATIENCE, settled()).await.ok_or(Refusal::NotYet)?;
         }
-        let ledger = core.replica.ledger.read();
+        let state = core.replica.state.read();
         let is_in_force =
-            |member: &Member| ledger.firm(member.id.tag()).is_ok_and(|firm| firm.member == *member);
+            |member: &Member| state.firm(member.id.tag()).is_ok_and(|firm| firm.member == *member);
         let rejected = (0..).zip(members).filter(|(_, member)| !is_in_force(member));
         Ok(Response::Enrolled { rejected: rejected.map(|(place, _)| place).collect() })
     }
@@ -170,27 +172,29 @@ impl Api {
     async fn close(&self, request: &Endorsed<EarlyClose>) -> Result<Response, Refusal> {
         let core = &self.node.core;
         let run = request.verify(&core.charter, QUORUM)?.run;
-        let open = core.replica.ledger.read().open_run();
+        let open = core.replica.state.read().open_run();
         if run > open {
             return Err(Refusal::NotPublished);
         }
         if run == open {
-            self.submit_once(request.message.digest(core.charter.id()), || Motion::Close(request.clone()))?;
-            let closed = core.replica.ledger.when(|ledger| ledger.open_run() > run);
+            self.submit_once(request.message.digest(core.charter.id()), || Command::Close(request.clone()))?;
+            let closed = core.replica.state.when(|state| state.open_run() > run);
             core.platform.within(PATIENCE, closed).await.ok_or(Refusal::NotYet)?;
         }
         Ok(Response::Closed)
     }
 
     async fn abandon(&self, request: &Endorsed<Abandonment>) -> Result<Response, Refusal> {
-        let (core, ledger) = (&self.node.core, &self.node.core.replica.ledger);
+        let (core, state) = (&self.node.core, &self.node.core.replica.state);
         let run = request.verify(&core.charter, QUORUM)?.run;
-        if ledger.read().runs().may_abandon(run) {
-            self.submit_once(request.message.digest(core.charter.id()), || Motion::Abandon(request.clone()))?;
-            let decided = ledger.when(|ledger| !ledger.runs().may_abandon(run));
+        if state.read().runs().may_abandon(run) {
+            self.submit_once(request.message.digest(core.charter.id()), || {
+                Command::Abandon(request.clone())
+            })?;
+            let decided = state.when(|state| !state.runs().may_abandon(run));
             core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
         }
-        if ledger.read().abandoned().contains(&run) {
+        if state.read().abandoned().contains(&run) {
             Ok(Response::Abandoned)
         } else {
             Err(Refusal::CannotAbandon)
@@ -198,25 +202,25 @@ impl Api {
     }
 
     async fn reschedule(&self, request: &Endorsed<Rescheduling>) -> Result<Response, Refusal> {
-        let (core, ledger) = (&self.node.core, &self.node.core.replica.ledger);
+        let (core, state) = (&self.node.core, &self.node.core.replica.state);
         let wish = *request.verify(&core.charter, QUORUM)?;
         core.charter.terms().schedule.cutoff_at(wish.cutoff).ok_or(Refusal::CannotReschedule)?;
         let is_due =
-            |ledger: &Ledger| (ledger.open_run(), ledger.calendar().revision()) == (wish.run, wish.revision);
-        if is_due(&ledger.read()) {
-            self.submit_once(wish.digest(core.charter.id()), || Motion::Reschedule(request.clone()))?;
-            let decided = ledger.when(|ledger| !is_due(ledger));
+            |state: &State| (state.open_run(), state.calendar().revision()) == (wish.run, wish.revision);
+        if is_due(&state.read()) {
+            self.submit_once(wish.digest(core.charter.id()), || Command::Reschedule(request.clone()))?;
+            let decided = state.when(|state| !is_due(state));
             core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
         }
-        let is_granted = ledger.read().calendar().last_rescheduling() == Some(wish);
+        let is_granted = state.read().calendar().last_rescheduling() == Some(wish);
         if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
     }
 
     /// Anybody who has seen a message of the operators can repeat it. The log needs it once.
-    fn submit_once(&self, message: Digest, motion: impl FnOnce() -> Motion) -> Result<(), Refusal> {
+    fn submit_once(&self, message: Digest, command: impl FnOnce() -> Command) -> Result<(), Refusal> {
         let core = &self.node.core;
         if core.rate_limits.take(Spending::Submitted(message), PATIENCE.as_secs()).is_ok() {
-            core.submit(&motion()).ok_or(Refusal::Busy)?;
+            core.submit(&command()).ok_or(Refusal::Busy)?;
         }
         Ok(())
     }
@@ -238,30 +242,30 @@ impl Api {
         };
         let (run, books_missing, log_height) =
             (self.runs.status(), books.missing() as u64, core.log.height());
-        let ledger = core.replica.ledger.read();
+        let state = core.replica.state.read();
         Status {
             health,
             peers,
             log_height,
-            firms: ledger.firms().len() as u64,
-            books: ledger.books_in_open_run(),
+            firms: state.firms().len() as u64,
+            books: state.books_in_open_run(),
             books_missing,
-            open_run: Some(ledger.open_run()),
-            next_cutoff: ledger.calendar().next(),
-            calendar_revision: ledger.calendar().revision(),
-            published: ledger.published(),
-            abandoned: ledger.abandoned().last().copied(),
+            open_run: Some(state.open_run()),
+            next_cutoff: state.calendar().next(),
+            calendar_revision: state.calendar().revision(),
+            published: state.published(),
+            abandoned: state.abandoned().last().copied(),
             run,
             peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
         }
     }
 }
 
-fn check_published(ledger: &Ledger, run: RunId) -> Result<(), Refusal> {
-    match ledger.runs().published().contains_key(&run) {
+fn check_published(state: &State, run: RunId) -> Result<(), Refusal> {
+    match state.runs().published().contains_key(&run) {
         true => Ok(()),
-        false if ledger.abandoned().contains(&run) => Err(Refusal::Abandoned),
-        false if Some(run) > ledger.published() => Err(Refusal::NotPublished),
+        false if state.abandoned().contains(&run) => Err(Refusal::Abandoned),
+        false if Some(run) > state.published() => Err(Refusal::NotPublished),
         false => Err(Refusal::NotKept),
     }
 }

@@ -7,14 +7,14 @@ use futures::future::select_all;
 use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
 use crate::books::Books;
-use crate::halt::{Halt, Halted};
-use crate::ledger::Motion;
-use crate::log::{self, Engine, Log, Ticket};
-use crate::peers::{Peers, Query, Transport};
-use crate::platform::Platform;
 use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
+use gridlock_consensus::halt::{Halt, Halted};
+use gridlock_consensus::log::{self, Engine, Log, Ticket};
+use gridlock_consensus::peers::{Peers, Query, Transport};
+use gridlock_consensus::platform::Platform;
+use gridlock_rules::state::Command;
 
 /// What a [`Node`] is made of.
 pub struct Parts {
@@ -40,21 +40,30 @@ pub struct Parts {
 
 /// What all parts of a server share.
 pub struct Core {
+    /// The cooperative.
     pub charter: Arc<Charter>,
+    /// Which of the seven this is.
     pub me: ServerId,
+    /// The key that the charter lists for it.
     pub key: SecretKey,
+    /// Time, tasks and randomness.
     pub platform: Platform,
+    /// The other six.
     pub peers: Arc<Peers>,
+    /// Its copy of the replicated state.
     pub replica: Arc<Replica>,
+    /// Its end of the log.
     pub log: Arc<Log>,
+    /// Stops the server.
     pub halt: Halt,
+    /// What each firm may still ask for.
     pub rate_limits: RateLimits,
 }
 
 impl Core {
-    /// Puts a motion into the log, sooner or later. See [`Log::submit`].
-    pub fn submit(&self, motion: &Motion) -> Option<Ticket> {
-        self.log.submit(encode(motion).into())
+    /// Puts a command into the log, sooner or later. See [`Log::submit`].
+    pub fn submit(&self, command: &Command) -> Option<Ticket> {
+        self.log.submit(encode(command).into())
     }
 
     /// Tells the log when the cutoff has passed by this machine's clock, and takes that back if the clock does.
@@ -64,8 +73,8 @@ impl Core {
         loop {
             self.log.next_block().await;
             let now_ms = self.platform.unix_ms();
-            let is_wanted = self.replica.ledger.read().calendar().wants(schedule, self.me, now_ms);
-            if is_wanted && let Some(ticket) = self.submit(&Motion::Clock(now_ms)) {
+            let is_wanted = self.replica.state.read().calendar().wants(schedule, self.me, now_ms);
+            if is_wanted && let Some(ticket) = self.submit(&Command::Clock(now_ms)) {
                 self.log.applied(ticket).await;
             }
         }
@@ -86,7 +95,9 @@ pub enum OpenError {
 /// A server.
 #[derive(Clone)]
 pub struct Node {
+    /// What all its parts share.
     pub core: Arc<Core>,
+    /// The books on its disk.
     pub books: Arc<Books>,
     stores: [Arc<dyn Store>; 2],
 }

@@ -11,8 +11,8 @@ use gridlock_protocol::{Digest, Refusal, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::ledger::SMALL_BOOK_BYTES;
-use crate::platform::Platform;
+use gridlock_consensus::platform::Platform;
+use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 /// Requests of one firm, of any kind.
 const REQUESTS: Rate = Rate { a_second: 16, burst: 256 };

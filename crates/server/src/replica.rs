@@ -1,4 +1,4 @@
-//! This server's copy of the ledger, as the log drives it and the rest of the server watches it.
+//! This server's copy of the replicated state, as the log drives it and the rest of the server watches it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,9 +7,9 @@ use gridlock_book::FirmTag;
 use gridlock_protocol::{Charter, DecodeError, ServerId, decode, encode};
 use gridlock_rules::run::RunState;
 
-use crate::ledger::{Changed, Ledger};
-use crate::log::Machine;
-use crate::watched::Watched;
+use gridlock_consensus::log::Machine;
+use gridlock_consensus::watched::Watched;
+use gridlock_rules::state::{Changed, State};
 
 /// The firms whose books this server should look at again.
 #[derive(Default)]
@@ -20,11 +20,11 @@ pub struct Touched {
     pub everyone: bool,
 }
 
-/// The ledger, and notice of what has changed in it.
+/// The replicated state, and notice of what has changed in it.
 pub struct Replica {
     charter: Arc<Charter>,
-    /// The ledger.
-    pub ledger: Watched<Ledger>,
+    /// The replicated state.
+    pub state: Watched<State>,
     /// A copy of its runs, for those who need not wake at every book.
     pub runs: Watched<Arc<RunState>>,
     /// Work for [`crate::books`].
@@ -32,9 +32,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// With an empty ledger.
+    /// With an empty replicated state.
     pub fn new(charter: Arc<Charter>) -> Self {
-        Self { charter, ledger: Watched::default(), runs: Watched::default(), touched: Watched::default() }
+        Self { charter, state: Watched::default(), runs: Watched::default(), touched: Watched::default() }
     }
 
     /// Has these firms looked at again.
@@ -48,29 +48,29 @@ impl Replica {
             Changed::Everything => self.touched.update(|touched| touched.everyone = true),
             Changed::Runs => {}
         }
-        let now = Arc::new(self.ledger.read().runs().clone());
+        let now = Arc::new(self.state.read().runs().clone());
         self.runs.update(|runs| *runs = now);
     }
 }
 
 impl Machine for Replica {
     fn apply(&self, author: ServerId, payload: &[u8]) {
-        if let Ok(motion) = decode(payload) {
-            self.announce(self.ledger.update(|ledger| ledger.apply(&self.charter, author, motion)));
+        if let Ok(command) = decode(payload) {
+            self.announce(self.state.update(|state| state.apply(&self.charter, author, command)));
         }
     }
 
     fn readmit(&self, server: ServerId) {
-        self.ledger.update(|ledger| ledger.readmit(server));
+        self.state.update(|state| state.readmit(server));
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        encode(&*self.ledger.read())
+        encode(&*self.state.read())
     }
 
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError> {
         let restored = decode(snapshot)?;
-        self.ledger.update(|ledger| *ledger = restored);
+        self.state.update(|state| *state = restored);
         self.announce(Changed::Everything);
         Ok(())
     }

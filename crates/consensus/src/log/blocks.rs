@@ -23,12 +23,12 @@ const MAX_BLOCK_COST: usize = 2 << 20;
 /// What one leader proposes of one author's entries.
 pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
 /// An author gets another entry into a block only while less than this of its own is agreed and not applied.
-/// So however slow the ledger is, others wait behind little of a liar's.
+/// So however slow the replicated state is, others wait behind little of a liar's.
 pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 /// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
 /// some to spare, so that no honest leader is refused.
 pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
-/// A server whose ledger is more views than this behind the log neither proposes entries nor votes for any.
+/// A server whose replicated state is more views than this behind the log neither proposes entries nor votes for any.
 const MAX_UNAPPLIED_VIEWS: u64 = 12;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
@@ -157,7 +157,7 @@ impl Log {
         entries
     }
 
-    /// Back pressure: waits until the ledger is close behind the log.
+    /// Back pressure: waits until the replicated state is close behind the log.
     async fn caught_up(&self) {
         let newest = Finality::view(&self.finality.read());
         self.position.when(|position| position.tip.view + MAX_UNAPPLIED_VIEWS >= newest).await;

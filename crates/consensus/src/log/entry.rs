@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 /// The most that one entry can say.
 pub const MAX_PAYLOAD_BYTES: usize = 1536 << 10;
 /// What any entry costs on top of its payload. It covers the envelope, the author's signature, and the
-/// seven more that the ledger may check.
+/// seven more that the replicated state may check.
 pub const ENTRY_COST: usize = 16 << 10;
-/// A readmission makes the ledger look at every firm.
+/// A readmission makes the replicated state look at every firm.
 const READMISSION_COST: usize = 256 << 10;
 
 /// Names one life of one server.

@@ -80,7 +80,7 @@ impl Log {
 
     /// Starts from the newest snapshot on this server's disk, if there is one.
     pub(super) fn load_snapshot(&self) -> Result<(), StoreError> {
-        let damaged = || StoreError::Damaged("a snapshot of the ledger cannot be read".into());
+        let damaged = || StoreError::Damaged("a snapshot of the state cannot be read".into());
         let Some(bytes) = self.store.get(MANIFESTS_KEY)? else { return Ok(()) };
         let kept: Vec<Manifest> = decode(&bytes).map_err(|_| damaged())?;
         let newest = kept.last().ok_or_else(damaged)?;

@@ -7,8 +7,8 @@ use gridlock_protocol::{Deposit, Receipt, Refusal};
 use tokio::sync::oneshot;
 
 use super::{Books, keys_of};
-use crate::ledger::{BOOKS_AN_ENTRY, Motion, PENDING_A_SERVER, Summary};
 use crate::rate_limit::Spending;
+use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, PENDING_A_SERVER, Summary};
 
 /// How long a firm is kept waiting before it is told to ask again.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -65,8 +65,8 @@ impl Books {
     fn vet(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
         let (core, header) = (&self.core, &deposit.signed.header);
         let (key, generation) = {
-            let ledger = core.replica.ledger.read();
-            let firm = ledger.firm(header.firm)?;
+            let state = core.replica.state.read();
+            let firm = state.firm(header.firm)?;
             (firm.member.key, firm.generation)
         };
         if self.unlogged.read().len() >= MAX_UNLOGGED {
@@ -78,7 +78,7 @@ impl Books {
         deposit.check_seeds(core.me)?;
         core.rate_limits.take(Spending::Requests(Some(header.firm)), 1)?;
         let summary = Summary::of(header, generation);
-        core.replica.ledger.read().verdict(&core.charter, &summary)?;
+        core.replica.state.read().verdict(&core.charter, &summary)?;
         let pins: u32 =
             self.index.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
         if pins >= MAX_PINS_A_FIRM {
@@ -94,10 +94,10 @@ impl Books {
 
     /// Our word from the other side of a cutoff is given anew, since it may be what keeps the book waiting.
     fn is_known_to_the_log(&self, summary: &Summary) -> bool {
-        let (core, ledger) = (&self.core, self.core.replica.ledger.read());
-        let period = |ms| ledger.calendar().period_of(&core.charter.terms().schedule, ms);
+        let (core, state) = (&self.core, self.core.replica.state.read());
+        let period = |ms| state.calendar().period_of(&core.charter.terms().schedule, ms);
         let is_current = |then_ms| period(then_ms) == period(core.platform.unix_ms());
-        ledger.firm(summary.firm).is_ok_and(|firm| {
+        state.firm(summary.firm).is_ok_and(|firm| {
             firm.book(summary.id).is_some() || firm.stored_at_ms(core.me, summary.id).is_some_and(is_current)
         })
     }
@@ -116,7 +116,7 @@ impl Books {
                 .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
             if !batch.is_empty()
                 && let Some(ticket) =
-                    self.core.submit(&Motion::Stored(batch.clone(), self.core.platform.unix_ms()))
+                    self.core.submit(&Command::Stored(batch.clone(), self.core.platform.unix_ms()))
             {
                 self.core.log.applied(ticket).await;
             }

@@ -1,8 +1,8 @@
-//! The books on this server's disk, kept in step with the ledger.
+//! The books on this server's disk, kept in step with the replicated state.
 //!
 //! Saving has two steps. In `intake` a server syncs a firm's deposit and says so in the log. Once five
-//! have, the ledger admits the book, and only then does `reconcile` sign a receipt. `reconcile` also erases what
-//! the ledger no longer needs, and lists what it needs and we lack, which `repair` fetches.
+//! have, the replicated state admits the book, and only then does `reconcile` sign a receipt. `reconcile` also erases what
+//! the replicated state no longer needs, and lists what it needs and we lack, which `repair` fetches.
 
 mod intake;
 mod reconcile;
@@ -21,10 +21,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::oneshot;
 
-use crate::ledger::{BookKey, SMALL_BOOK_BYTES, Summary};
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
-use crate::watched::Watched;
+use gridlock_consensus::watched::Watched;
+use gridlock_rules::state::{BookKey, SMALL_BOOK_BYTES, Summary};
 
 const KEY_PREFIX: &[u8] = b"book/";
 /// Batches being repaired at once.
@@ -34,7 +34,7 @@ const REPAIRERS: usize = 4;
 pub struct Books {
     core: Arc<Core>,
     store: Arc<dyn Store>,
-    /// Taken after the ledger's lock, never before.
+    /// Taken after the replicated state's lock, never before.
     index: Mutex<Index>,
     /// Books on disk of which the log has not been told.
     unlogged: Watched<Vec<Summary>>,

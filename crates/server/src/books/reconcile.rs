@@ -1,4 +1,4 @@
-//! Compares the index with the ledger, one firm at a time: signs receipts, erases, and lists repairs.
+//! Compares the index with the replicated state, one firm at a time: signs receipts, erases, and lists repairs.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,8 +9,8 @@ use gridlock_protocol::{Admission, Receipt, Refusal};
 use tokio::sync::oneshot;
 
 use super::{Books, Index, keys_of, store_key};
-use crate::ledger::{BookKey, Ledger};
 use crate::store::Batch;
+use gridlock_rules::state::{BookKey, State};
 
 /// Firms looked at under one hold of the locks, and so roughly the receipts under one signature.
 const FIRMS_A_TURN: usize = 2048;
@@ -25,7 +25,7 @@ struct Chores {
 
 impl Books {
     pub(super) async fn reconcile(self: Arc<Self>) {
-        // Before that, our ledger may be old, and we might erase what a newer one needs.
+        // Before that, our replicated state may be old, and we might erase what a newer one needs.
         self.core.log.readmitted().await;
         self.core.replica.touched.update(|touched| touched.everyone = true);
         while self.take_turn() {
@@ -43,7 +43,7 @@ impl Books {
     /// Declares this server complete once the books that are missing now have come or are not needed.
     async fn await_backlog(&self) {
         let mut backlog: Vec<_> = self.index.lock().missing.iter().copied().collect();
-        tracing::info!(missing = backlog.len(), "compared the stored books with the ledger");
+        tracing::info!(missing = backlog.len(), "compared the stored books with the state");
         while let Some(last) = backlog.last() {
             if self.index.lock().missing.contains(last) {
                 self.core.platform.sleep(COMPLETENESS_POLL).await;
@@ -59,7 +59,7 @@ impl Books {
     fn take_turn(&self) -> bool {
         let core = &self.core;
         if core.replica.touched.update(|touched| std::mem::take(&mut touched.everyone)) {
-            let everyone: Vec<_> = core.replica.ledger.read().firms().keys().copied().collect();
+            let everyone: Vec<_> = core.replica.state.read().firms().keys().copied().collect();
             core.replica.touch(everyone);
         }
         let firms: Vec<_> = core
@@ -69,10 +69,10 @@ impl Books {
 
         let mut chores = Chores::default();
         {
-            let (ledger, mut index) = (core.replica.ledger.read(), self.index.lock());
+            let (state, mut index) = (core.replica.state.read(), self.index.lock());
             for &firm in &firms {
-                self.review_places(&ledger, &mut index, firm, &mut chores);
-                self.review_missing(&ledger, &mut index, firm);
+                self.review_places(&state, &mut index, firm, &mut chores);
+                self.review_missing(&state, &mut index, firm);
             }
             if !chores.erase.is_empty() {
                 // If this is lost, the next start erases them again.
@@ -89,13 +89,13 @@ impl Books {
         firms.len() == FIRMS_A_TURN
     }
 
-    /// Answers those who wait for a book that the ledger has decided on, and drops what nothing needs.
-    fn review_places(&self, ledger: &Ledger, index: &mut Index, tag: FirmTag, chores: &mut Chores) {
-        let Ok(firm) = ledger.firm(tag) else { return };
+    /// Answers those who wait for a book that the replicated state has decided on, and drops what nothing needs.
+    fn review_places(&self, state: &State, index: &mut Index, tag: FirmTag, chores: &mut Chores) {
+        let Ok(firm) = state.firm(tag) else { return };
         let erased = index.places.extract_if(keys_of(tag), |&(_, id), place| {
             let is_needed = place.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
             for (summary, reply) in std::mem::take(&mut place.waiting) {
-                match ledger.verdict(&self.core.charter, &summary) {
+                match state.verdict(&self.core.charter, &summary) {
                     Ok(Some(admission)) if place.is_durable => chores.receipts.push((admission, reply)),
                     Err(refusal) => _ = reply.send(Err(refusal)),
                     Ok(_) if is_needed && !reply.is_closed() => place.waiting.push((summary, reply)),
@@ -109,8 +109,8 @@ impl Books {
     }
 
     /// Lists for repair the firm's admitted books that we lack, and no others.
-    fn review_missing(&self, ledger: &Ledger, index: &mut Index, tag: FirmTag) {
-        let Ok(firm) = ledger.firm(tag) else { return };
+    fn review_missing(&self, state: &State, index: &mut Index, tag: FirmTag) {
+        let Ok(firm) = state.firm(tag) else { return };
         index.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
         for key in firm.books.iter().map(|book| book.summary.key()) {
             if !index.places.get(&key).is_some_and(|place| place.is_durable) && index.missing.insert(key) {

@@ -14,9 +14,9 @@ use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use serde::{Deserialize, Serialize};
 
 use super::Books;
-use crate::ledger::BookKey;
-use crate::peers::Query;
 use crate::rate_limit::Spending;
+use gridlock_consensus::peers::Query;
+use gridlock_rules::state::BookKey;
 
 /// The firm's own copy is usually just behind, so give it this long. Also the pause between two tries.
 const GRACE: Duration = Duration::from_millis(500);
@@ -104,7 +104,7 @@ impl Books {
     }
 
     fn next_batch(&self) -> (Vec<Pieces>, usize) {
-        let (ledger, mut index) = (self.core.replica.ledger.read(), self.index.lock());
+        let (state, mut index) = (self.core.replica.state.read(), self.index.lock());
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BOOKS_A_BATCH
             && bytes < BATCH_BYTES
@@ -112,7 +112,7 @@ impl Books {
                 index.repairs.pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
         {
             if index.missing.contains(&key)
-                && let Ok(firm) = ledger.firm(key.0)
+                && let Ok(firm) = state.firm(key.0)
                 && let Some(book) = firm.book(key.1)
             {
                 bytes += book.summary.bytes() as usize;

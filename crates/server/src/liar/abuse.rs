@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{NODE, PLOT, honest};
-use crate::ledger::{Firm, Motion, Summary};
 use crate::node::Node;
-use crate::peers::Query;
+use gridlock_consensus::peers::Query;
+use gridlock_rules::state::{Command, Firm, Summary};
 
 const POLL: Duration = Duration::from_millis(10);
 /// Enough for four blocks.
@@ -84,15 +84,15 @@ pub(super) fn start(node: &'static Node, runner: &Runner) {
 fn costly_payloads(node: &Node) -> impl Iterator<Item = Bytes> + use<> {
     let newest = |firm: &Firm| firm.books.last().map(|book| book.summary);
     let books: Vec<_> =
-        node.core.replica.ledger.read().firms().values().filter_map(newest).take(4096).collect();
-    let enrolment = ENROLMENT.lock().clone().map(|batch| Bytes::from(encode(&Motion::Enrol(batch))));
+        node.core.replica.state.read().firms().values().filter_map(newest).take(4096).collect();
+    let enrolment = ENROLMENT.lock().clone().map(|batch| Bytes::from(encode(&Command::Enrol(batch))));
     (0..ENTRIES_AT_ONCE).filter_map(move |entry| {
         if entry % PHANTOMS_EVERY != 0 {
             return enrolment.clone();
         }
         let id = BookId(std::array::from_fn(|_| fastrand::u8(..)));
         let phantom = |&book: &Summary| Summary { id, sequence: book.sequence + 1, ..book };
-        Some(encode(&Motion::Stored(books.iter().map(phantom).collect(), i64::MIN)).into())
+        Some(encode(&Command::Stored(books.iter().map(phantom).collect(), i64::MIN)).into())
     })
 }
 
@@ -120,8 +120,8 @@ async fn pull(node: &'static Node, peer: ServerId) {
     loop {
         sleep(POLL).await;
         let mut books: Vec<_> = {
-            let ledger = core.replica.ledger.read();
-            ledger.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary).collect()
+            let state = core.replica.state.read();
+            state.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary).collect()
         };
         books.sort_by_key(|book| Reverse(book.shape.slots()));
         let keys = books.iter().take(BOOKS_A_PULL).map(Summary::key).collect();

@@ -39,7 +39,7 @@ pub fn api<Answer: Future<Output = Response> + Send + 'static>(
 /// Well signed, before the log has seen the book, and half the time for a run that is not open.
 fn false_receipt(node: &Node, deposit: &Deposit) -> Receipt {
     let (core, header) = (&node.core, &deposit.signed.header);
-    let run = RunId(core.replica.ledger.read().open_run().0 + u64::from(header.id().0[0] % 2));
+    let run = RunId(core.replica.state.read().open_run().0 + u64::from(header.id().0[0] % 2));
     let admission = Admission { firm: header.firm, book: header.id(), sequence: header.sequence, run };
     Receipt::sign_batch(core.charter.id(), core.me, &core.key, &[admission]).remove(0)
 }

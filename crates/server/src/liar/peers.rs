@@ -15,12 +15,12 @@ use tokio::time::sleep;
 
 use super::{Lie, abuse, as_a, flip_a_bit, honest, runs, tapped, victim};
 use crate::books::repair::BookCopy;
-use crate::ledger::{BOOKS_AN_ENTRY, Firm, Motion, Summary};
-use crate::log::lies::Twins;
-use crate::log::{self, Gossip};
 use crate::node::Node;
-use crate::peers::{Query, Transport};
 use crate::process::links::TELL;
+use gridlock_consensus::log::lies::Twins;
+use gridlock_consensus::log::{self, Gossip};
+use gridlock_consensus::peers::{Query, Transport};
+use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, Firm, Summary};
 
 /// How many messages a replayer keeps.
 const REMEMBERED: usize = 4096;
@@ -115,8 +115,8 @@ fn cares_to_hear(from: ServerId, message: &[u8]) -> bool {
     }
     let Ok(Gossip::Entry(entry)) = decode(message) else { return true };
     match decode(&entry.payload) {
-        Ok(Motion::Run(vote)) => runs::overhear(&vote),
-        Ok(Motion::Enrol(batch)) => abuse::overhear(batch),
+        Ok(Command::Run(vote)) => runs::overhear(&vote),
+        Ok(Command::Enrol(batch)) => abuse::overhear(batch),
         _ => {}
     }
     as_a(Lie::Censor).is_none_or(|node| !honest(node).contains(from))
@@ -174,7 +174,7 @@ async fn snoop(node: &Node) {
     loop {
         sleep(Duration::from_secs(2)).await;
         let books = |firm: &Firm| firm.books.last().map(|book| book.summary.key());
-        let keys = core.replica.ledger.read().firms().values().filter_map(books).take(100).collect();
+        let keys = core.replica.state.read().firms().values().filter_map(books).take(100).collect();
         let query = Query::Books { keys, contents: false };
         for peer in honest(node).iter() {
             let answer = core.peers.ask::<Vec<Option<BookCopy>>>(peer, &query, Duration::from_secs(1)).await;
@@ -200,8 +200,8 @@ async fn vouch_for_phantoms(node: &Node) {
     let core = &node.core;
     let pattern = core
         .replica
-        .ledger
-        .until(|ledger| ledger.firms().values().find_map(|firm| Some(firm.books.first()?.summary)));
+        .state
+        .until(|state| state.firms().values().find_map(|firm| Some(firm.books.first()?.summary)));
     let pattern = pattern.await;
     loop {
         let phantom = |(&firm, page): (_, &Firm)| Summary {
@@ -210,10 +210,10 @@ async fn vouch_for_phantoms(node: &Node) {
             sequence: page.sequence + 1,
             ..pattern
         };
-        let phantoms: Vec<_> = core.replica.ledger.read().firms().iter().map(phantom).collect();
+        let phantoms: Vec<_> = core.replica.state.read().firms().iter().map(phantom).collect();
         let tickets = phantoms
             .chunks(BOOKS_AN_ENTRY)
-            .filter_map(|books| core.submit(&Motion::Stored(books.into(), core.platform.unix_ms())));
+            .filter_map(|books| core.submit(&Command::Stored(books.into(), core.platform.unix_ms())));
         match tickets.max() {
             Some(last) => core.log.applied(last).await,
             None => sleep(Duration::from_millis(10)).await,

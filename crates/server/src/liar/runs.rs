@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
 use super::{Lie, as_a, drag, flip_a_bit, honest, tapped, victim};
-use crate::ledger::Motion;
 use crate::node::Node;
+use gridlock_rules::state::Command;
 
 const POLL: Duration = Duration::from_millis(20);
 /// Far under the throughput floor, with all heartbeats on time.
@@ -114,7 +114,7 @@ pub fn start(node: &'static Node, runner: &Runner) {
     }
     let delay = as_a(Lie::Dripper).map_or(Duration::ZERO, |_| FILE_DELAY);
     runner.serve_as(FalseSource { delay, forges: as_a(Lie::Poisoner).is_some() });
-    for (lie, task) in [(Lie::Framer, frame as fn(&Node)), (Lie::Forger, make_false_motions)] {
+    for (lie, task) in [(Lie::Framer, frame as fn(&Node)), (Lie::Forger, make_false_commands)] {
         as_a(lie).map(|node| thread::spawn(move || task(node)));
     }
     for peer in as_a(Lie::Jammer).into_iter().flat_map(|node| honest(node).iter()) {
@@ -163,26 +163,26 @@ fn frame(node: &Node) {
     }
 }
 
-fn make_false_motions(node: &Node) {
+fn make_false_commands(node: &Node) {
     let core = &node.core;
     loop {
         thread::sleep(10 * POLL);
         let (open, phantoms, last) = {
-            let ledger = core.replica.ledger.read();
-            let books = ledger.firms().values().filter_map(|firm| firm.books.last()).take(1000);
-            let phantom = |mut book: crate::ledger::Summary| {
+            let state = core.replica.state.read();
+            let books = state.firms().values().filter_map(|firm| firm.books.last()).take(1000);
+            let phantom = |mut book: gridlock_rules::state::Summary| {
                 (book.id, book.sequence) = (BookId([0; 32]), book.sequence + 1);
                 book
             };
-            let last = ledger.runs().published().values().next_back().map(|run| run.outcome.clone());
-            (ledger.open_run(), books.map(|book| phantom(book.summary)).collect(), last)
+            let last = state.runs().published().values().next_back().map(|run| run.outcome.clone());
+            (state.open_run(), books.map(|book| phantom(book.summary)).collect(), last)
         };
-        core.submit(&Motion::Stored(phantoms, i64::MIN));
-        core.submit(&Motion::Clock(i64::MAX));
+        core.submit(&Command::Stored(phantoms, i64::MIN));
+        core.submit(&Command::Clock(i64::MAX));
         let mut close = Endorsed::new(EarlyClose { run: open, mode: ScheduleMode::Fixed });
         close.endorse(&core.charter, &core.key).expect("a liar is an operator");
         close.signatures = ServerId::ALL.map(|server| (server, close.signatures[0].1)).into();
-        core.submit(&Motion::Close(close));
+        core.submit(&Command::Close(close));
         // Last night's result, passed off as tonight's.
         if let Some((run, mut outcome)) = active(node).zip(last) {
             outcome.publication.run = run.run;

@@ -12,8 +12,8 @@ use gridlock_runner::tap::{self, Leak, Source};
 
 use super::{NODE, PLOT};
 use crate::node::Node;
-use crate::peers::Query;
 use crate::process::links::TELL;
+use gridlock_consensus::peers::Query;
 
 /// What a server logs when it [balks](super::Plot::balks_at_checkpoint).
 pub const BALKED: &str = "refusing to vouch, as the plot says";

@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use gridlock_protocol::{Charter, CharterId, Digest, Operator, SecretKey};
 
 use super::{ServerError, Settings};
-use crate::log;
 use crate::store::FjallStore;
+use gridlock_consensus::log;
 
 /// The parts of `data/`.
 #[derive(Clone, Copy)]

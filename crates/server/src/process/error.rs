@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use gridlock_protocol::{CharterError, CharterId};
 
-use crate::halt::Halted;
 use crate::store::StoreError;
+use gridlock_consensus::halt::Halted;
 
 /// Why a server could not be set up, or has stopped.
 #[derive(Debug, thiserror::Error)]

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
-use crate::peers::{Query, Transport};
+use gridlock_consensus::peers::{Query, Transport};
 
 /// The first byte of a call says whether it wants an answer.
 pub const TELL: u8 = 0;

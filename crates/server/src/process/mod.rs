@@ -23,10 +23,10 @@ pub use self::dir::ServerDir;
 pub use self::error::ServerError;
 pub use self::settings::Settings;
 use crate::api::Api;
-use crate::ledger::SMALL_BOOK_BYTES;
 use crate::node::{Node, OpenError, Parts};
-use crate::platform::{Platform, run_on_threads};
 use crate::store::{BySize, FjallStore, StoreError};
+use gridlock_consensus::platform::{Platform, run_on_threads};
+use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.

@@ -13,8 +13,8 @@ use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_runner::{HeldBook, Host, Runner};
 
 use crate::api::Runs;
-use crate::ledger::Motion;
 use crate::node::Node;
+use gridlock_rules::state::Command;
 
 impl Host for Node {
     fn state(&self) -> Option<Arc<RunState>> {
@@ -22,11 +22,11 @@ impl Host for Node {
     }
 
     fn submit(&self, entry: RunEntry) {
-        self.core.submit(&Motion::Run(entry));
+        self.core.submit(&Command::Run(entry));
     }
 
     fn roster(&self, run: RunId) -> io::Result<Roster> {
-        let roster = self.core.replica.ledger.read().roster(&self.core.charter, run);
+        let roster = self.core.replica.state.read().roster(&self.core.charter, run);
         roster.ok_or_else(|| io::Error::other(format!("run {run} is not in progress")))
     }
 

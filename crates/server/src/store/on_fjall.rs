@@ -224,7 +224,7 @@ mod tests {
     use gridlock_protocol::{Limits, Schedule, ServerId, encode};
 
     use super::*;
-    use crate::fixtures;
+    use gridlock_fixtures as fixtures;
 
     #[test]
     fn writes_apply_in_order_even_within_one_group_and_survive_reopening() {

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Dice;
-use crate::platform::Platform;
-use crate::store::{Batch, Failure, Store, StoreError};
+use gridlock_consensus::platform::Platform;
+use gridlock_server::store::{Batch, Failure, Store, StoreError};
 
 /// What survives a crash.
 #[derive(Clone, Default)]

@@ -1,4 +1,6 @@
-//! The ledger: what the log's entries add up to. It is a pure function of them, with no clock, disk or
+//! The replicated [`State`]: the firms, their admitted books and the runs.
+//!
+//! It is what the log's entries add up to. It is a pure function of them, with no clock, disk or
 //! network, so all honest servers have the same one. It holds nothing secret.
 
 mod admission;
@@ -10,24 +12,24 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
     Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
     RunId, ServerId,
 };
-use gridlock_rules::run::{RunEntry, RunState};
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
 use self::firm::Horizon;
 pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
 
-/// The most books in one [`Motion::Stored`]. A longer one is void, so that no entry takes long to apply.
+/// The most books in one [`Command::Stored`]. A longer one is void, so that no entry takes long to apply.
 pub const BOOKS_AN_ENTRY: usize = 4096;
 
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Motion {
+pub enum Command {
     /// These books, and my seeds of them, are on my disk at this time, which is given as for `Clock`.
     Stored(Vec<Summary>, i64),
     /// The operators have signed this.
@@ -57,7 +59,7 @@ pub enum Changed {
 
 /// The cooperative's shared state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct State {
     firms: BTreeMap<FirmTag, Firm>,
     calendar: Calendar,
     /// The run that closes next. Between its cutoff and its close, books are taken for the one after it.
@@ -69,7 +71,7 @@ pub struct Ledger {
     /// What all admitted books take on a server's disk.
     kept_bytes: u64,
     /// For each server, the large books that it may be holding for want of five words.
-    vouched: [admission::Vouched; ServerId::COUNT],
+    attested: [admission::Attested; ServerId::COUNT],
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, Cutoff>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
@@ -77,56 +79,55 @@ pub struct Ledger {
     runs: RunState,
 }
 
-impl Default for Ledger {
+impl Default for State {
     fn default() -> Self {
-        let (firms, calendar, closed, abandoned, runs) = Default::default();
         Self {
-            firms,
-            calendar,
+            firms: BTreeMap::new(),
+            calendar: Calendar::default(),
             open: RunId::FIRST,
             books_in_open: 0,
             slots_in_open: 0,
             kept_bytes: 0,
-            vouched: Default::default(),
-            closed,
-            abandoned,
-            runs,
+            attested: Default::default(),
+            closed: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
+            runs: RunState::default(),
         }
     }
 }
 
-impl Ledger {
+impl State {
     /// Applies what `author` said. Whatever is invalid, stale or repeated changes nothing.
-    pub fn apply(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
+    pub fn apply(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
         let open = self.open;
-        let changed = self.apply_motion(charter, author, motion);
+        let changed = self.apply_command(charter, author, command);
         let has_voided = self.open != open && self.void_pending(charter);
         if has_voided { Changed::Everything } else { changed }
     }
 
-    fn apply_motion(&mut self, charter: &Charter, author: ServerId, motion: Motion) -> Changed {
-        match motion {
-            Motion::Stored(books, _) if books.len() > BOOKS_AN_ENTRY => Changed::Firms(Vec::new()),
-            Motion::Stored(books, now_ms) => Changed::Firms(
+    fn apply_command(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
+        match command {
+            Command::Stored(books, _) if books.len() > BOOKS_AN_ENTRY => Changed::Firms(Vec::new()),
+            Command::Stored(books, now_ms) => Changed::Firms(
                 books.iter().flat_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
             ),
-            Motion::Enrol(batch) => {
+            Command::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
                 Changed::Firms(members.iter().filter_map(|member| self.enrol(member)).collect())
             }
-            Motion::Close(request) => {
+            Command::Close(request) => {
                 if request.message.run == self.open && request.verify(charter, QUORUM).is_ok() {
                     self.calendar.request_close(request.message.mode);
                 }
                 Changed::Runs
             }
-            Motion::Clock(now_ms) => {
+            Command::Clock(now_ms) => {
                 let closed = self.calendar.count_reading(&charter.terms().schedule, author, now_ms);
                 let Some(cutoff) = closed else { return Changed::Runs };
                 self.close(cutoff);
                 self.admit_undecided(charter)
             }
-            Motion::Reschedule(request) => {
+            Command::Reschedule(request) => {
                 if request.message.run != self.open || request.verify(charter, QUORUM).is_err() {
                     return Changed::Runs;
                 }
@@ -138,7 +139,7 @@ impl Ledger {
                     Changed::Runs
                 }
             }
-            Motion::Run(entry) => match self.runs.apply(charter, author, &entry) {
+            Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
                     self.erase_old_runs(charter, published);
                     self.count_open_run();
@@ -147,7 +148,7 @@ impl Ledger {
                 }
                 None => Changed::Runs,
             },
-            Motion::Abandon(request) => {
+            Command::Abandon(request) => {
                 let run = request.message.run;
                 if self.runs.may_abandon(run)
                     && request.verify(charter, QUORUM).is_ok()

@@ -8,7 +8,7 @@ use gridlock_client::SealedBook;
 use gridlock_protocol::{QUORUM, Refusal, Request, Response, RunId, ServerId};
 
 use super::world::World;
-use crate::fixtures;
+use gridlock_fixtures as fixtures;
 
 pub const FIRMS: u8 = 6;
 
@@ -76,8 +76,8 @@ pub async fn abandon(world: &World) {
 pub fn runs(world: &World) -> (RunId, Option<RunId>) {
     let of = |server| {
         let replica = world.api(server)?.node.core.replica.clone();
-        let ledger = replica.ledger.read();
-        Some((ledger.open_run(), ledger.published()))
+        let state = replica.state.read();
+        Some((state.open_run(), state.published()))
     };
     world.honest().filter_map(of).max().unwrap_or((RunId::FIRST, None))
 }

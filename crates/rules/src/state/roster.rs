@@ -1,12 +1,12 @@
 //! What a closed run is made from.
 
+use crate::run::{Roster, Sources};
 use gridlock_clearing::{History, Job, Mode, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
-use gridlock_rules::run::{Roster, Sources};
 
-use super::{Ledger, oldest_retained};
+use super::{State, oldest_retained};
 
-impl Ledger {
+impl State {
     /// The roster of the run in progress: each firm's newest book from before the close, and the
     /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {

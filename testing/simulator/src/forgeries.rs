@@ -4,11 +4,11 @@ use bytes::Bytes;
 use gridlock_protocol::{Charter, Schedule, ServerId, encode};
 
 use super::simulate;
-use crate::fixtures::{self, operator_key};
 use gridlock_consensus::log::entry::{Cursor, Entry, Life};
 use gridlock_consensus::log::leaders::Leaders;
 use gridlock_consensus::log::patience::Patience;
 use gridlock_consensus::log::{Gossip, Log};
+use gridlock_fixtures::{self as fixtures, operator_key};
 
 /// Enough for each of the seven to lead twice.
 const BLOCKS_A_TRIAL: u64 = 14;

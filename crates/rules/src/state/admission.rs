@@ -1,4 +1,4 @@
-//! Which books the ledger takes. A server asks before it stores one, and the log asks again at each word.
+//! Which books the state takes. A server asks before it stores one, and the log asks again at each word.
 
 use std::collections::VecDeque;
 
@@ -7,24 +7,24 @@ use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal
 use serde::{Deserialize, Serialize};
 
 use super::calendar::Period;
-use super::{BookKey, Changed, Firm, Ledger, SMALL_BOOK_BYTES, Summary};
+use super::{BookKey, Changed, Firm, SMALL_BOOK_BYTES, State, Summary};
 
 /// How many of the latest runs a new book may leave out. Each adds an old book and a statement to the run.
 const MAX_BRIDGED_RUNS: u32 = 10;
 
-/// A server's word on a large book lapses once it has vouched for this many bytes of later large ones.
+/// A server's word on a large book lapses once it has attested to this many bytes of later large ones.
 pub(super) const PENDING_LARGE_BYTES: u64 = 1 << 30;
 /// Beyond a cap, a book may take one part in this many of what is left. See [`Room::admits`].
 const PARTS_OF_THE_RESERVE: u64 = 256;
 
-/// The large books for which one server has vouched most recently, oldest first. Some may be admitted by now.
+/// The large books for which one server has attested most recently, oldest first. Some may be admitted by now.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Vouched {
+pub(super) struct Attested {
     books: VecDeque<(BookKey, u64)>,
     bytes: u64,
 }
 
-impl Vouched {
+impl Attested {
     /// Adds a book, and gives those that it displaces.
     fn push(&mut self, book: &Summary) -> Vec<BookKey> {
         let mut displaced = Vec::new();
@@ -40,7 +40,7 @@ impl Vouched {
     }
 }
 
-impl Ledger {
+impl State {
     /// Counts `author`'s word that it has stored a book. Gives the firms for which that admits or displaces one.
     pub(super) fn count_stored(
         &mut self,
@@ -97,7 +97,7 @@ impl Ledger {
         if book.bytes() <= SMALL_BOOK_BYTES {
             return Vec::new();
         }
-        let displaced = self.vouched[author.index()].push(book);
+        let displaced = self.attested[author.index()].push(book);
         for (tag, id) in &displaced {
             self.firms.entry(*tag).and_modify(|firm| firm.withdraw(author, |pending| pending.id == *id));
         }
@@ -109,7 +109,7 @@ impl Ledger {
     pub(super) fn void_pending(&mut self, charter: &Charter) -> bool {
         let (calendar, schedule) = (&self.calendar, &charter.terms().schedule);
         let waits = |readings_ms| calendar.period_of_book(schedule, readings_ms) == Some(Period::Later);
-        self.vouched = Default::default();
+        self.attested = Default::default();
         self.firms.values_mut().fold(false, |any, firm| firm.void_pending(waits) | any)
     }
 

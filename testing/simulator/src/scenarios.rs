@@ -15,9 +15,10 @@ use gridlock_protocol::{
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
 use super::{ROLLBACKS, clients, settle, simulate, simulate_on, storm, storms, until, within_limit};
-use crate::books::Books;
-use crate::store::{Batch, Store, StoreError};
-use crate::{fixtures, log};
+use gridlock_consensus::log;
+use gridlock_fixtures as fixtures;
+use gridlock_server::books::Books;
+use gridlock_server::store::{Batch, Store, StoreError};
 
 /// The seeds whose storms fail.
 fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
@@ -307,8 +308,8 @@ fn bad_requests_are_refused_and_change_nothing() {
         serving(world, &ServerId::ALL).await;
         world.dice.pause(2_000..2_100).await;
         let ([me, other, ..], charter) = (ServerId::ALL, &world.charter);
-        let ledger = || world.api(me).unwrap().node.core.replica.ledger.read().firms().clone();
-        let before = (ledger(), world.disks(me)[1].lock().records.clone());
+        let state = || world.api(me).unwrap().node.core.replica.state.read().firms().clone();
+        let before = (state(), world.disks(me)[1].lock().records.clone());
 
         let [owner, stranger, thief] =
             [(1, 0), (99, 0), (1, 1)].map(|(firm, key)| fixtures::firm(firm, key).1);
@@ -342,7 +343,7 @@ fn bad_requests_are_refused_and_change_nothing() {
             };
             assert_eq!(refusal, expected);
         }
-        assert!(before == (ledger(), world.disks(me)[1].lock().records.clone()));
+        assert!(before == (state(), world.disks(me)[1].lock().records.clone()));
     });
 }
 
@@ -481,7 +482,7 @@ fn a_book_admitted_across_a_change_of_key_can_be_repaired() {
         set_delay(0);
         let key = (old.tag, book.id());
         let is_admitted = || {
-            world.api(a).unwrap().node.core.replica.ledger.read().firm(key.0).unwrap().book(key.1).is_some()
+            world.api(a).unwrap().node.core.replica.state.read().firm(key.0).unwrap().book(key.1).is_some()
         };
         until(world, "the book to be admitted", is_admitted).await;
         [y, z].into_iter().for_each(|server| world.crash(server));
@@ -531,7 +532,7 @@ fn the_smallest_firm_and_a_peer_are_both_rate_limited() {
         assert!(answers[0] && !answers[399] && is_answered(1).await);
 
         let tag = fixtures::firm(0, 0).1.tag;
-        let held = api.node.core.replica.ledger.read().firm(tag).unwrap().books[0].summary.key();
+        let held = api.node.core.replica.state.read().firm(tag).unwrap().books[0].summary.key();
         let lacking = [(tag, gridlock_protocol::BookId([0; 32])); 1024];
         (0..1000).for_each(|_| drop(api.node.books.copies_for(peer, &lacking, true)));
         let copied_bytes = |peer| api.node.books.copies_for(peer, &[held], true).len();

@@ -7,11 +7,11 @@ use gridlock_protocol::{Abandonment, EarlyClose, Enrolment, ScheduleMode, decode
 
 use super::Dice;
 use super::world::World;
-use crate::fixtures;
-use crate::ledger::{Motion, Summary};
-use crate::log::{self, Gossip};
-use crate::node::Node;
-use crate::peers::Query;
+use gridlock_consensus::log::{self, Gossip};
+use gridlock_consensus::peers::Query;
+use gridlock_fixtures as fixtures;
+use gridlock_rules::state::{Command, Summary};
+use gridlock_server::node::Node;
 
 /// The garbler: bad votes, bad blocks, bad snapshots, bad books and bad seeds.
 pub fn maybe_garble(dice: &Dice, message: Bytes) -> Bytes {
@@ -35,30 +35,30 @@ pub fn censors(message: &[u8]) -> bool {
 }
 
 /// The forger: books that nobody holds, a stolen enrolment, an early close, an abandonment and a false time.
-pub async fn make_false_motions(world: Arc<World>, node: Node) {
+pub async fn make_false_commands(world: Arc<World>, node: Node) {
     let (charter, dice) = (&world.charter, &world.dice);
     loop {
         dice.pause(200..1500).await;
-        let run = node.core.replica.ledger.read().open_run();
+        let run = node.core.replica.state.read().open_run();
         let (stolen, _) = fixtures::firm(0, u8::MAX);
-        let motion = match dice.below(4) {
+        let command = match dice.below(4) {
             0 => {
                 let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
-                Motion::Stored(vec![Summary::of(phantom.header(), 0)], 0)
+                Command::Stored(vec![Summary::of(phantom.header(), 0)], 0)
             }
             1 => {
-                Motion::Enrol(fixtures::endorsed(charter, Enrolment { members: vec![stolen] }, &world.liars))
+                Command::Enrol(fixtures::endorsed(charter, Enrolment { members: vec![stolen] }, &world.liars))
             }
             2 => {
                 let close = EarlyClose { run, mode: ScheduleMode::UntilOptimal };
-                Motion::Close(fixtures::endorsed(charter, close, &world.liars))
+                Command::Close(fixtures::endorsed(charter, close, &world.liars))
             }
-            _ => Motion::Clock(dice.pick(&[i64::MIN, 0, i64::MAX])),
+            _ => Command::Clock(dice.pick(&[i64::MIN, 0, i64::MAX])),
         };
-        node.core.submit(&motion);
+        node.core.submit(&command);
         let active = node.core.replica.runs.read().active().map(|active| active.run);
         if let Some(run) = active.filter(|_| dice.one_in(8)) {
-            node.core.submit(&Motion::Abandon(fixtures::endorsed(
+            node.core.submit(&Command::Abandon(fixtures::endorsed(
                 charter,
                 Abandonment { run },
                 &world.liars,

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use super::model;
 use super::world::World;
-use crate::node::Node;
-use crate::peers::Query;
+use gridlock_consensus::peers::Query;
+use gridlock_server::node::Node;
 
 const NULLIFY: u8 = 1;
 const FINALIZE: u8 = 2;
@@ -83,20 +83,20 @@ impl Checker {
         }
     }
 
-    /// All honest servers have the same ledger after the same block.
-    pub fn saw_ledger(&self, node: &Node) {
+    /// All honest servers have the same replicated state after the same block.
+    pub fn saw_state(&self, node: &Node) {
         let (height, digest) =
-            (node.core.log.height(), Digest::of("ledger", &*node.core.replica.ledger.read()));
+            (node.core.log.height(), Digest::of("state", &*node.core.replica.state.read()));
         assert_eq!(
             *self.0.lock().ledgers.entry(height).or_insert(digest),
             digest,
             "ledgers differ at {height}"
         );
-        let (ledger, mut record) = (node.core.replica.ledger.read(), self.0.lock());
-        record.abandoned.extend(ledger.abandoned());
+        let (state, mut record) = (node.core.replica.state.read(), self.0.lock());
+        record.abandoned.extend(state.abandoned());
         record
             .results
-            .extend(ledger.runs().published().iter().map(|(&run, it)| (run, it.outcome.publication.root)));
+            .extend(state.runs().published().iter().map(|(&run, it)| (run, it.outcome.publication.root)));
     }
 
     pub fn saw_wish_to_abandon(&self, run: RunId) {
@@ -165,16 +165,16 @@ impl Checker {
         }
     }
 
-    /// A server at rest has on its disk every book that the ledger needs, whole, and no other.
+    /// A server at rest has on its disk every book that the replicated state needs, whole, and no other.
     pub fn has_the_right_books(&self, world: &World, node: &Node) -> bool {
-        let (me, ledger) = (node.core.me, node.core.replica.ledger.read());
+        let (me, state) = (node.core.me, node.core.replica.state.read());
         let [_, disk, _] = world.disks(me);
         let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(|deposit| deposit.check(me).is_ok());
         let headers: Option<Vec<_>> =
             disk.lock().records.values().map(|it| Some(whole(it)?.signed.header)).collect();
         let Some(mut headers) = headers else { return false };
-        headers.retain(|header| !ledger.firm(header.firm).unwrap().is_pending_at(me, header.id()));
-        let needed = ledger.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary.id);
+        headers.retain(|header| !state.firm(header.firm).unwrap().is_pending_at(me, header.id()));
+        let needed = state.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary.id);
         headers.iter().map(|header| header.id()).collect::<BTreeSet<_>>() == needed.collect()
     }
 

@@ -1,4 +1,4 @@
-//! One firm's page in the ledger: its key, its books, and which runs each of them is for.
+//! One firm's page in the state: its key, its books, and which runs each of them is for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,8 +6,8 @@ use gridlock_book::{FirmTag, Shape};
 use gridlock_protocol::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
 use serde::{Deserialize, Serialize};
 
-/// How many of one firm's books a server can vouch for at once. A further one displaces the oldest, so
-/// neither a firm nor a lying server can grow the ledger with books that never reach five.
+/// How many of one firm's books a server can attest to at once. A further one displaces the oldest, so
+/// neither a firm nor a lying server can grow the state with books that never reach five.
 pub const PENDING_A_SERVER: usize = 2;
 
 /// A book of up to this many bytes never waits behind larger ones, and no other firm's can displace it.
@@ -21,7 +21,7 @@ const OVERHEAD_BYTES: u64 = 1536;
 /// Where a book is filed.
 pub type BookKey = (FirmTag, BookId);
 
-/// What the ledger needs to know of a book. Five servers must state it alike, so three honest ones have
+/// What the state needs to know of a book. Five servers must state it alike, so three honest ones have
 /// compared it with the signed header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {

@@ -1,14 +1,16 @@
-//! The real log, ledger, intake, repair and API of seven servers, in one thread and in simulated time,
+//! The real log, replicated state, intake, repair and API of seven servers, in one thread and in simulated time,
 //! under faults drawn from a seed. A failure names its seed, and replays from it:
 //!
 //! ```text
-//! SEEDS=17..18 GRIDLOCK_LOG=info cargo test -p gridlock-server campaign -- --ignored --nocapture
+//! SEEDS=17..18 GRIDLOCK_LOG=info cargo test -p gridlock-simulator campaign -- --ignored --nocapture
 //! ```
 //!
 //! Sockets, fjall and the secure computation are not in it; tests on real processes cover those.
 
+#![cfg(test)]
+
 mod checker;
-pub mod clients;
+mod clients;
 mod cutoffs;
 mod disk;
 mod faults;
@@ -29,9 +31,9 @@ use commonware_runtime::{Runner as _, deterministic};
 use gridlock_protocol::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
 use jiff::civil::Time;
 
-pub use self::world::World;
-use crate::fixtures;
-use crate::platform::Platform;
+use self::world::World;
+use gridlock_consensus::platform::Platform;
+use gridlock_fixtures as fixtures;
 
 /// Twenty seconds before a midnight, which is the charter's cutoff.
 const START: Duration = Duration::from_secs(20_000 * 86_400 - 20);
@@ -73,7 +75,7 @@ fn simulate_on(
         let watch = async {
             loop {
                 let running = world.honest().filter_map(|server| world.api(server));
-                running.for_each(|api| world.checker.saw_ledger(&api.node));
+                running.for_each(|api| world.checker.saw_state(&api.node));
                 world.dice.pause(100..200).await;
             }
         };
@@ -125,7 +127,7 @@ fn storm(seed: u64, rollbacks: usize) -> String {
 
 /// With the faults over, a last run must be published and every honest server must be whole.
 async fn settle(world: &Arc<World>) {
-    let is_true_of_all = |holds: &dyn Fn(&crate::node::Node) -> bool| {
+    let is_true_of_all = |holds: &dyn Fn(&gridlock_server::node::Node) -> bool| {
         faults::heal(world);
         world.honest().all(|server| world.api(server).is_some_and(|api| holds(&api.node)))
     };
@@ -134,7 +136,7 @@ async fn settle(world: &Arc<World>) {
     let last = clients::runs(world).0;
     within_limit(world, "the last close", clients::close(world, last)).await;
     until(world, "the last run", || {
-        is_true_of_all(&|node| node.core.replica.ledger.read().published() >= Some(last))
+        is_true_of_all(&|node| node.core.replica.state.read().published() >= Some(last))
     })
     .await;
     until(world, "the right books", || {

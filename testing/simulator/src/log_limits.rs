@@ -8,12 +8,13 @@ use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
 use super::{World, clients, simulate};
-use crate::ledger::Motion;
-use crate::{fixtures, peers};
 use gridlock_consensus::log::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
 use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Life};
 use gridlock_consensus::log::queue::Mempool;
 use gridlock_consensus::log::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
+use gridlock_consensus::peers;
+use gridlock_fixtures as fixtures;
+use gridlock_rules::state::Command;
 
 const HONEST: ServerId = ServerId::ALL[0];
 const LIAR: ServerId = ServerId::ALL[6];
@@ -62,7 +63,7 @@ fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance()
         world.crash(LIAR);
         log.platform.sleep(4 * SECOND).await;
         let old = fixtures::enrolment(&world.charter, vec![fixtures::firm(0, 0).0]);
-        let payload = Bytes::from(encode(&Motion::Enrol(old)));
+        let payload = Bytes::from(encode(&Command::Enrol(old)));
         let cursor = || log.position.read().cursors.of(LIAR);
         let (began, mut applied) = (log.platform.now(), 0);
         let flood = async {
@@ -92,13 +93,13 @@ fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance()
 }
 
 #[test]
-fn a_server_whose_ledger_is_behind_votes_for_empty_blocks_only() {
+fn a_server_whose_state_is_behind_votes_for_empty_blocks_only() {
     simulate(2, 0, async |world| {
         let log = start(world).await;
         let (tip, entries) = (log.position.read().tip, [entry(&log, LIAR, 2, 0, &Bytes::new())]);
         assert_eq!(offer(&log, tip.view + 1000, tip, &entries).await, Some(true));
 
-        // It cannot obtain this block, so its ledger stays behind.
+        // It cannot obtain this block, so its replicated state stays behind.
         let block = BlockId { view: tip.view + 1000, digest: Digest([0; 32]) };
         log.learn(Finality { block, certificate: Bytes::new() });
         assert_eq!(offer(&log, block.view + 1, block, &entries).await, None);

@@ -8,7 +8,7 @@ use gridlock_protocol::{
 
 use super::world::World;
 use super::{LIMITS, clients, settle};
-use crate::fixtures;
+use gridlock_fixtures as fixtures;
 
 #[test]
 fn a_question_is_answered_only_to_its_own_firm_or_to_the_auditor() {

@@ -22,10 +22,10 @@ use parking_lot::Mutex;
 use super::disk::{Disk, Mounted};
 use super::liar;
 use super::world::World;
-use crate::api::Runs;
-use crate::fixtures;
-use crate::node::Node;
-use crate::store::{Batch, Store};
+use gridlock_fixtures as fixtures;
+use gridlock_server::api::Runs;
+use gridlock_server::node::Node;
+use gridlock_server::store::{Batch, Store};
 
 /// A member complains after this long without a checkpoint.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -159,7 +159,7 @@ impl Model {
             let holds = |book| node.book(firm.tag, book).is_ok();
             let holds_earlier = |run: &RunId| {
                 let published = state.published().get(run).expect("a run was erased too early");
-                let book = node.core.replica.ledger.read().firm(firm.tag).unwrap().book_in(*run).copied();
+                let book = node.core.replica.state.read().firm(firm.tag).unwrap().book_in(*run).copied();
                 holds(book.expect("a book was erased too early").summary.id)
                     && self.read(published.outcome.manifest).is_some()
             };

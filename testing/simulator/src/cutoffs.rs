@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use super::scenarios::{serving, start_with_books};
 use super::world::World;
 use super::{START, clients, settle, simulate, until, within_limit};
-use crate::fixtures;
+use gridlock_fixtures as fixtures;
 
 const HOUR: i64 = 3_600;
 const DAY: i64 = 24 * HOUR;
@@ -218,7 +218,12 @@ fn five_operators_put_the_calendar_right_and_a_replay_does_not_undo_it() {
             assert!(matches!(answer, Some(Response::Rescheduled)), "{answer:?}");
         }
         for void in [wish(2, 0, 5 * DAY, 5), wish(1, 2, DAY, 5), wish(2, 2, HOUR, 5), wish(2, 2, DAY, 4)] {
-            world.api(honest[1]).unwrap().node.core.submit(&crate::ledger::Motion::Reschedule(void.clone()));
+            world
+                .api(honest[1])
+                .unwrap()
+                .node
+                .core
+                .submit(&gridlock_rules::state::Command::Reschedule(void.clone()));
             let answer = world.call(honest[0], Request::Reschedule(void)).await;
             assert!(matches!(
                 answer,

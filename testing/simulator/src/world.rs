@@ -17,13 +17,13 @@ use tokio::sync::oneshot;
 use super::checker::Checker;
 use super::disk::{Disk, Mounted, Platter};
 use super::{Dice, liar, model};
-use crate::api::Api;
-use crate::fixtures::operator_key;
-use crate::halt::Halted;
-use crate::log::{self, Gossip};
-use crate::node::{Node, OpenError, Parts};
-use crate::peers::{Query, Transport};
-use crate::platform::Platform;
+use gridlock_consensus::halt::Halted;
+use gridlock_consensus::log::{self, Gossip};
+use gridlock_consensus::peers::{Query, Transport};
+use gridlock_consensus::platform::Platform;
+use gridlock_fixtures::operator_key;
+use gridlock_server::api::Api;
+use gridlock_server::node::{Node, OpenError, Parts};
 
 /// So small that every run takes many snapshots, and a short absence needs one.
 const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
@@ -183,7 +183,7 @@ impl World {
                 Some(Api { node: node.clone(), runs: Arc::new(model::NoResults) });
             drop(platform.spawn(model::take_part(world.clone(), node.clone(), disks[2].clone())));
             if world.liars.contains(&me) {
-                drop(platform.spawn(liar::make_false_motions(world.clone(), node.clone())));
+                drop(platform.spawn(liar::make_false_commands(world.clone(), node.clone())));
                 // A liar does not stop when it finds that it has a twin.
                 node.run(log::Engine::new(context.child("log"))).await;
                 return std::future::pending().await;

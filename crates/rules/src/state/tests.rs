@@ -1,0 +1,523 @@
+//! The rules of the state, played by scripted servers.
+
+use crate::run::{Stage, Vote};
+use gridlock_clearing::History;
+use gridlock_protocol::{CutoffRule, Digest, Limits, Schedule, ScheduleMode};
+use jiff::Timestamp;
+use jiff::civil::Time;
+
+use super::*;
+use gridlock_fixtures as fixtures;
+
+const ALL: [ServerId; 7] = ServerId::ALL;
+
+/// The fixtures link another build of this crate, so its types reach these tests in encoded form.
+fn recode<T: serde::de::DeserializeOwned>(value: &impl Serialize) -> T {
+    gridlock_protocol::decode(&gridlock_protocol::encode(value)).unwrap()
+}
+
+fn outcome(run: RunId, input: Digest) -> Box<crate::run::Outcome> {
+    recode(&fixtures::outcome(run, input))
+}
+
+fn release(charter: &Charter, server: ServerId, outcome: &crate::run::Outcome) -> Vote {
+    recode(&fixtures::release(charter, server, &recode(outcome)))
+}
+
+/// A state with firms 0 and 1, in which books last three runs and statements two.
+struct Cooperative {
+    charter: Charter,
+    state: State,
+    /// What all clocks say, unless a test says otherwise.
+    now_ms: i64,
+}
+
+impl Cooperative {
+    fn new() -> Self {
+        let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::UntilOptimal });
+        let limits = Limits {
+            book_expiry_runs: 3,
+            statement_retention_runs: 2,
+            max_books_a_run: 3,
+            ..Limits::default()
+        };
+        let charter = fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, limits);
+        let mut coop = Self { charter, state: State::default(), now_ms: 0 };
+        coop.enrol(0, 0);
+        coop.enrol(1, 0);
+        coop
+    }
+
+    fn say(&mut self, authors: &[ServerId], command: Command) {
+        for &author in authors {
+            self.state.apply(&self.charter, author, command.clone());
+        }
+    }
+
+    fn enrol(&mut self, firm: u8, generation: u8) {
+        let batch = fixtures::enrolment(&self.charter, vec![fixtures::firm(firm, generation).0]);
+        self.say(&ALL[..1], Command::Enrol(batch));
+    }
+
+    /// A book by the firm's first key. `accounts_for` is 0 for no run.
+    fn book(&self, firm: u8, sequence: u64, accounts_for: u64) -> Summary {
+        let (owner, accounts_for) =
+            (fixtures::firm(firm, 0).1, (accounts_for > 0).then_some(RunId(accounts_for)));
+        Summary::of(fixtures::book(&self.charter, &owner, sequence, accounts_for, 4).header(), 0)
+    }
+
+    /// The run for which the book is admitted after these servers have stored it.
+    fn store(&mut self, servers: &[ServerId], book: Summary) -> Result<Option<u64>, Refusal> {
+        self.say(servers, Command::Stored(vec![book], self.now_ms));
+        Ok(self.state.verdict(&self.charter, &book)?.map(|admission| admission.run.0))
+    }
+
+    fn save(&mut self, firm: u8, sequence: u64, accounts_for: u64) -> Result<Option<u64>, Refusal> {
+        self.store(&ALL[..5], self.book(firm, sequence, accounts_for))
+    }
+
+    fn close(&mut self) {
+        self.say(&ALL[..1], Command::Close(fixtures::early_close(&self.charter, self.state.open_run())));
+        self.say(&ALL[..5], Command::Clock(self.now_ms));
+    }
+
+    /// Publishes the run in progress, and gives for each firm in it whether its book was standing and
+    /// which earlier statements it needed.
+    fn publish(&mut self) -> Vec<(bool, Vec<u64>)> {
+        let run = self.state.runs().active().unwrap().run;
+        let roster = self.state.roster(&self.charter, run).unwrap();
+        let outcome = outcome(run, Digest([0; 32]));
+        for server in ALL.into_iter().cycle() {
+            let Some(active) = self.state.runs().active().filter(|active| active.run == run) else { break };
+            let vote = match active.stage {
+                Stage::RollCall(_) => Vote::Ready { nonce: [0; 32] },
+                Stage::Computing(_) => Vote::Finish(outcome.clone()),
+                Stage::Releasing(_) => release(&self.charter, server, &outcome),
+            };
+            self.say(&[server], Command::Run(active.entry(vote)));
+        }
+        let firms = roster.job.firms.iter().zip(&roster.sources);
+        let runs = |earlier: &[RunId]| earlier.iter().map(|run| run.0).collect();
+        firms.map(|(firm, sources)| (firm.history == History::Standing, runs(&sources.earlier))).collect()
+    }
+
+    fn abandon(&mut self, run: u64) -> bool {
+        self.say(&ALL[..1], Command::Abandon(fixtures::abandonment(&self.charter, RunId(run))));
+        self.state.abandoned().contains(&RunId(run))
+    }
+
+    fn night(&mut self) -> Vec<(bool, Vec<u64>)> {
+        self.close();
+        self.publish()
+    }
+
+    fn kept_runs(&self) -> Vec<u64> {
+        self.state.runs().published().keys().map(|run| run.0).collect()
+    }
+
+    fn tell_time(&mut self, servers: &[ServerId], time: &str) {
+        self.say(servers, Command::Clock(time.parse::<Timestamp>().unwrap().as_millisecond()));
+    }
+}
+
+#[test]
+fn it_takes_five_different_servers_who_say_the_same_to_admit_a_book() {
+    let mut coop = Cooperative::new();
+    let book = coop.book(0, 1, 0);
+    assert_eq!(coop.store(&[ALL[0], ALL[1], ALL[2], ALL[3], ALL[3]], book), Ok(None));
+    assert_eq!(coop.store(&ALL[4..6], Summary { sequence: 2, ..book }), Ok(None));
+    assert_eq!(coop.store(&ALL[6..], book), Ok(Some(1)));
+}
+
+#[test]
+fn a_restarted_servers_word_no_longer_counts() {
+    let mut coop = Cooperative::new();
+    let book = coop.book(0, 1, 0);
+    coop.store(&ALL[..4], book).unwrap();
+    coop.state.readmit(ALL[0]);
+    assert_eq!(coop.store(&ALL[4..5], book), Ok(None));
+    assert_eq!(coop.store(&ALL[5..6], book), Ok(Some(1)));
+}
+
+/// The firm's sendings failed, and it then lost its computer or restored a backup, and so their numbers.
+#[test]
+fn liars_cannot_complete_an_old_book_to_displace_a_saved_one() {
+    let mut coop = Cooperative::new();
+    let forgotten = coop.book(0, 2, 0);
+    assert_eq!(coop.store(&ALL[..3], forgotten), Ok(None));
+    assert_eq!(coop.save(0, 1, 0), Ok(Some(1)));
+    assert_eq!(coop.store(&ALL[5..], forgotten), Ok(None));
+}
+
+#[test]
+fn books_that_never_reach_five_do_not_pile_up_or_displace_other_servers_word() {
+    let mut coop = Cooperative::new();
+    let real = coop.book(0, 1, 0);
+    coop.store(&ALL[..4], real).unwrap();
+    let size_after = |coop: &mut Cooperative, phantoms: std::ops::Range<u64>| {
+        phantoms.for_each(|sequence| _ = coop.store(&ALL[5..], coop.book(0, sequence, 0)));
+        gridlock_protocol::encode(&coop.state).len()
+    };
+    assert_eq!(size_after(&mut coop, 2..10), size_after(&mut coop, 10..100));
+    assert_eq!(coop.store(&ALL[4..5], real), Ok(Some(1)));
+}
+
+#[test]
+fn a_replaced_key_voids_its_pending_books_and_cannot_be_brought_back() {
+    let mut coop = Cooperative::new();
+    let book = coop.book(0, 1, 0);
+    coop.store(&ALL[..4], book).unwrap();
+    coop.enrol(0, 1);
+    coop.enrol(0, 0);
+    assert_eq!(coop.store(&ALL, book), Err(Refusal::Unauthorised));
+}
+
+#[test]
+fn a_firm_has_only_so_many_books_a_run() {
+    let mut coop = Cooperative::new();
+    (1..=3).for_each(|sequence| assert_eq!(coop.save(0, sequence, 0), Ok(Some(1))));
+    assert_eq!(coop.save(0, 4, 0), Err(Refusal::TooManyBooks));
+    assert_eq!(coop.state.books_in_open_run(), 1);
+    coop.close();
+    assert_eq!(coop.save(0, 4, 0), Ok(Some(2)));
+}
+
+#[test]
+fn a_new_key_can_replace_the_book_of_a_thief_who_sent_all_that_a_run_allows() {
+    let mut coop = Cooperative::new();
+    (1..=3).for_each(|sequence| assert_eq!(coop.save(0, sequence, 0), Ok(Some(1))));
+    coop.enrol(0, 1);
+    assert_eq!(coop.store(&ALL, Summary { generation: 1, ..coop.book(0, 4, 0) }), Ok(Some(1)));
+}
+
+#[test]
+fn a_book_stands_until_it_expires_and_is_kept_with_its_last_statement_until_another_accounts_for_it() {
+    let mut coop = Cooperative::new();
+    coop.save(0, 1, 0).unwrap();
+    assert_eq!(coop.night(), [(false, vec![])]);
+    assert_eq!(coop.night(), [(true, vec![1])]);
+    assert_eq!(coop.night(), [(true, vec![2])]);
+    assert_eq!(coop.night(), []);
+    let books = |coop: &Cooperative| coop.state.firms().values().map(|firm| firm.books.len()).sum::<usize>();
+    assert_eq!((coop.kept_runs(), books(&coop)), (vec![3, 4], 1));
+    coop.night();
+    assert_eq!((coop.kept_runs(), books(&coop)), (vec![4, 5], 1));
+    let statements = |coop: &Cooperative| -> Vec<u64> {
+        let of_firms = coop.state.firms().values().flat_map(|firm| coop.state.statements_of(firm));
+        of_firms.map(|run| run.0).collect()
+    };
+    assert_eq!(statements(&coop), [3]);
+    assert_eq!(coop.save(0, 2, 2), Err(Refusal::TooFarBehind { run: RunId(3) }));
+    assert_eq!(coop.save(0, 2, 3), Ok(Some(6)));
+    assert_eq!(statements(&coop), [3]);
+    assert_eq!(coop.night(), [(false, vec![])]);
+    assert_eq!((statements(&coop), books(&coop)), (vec![6], 1));
+}
+
+#[test]
+fn a_stale_book_is_cleared_net_of_what_it_missed_which_is_kept_that_long() {
+    let mut coop = Cooperative::new();
+    coop.save(0, 1, 0).unwrap();
+    coop.night();
+    coop.night();
+    coop.close();
+    assert_eq!(coop.save(0, 2, 3), Err(Refusal::NotPublished));
+    assert_eq!(coop.save(0, 2, 0), Ok(Some(4)));
+    coop.close();
+    assert_eq!(coop.publish(), [(true, vec![2])]);
+    assert_eq!(coop.kept_runs(), [1, 2, 3]);
+    assert_eq!(coop.publish(), [(false, vec![1, 2, 3])]);
+    assert_eq!(coop.kept_runs(), [3, 4]);
+    assert_eq!(coop.save(0, 3, 1), Err(Refusal::TooFarBehind { run: RunId(2) }));
+}
+
+#[test]
+fn an_abandoned_run_is_missed_by_no_book_and_uses_up_none_of_its_runs() {
+    let mut coop = Cooperative::new();
+    coop.save(0, 1, 0).unwrap();
+    coop.close();
+    coop.close();
+    assert!(!coop.abandon(2) && coop.abandon(1));
+    assert_eq!(coop.publish(), [(false, vec![])]);
+    coop.close();
+    assert!(coop.abandon(3));
+    assert_eq!(coop.night(), [(true, vec![2])]);
+    coop.close();
+    assert!(coop.abandon(5));
+    assert_eq!(coop.state.books_in_open_run(), 1);
+    let book = coop.state.firms().values().find_map(|firm| firm.books.first()).unwrap();
+    assert_eq!(book.last_run.next(), coop.charter.limits().expiry(book.first_run, &[1, 3, 5].map(RunId)));
+    assert_eq!(coop.save(0, 2, 2), Ok(Some(6)));
+    coop.close();
+    assert!(coop.abandon(6));
+    assert_eq!(coop.night(), [(false, vec![4])]);
+}
+
+#[test]
+fn it_takes_five_operators_to_abandon_a_run_and_a_result_that_is_not_yet_fixed() {
+    let mut coop = Cooperative::new();
+    assert!(!coop.abandon(1));
+    coop.close();
+    coop.say(
+        &ALL,
+        Command::Abandon(fixtures::endorsed(&coop.charter, Abandonment { run: RunId(1) }, &ALL[..4])),
+    );
+    for vote in [Vote::Ready { nonce: [0; 32] }, Vote::Finish(outcome(RunId(1), Digest([0; 32])))] {
+        coop.say(&ALL, Command::Run(coop.state.runs().active().unwrap().entry(vote)));
+    }
+    assert!(!coop.abandon(1));
+    coop.publish();
+    assert!(!coop.abandon(1));
+}
+
+#[test]
+fn a_replayed_close_does_not_close_the_next_run() {
+    let mut coop = Cooperative::new();
+    for _ in 0..2 {
+        coop.say(&ALL, Command::Close(fixtures::early_close(&coop.charter, RunId::FIRST)));
+        coop.say(&ALL, Command::Clock(0));
+    }
+    assert_eq!(coop.state.open_run(), RunId(2));
+}
+
+#[test]
+fn two_false_clocks_neither_close_a_run_nor_move_a_cutoff() {
+    let mut coop = Cooperative::new();
+    let next =
+        |coop: &Cooperative| (coop.state.open_run().0, coop.state.calendar().next().unwrap().at.to_string());
+    coop.tell_time(&ALL[..2], "1970-01-01T00:00:00Z");
+    coop.tell_time(&ALL[2..], "2027-03-01T12:00:00Z");
+    assert_eq!(next(&coop), (1, "2027-03-02T00:00:00Z".into()));
+
+    coop.tell_time(&ALL[..2], "2999-01-01T00:00:00Z");
+    coop.tell_time(&ALL[2..], "2027-03-01T23:59:59Z");
+    coop.tell_time(&ALL[2..4], "2027-03-02T00:00:00Z");
+    assert_eq!(next(&coop).0, 1);
+    coop.tell_time(&ALL[4..5], "2027-03-02T00:00:01Z");
+    assert_eq!(next(&coop), (2, "2027-03-03T00:00:00Z".into()));
+}
+
+#[test]
+fn cutoffs_that_pass_while_all_are_down_make_one_run() {
+    let mut coop = Cooperative::new();
+    for time in ["2027-03-01T12:00:00Z", "2027-03-05T12:00:00Z", "2027-03-05T12:01:00Z"] {
+        coop.tell_time(&ALL, time);
+    }
+    assert_eq!(coop.state.open_run(), RunId(2));
+    assert_eq!(coop.state.calendar().next().unwrap().at.to_string(), "2027-03-06T00:00:00Z");
+}
+
+#[test]
+fn large_books_cannot_overfill_a_run_or_shut_out_small_ones() {
+    let mut coop = Cooperative::new();
+    coop.charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_run_slots: 64, ..Limits::default() });
+    coop.enrol(2, 0);
+    let save = |coop: &mut Cooperative, firm, sequence, accounts_for, slots_a_side| {
+        let book =
+            fixtures::book(&coop.charter, &fixtures::firm(firm, 0).1, sequence, accounts_for, slots_a_side);
+        coop.store(&ALL, Summary::of(book.header(), 0))
+    };
+    assert_eq!(save(&mut coop, 0, 1, None, 32), Ok(Some(1)));
+    assert_eq!(save(&mut coop, 1, 1, None, 16), Err(Refusal::RunFull));
+    assert_eq!(save(&mut coop, 1, 1, None, 8), Ok(Some(1)));
+    coop.night();
+    // Standing books keep their room, and a missed statement takes room too.
+    assert_eq!(save(&mut coop, 2, 1, None, 16), Err(Refusal::RunFull));
+    assert_eq!(save(&mut coop, 0, 2, None, 32), Err(Refusal::RunFull));
+    assert_eq!(save(&mut coop, 0, 2, Some(RunId(1)), 32), Ok(Some(2)));
+    assert_eq!(coop.state.slots_in_open, 80);
+}
+
+/// The circuit lays the whole new book beside each old one, so small old books must not make it look cheap.
+#[test]
+fn a_book_takes_room_once_for_each_run_that_it_missed() {
+    let mut coop = Cooperative::new();
+    coop.charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_run_slots: 100, ..Limits::default() });
+    coop.save(0, 1, 0).unwrap();
+    (0..3).for_each(|_| _ = coop.night());
+    let save = |coop: &mut Cooperative, accounts_for| {
+        let book = fixtures::book(&coop.charter, &fixtures::firm(0, 0).1, 2, accounts_for, 32);
+        coop.store(&ALL, Summary::of(book.header(), 0))
+    };
+    assert_eq!(save(&mut coop, None), Err(Refusal::RunFull));
+    assert_eq!(save(&mut coop, Some(RunId(2))), Ok(Some(4)));
+    assert_eq!(coop.state.slots_in_open, 64 + 8);
+}
+
+#[test]
+fn a_record_takes_effect_only_after_the_one_that_it_names() {
+    let mut coop = Cooperative::new();
+    let tag = fixtures::firm(0, 0).1.tag;
+    for (proposed, in_force) in [(2, 0), (1, 1), (1, 1), (0, 1), (2, 2), (1, 2)] {
+        coop.enrol(0, proposed);
+        let firm = coop.state.firm(tag).unwrap();
+        assert_eq!((&firm.member, firm.generation), (&fixtures::firm(0, in_force).0, in_force.into()));
+    }
+    coop.enrol(2, 1);
+    assert!(coop.state.firm(fixtures::firm(2, 1).1.tag).is_err(), "a replacement enrols nobody");
+}
+
+#[test]
+fn the_charter_caps_a_run_that_goes_on_until_it_is_optimal() {
+    let mut coop = Cooperative::new();
+    coop.state.close(gridlock_protocol::Cutoff {
+        at: jiff::Timestamp::UNIX_EPOCH,
+        mode: ScheduleMode::UntilOptimal,
+    });
+    let charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_further_blocks: 7, ..Limits::default() });
+    let mode = coop.state.roster(&charter, RunId::FIRST).unwrap().job.mode;
+    assert_eq!(mode, gridlock_clearing::Mode::UntilOptimal { max_blocks: 7 });
+}
+
+#[test]
+fn late_books_take_room_in_the_next_run_and_free_none_in_this_one() {
+    let mut coop = Cooperative::new();
+    let limits = Limits { max_run_slots: 80, ..Limits::default() };
+    coop.charter = fixtures::charter(coop.charter.terms().schedule.clone(), limits);
+    coop.enrol(2, 0);
+    let save = |coop: &mut Cooperative, firm, sequence, slots_a_side| {
+        let book = fixtures::book(&coop.charter, &fixtures::firm(firm, 0).1, sequence, None, slots_a_side);
+        coop.store(&ALL, Summary::of(book.header(), 0))
+    };
+    coop.tell_time(&ALL, "1970-01-01T00:00:00Z");
+    assert_eq!(save(&mut coop, 0, 1, 16), Ok(Some(1)));
+    coop.now_ms = 86_400_000;
+    assert_eq!(save(&mut coop, 0, 2, 4), Ok(Some(2)));
+    assert_eq!(save(&mut coop, 1, 1, 16), Ok(Some(2)));
+    assert_eq!(save(&mut coop, 2, 1, 16), Err(Refusal::RunFull));
+    assert_eq!((coop.state.books_in_open_run(), coop.state.slots_in_open), (1, 8 + 32 + 32));
+
+    // A firm's books keep their order, even if the clocks go back.
+    coop.now_ms = 0;
+    assert_eq!(save(&mut coop, 0, 3, 4), Ok(Some(2)));
+    assert_eq!(coop.night(), [(false, vec![])]);
+    assert_eq!(coop.state.calendar().next().unwrap().at.to_string(), "1970-01-03T00:00:00Z");
+    assert_eq!(coop.night(), [(false, vec![1]), (false, vec![])]);
+}
+
+#[test]
+fn abandoned_runs_do_not_take_a_run_beyond_twice_the_cap() {
+    const CAP: u32 = 1000;
+    let mut coop = Cooperative::new();
+    coop.charter =
+        fixtures::charter(Schedule::on_request(), Limits { max_run_slots: CAP, ..Limits::default() });
+    (2..40).for_each(|firm| coop.enrol(firm, 0));
+    (0..40).for_each(|firm| _ = coop.save(firm, 1, 0).unwrap());
+    (0..10).for_each(|_| _ = coop.night());
+
+    // Each day, hostile firms send books that account for no run, until the run is full.
+    let mut hostile = (1..40).peekable();
+    let mut fill =
+        |coop: &mut Cooperative| while hostile.next_if(|&firm| coop.save(firm, 2, 0).is_ok()).is_some() {};
+    fill(&mut coop);
+    for run in 11..14 {
+        coop.close();
+        fill(&mut coop);
+        assert!(coop.abandon(run));
+    }
+    assert!(coop.state.slots_in_open <= 2 * u64::from(CAP));
+    coop.save(0, 2, 10).unwrap();
+    coop.enrol(1, 1);
+    let blank = fixtures::book(&coop.charter, &fixtures::firm(1, 1).1, 3, Some(RunId(10)), 4);
+    coop.store(&ALL, Summary::of(blank.header(), 1)).unwrap();
+}
+
+impl Cooperative {
+    /// With firms that have the largest quota.
+    fn of_large_firms(firms: u8, limits: Limits) -> Self {
+        let charter = fixtures::charter(Schedule::on_request(), limits);
+        let members = (0..firms).map(|firm| Member { max_slots: u32::MAX, ..fixtures::firm(firm, 0).0 });
+        let batch = fixtures::enrolment(&charter, members.collect());
+        let mut coop = Self { charter, state: State::default(), ..Self::new() };
+        coop.say(&ALL[..1], Command::Enrol(batch));
+        coop
+    }
+
+    fn book_with_backup(&self, firm: u8, sequence: u64, backup_bytes: u32) -> Summary {
+        let accounts_for = self.state.published().map_or(0, |run| run.0);
+        Summary { backup_bytes, ..self.book(firm, sequence, accounts_for) }
+    }
+
+    fn is_pending(&self, book: &Summary) -> bool {
+        self.state.firm(book.firm).unwrap().is_pending_at(ALL[0], book.id)
+    }
+}
+
+#[test]
+fn books_that_never_reach_five_are_bounded_in_bytes_and_void_at_the_close() {
+    let mut coop = Cooperative::of_large_firms(20, Limits::default());
+    let books: Vec<_> =
+        (0..20).map(|firm| coop.book_with_backup(firm, 1, u32::from(firm > 0) * (100 << 20))).collect();
+    books.iter().for_each(|&book| assert_eq!(coop.store(&ALL[..4], book), Ok(None)));
+    let held: u64 = books.iter().filter(|book| coop.is_pending(book)).map(Summary::bytes).sum();
+    assert!(held <= admission::PENDING_LARGE_BYTES);
+    assert!(coop.is_pending(&books[0]), "a small book is displaced by no other firm's");
+    assert_eq!(coop.store(&ALL[4..5], books[19]), Ok(Some(1)));
+
+    coop.close();
+    assert!(!books.iter().any(|book| coop.is_pending(book)));
+}
+
+#[test]
+fn a_backup_counts_in_the_quota() {
+    let mut coop = Cooperative::new();
+    assert_eq!(
+        coop.store(&ALL, coop.book_with_backup(0, 1, 512 * 64)),
+        Err(Refusal::OverQuota { max_slots: 64 })
+    );
+    assert_eq!(coop.store(&ALL, coop.book_with_backup(0, 1, 128 * 64)), Ok(Some(1)));
+}
+
+#[test]
+fn books_of_kept_runs_cannot_fill_the_disk_or_shut_out_small_ones() {
+    let mut coop = Cooperative::of_large_firms(2, Limits { max_kept_megabytes: 100, ..Limits::default() });
+    for night in 1..=5 {
+        let large = coop.store(&ALL, coop.book_with_backup(0, night, 30_000_000));
+        assert_eq!(large, if night <= 3 { Ok(Some(night)) } else { Err(Refusal::RunFull) });
+        assert_eq!(coop.store(&ALL, coop.book_with_backup(1, night, 1_000_000)), Ok(Some(night)));
+        coop.night();
+    }
+}
+
+#[test]
+fn a_hundred_firms_cannot_use_up_the_room_for_books_above_an_equal_share() {
+    const CAP: u32 = 1_000_000;
+    let mut coop = Cooperative::of_large_firms(101, Limits { max_run_slots: CAP, ..Limits::default() });
+    let (member, _) = fixtures::firm(0, 0);
+    coop.state.firms.extend((0..40_000).map(|tag| (FirmTag(tag), Firm::new(member.clone()))));
+    for firm in 1..=100 {
+        let greediest = std::iter::successors(Some(128 * CAP), |bytes| Some(bytes / 10 * 9));
+        let book = coop.book(firm, 1, 0);
+        let fits = |book: &Summary| coop.state.verdict(&coop.charter, book).is_ok();
+        let book = greediest.map(|backup_bytes| Summary { backup_bytes, ..book }).find(fits).unwrap();
+        coop.store(&ALL, book).unwrap();
+    }
+    let forty_shares = coop.book_with_backup(0, 1, 128 * 1000);
+    assert_eq!(coop.store(&ALL, forty_shares), Ok(Some(1)));
+}
+
+/// All were down over one cutoff, or four. Two liars say that it is early, and hold back their readings.
+#[test]
+fn a_book_that_is_logged_before_an_overdue_close_is_in_no_run_whose_cutoff_has_passed() {
+    const DAY_MS: i64 = 86_400_000;
+    for (days, before_the_close) in [(1, Some(2)), (4, None)] {
+        let (mut coop, (liars, honest)) = (Cooperative::new(), ALL.split_at(2));
+        coop.say(&ALL, Command::Clock(0));
+        coop.save(0, 1, 0).unwrap();
+        let book = coop.book(0, 2, 0);
+        coop.store(liars, book).unwrap();
+        coop.now_ms = days * DAY_MS;
+        assert_eq!(coop.store(&honest[..3], book), Ok(None));
+        assert_eq!(coop.store(&honest[3..], book), Ok(before_the_close));
+        // A liar now has each missed cutoff make a run of its own.
+        for day in 1..=days {
+            coop.say(&liars[..1], Command::Clock(day * DAY_MS));
+            coop.say(&honest[..4], Command::Clock(coop.now_ms));
+        }
+        assert_eq!(coop.store(&[], book), Ok(Some(days as u64 + 1)));
+        assert_eq!(coop.state.firm(book.firm).unwrap().book_in(RunId::FIRST).unwrap().summary.sequence, 1);
+    }
+}
