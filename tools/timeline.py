@@ -26,14 +26,14 @@ def main(path):
             before = totals
         elif checkpoint := CHECKPOINT.search(line):
             phases["checkpoints"][0] += float(checkpoint[1]) * UNITS[checkpoint[2]]
-        elif " seated " in line:
+        elif " selected " in line:
             before[2] = 0  # Each committee counts its own bytes.
-            print(line[11:19], line[line.index("seated") :].strip())
+            print(line[11:19], line[line.index("selected") :].strip())
         else:
             continue
         times.append(datetime.datetime.fromisoformat(line[:26]))
     if not times:
-        sys.exit("this server was never seated")
+        sys.exit("this server was never selected")
 
     phases["in all"] = [sum(column) for column in zip(*phases.values())]
     print(f"{'Phase':<16}{'Seconds':>8}{'G gates':>9}{'Layers':>8}{'GB sent':>9}")

@@ -21,7 +21,7 @@ use self::common::{Seat, cpu_ns, job};
 
 #[derive(Parser)]
 struct Args {
-    /// Lanes in each member.
+    /// TlsTransport in each member.
     #[arg(long, default_value_t = 4)]
     lanes: usize,
     /// Gates in each layer of each lane.
@@ -46,7 +46,7 @@ struct Args {
     #[arg(long)]
     only: Option<Part>,
     #[command(flatten)]
-    seat: Seat,
+    select: Seat,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -59,8 +59,8 @@ enum Part {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let Some(me) = args.seat.take()? else { return Ok(()) };
-    args.seat.sit(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
+    let Some(me) = args.select.take()? else { return Ok(()) };
+    args.select.sit(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
         let mut bench = Bench { me, member, bytes_sent };
         let wanted = |part| args.only.is_none_or(|only| only == part);
         if wanted(Part::And) {

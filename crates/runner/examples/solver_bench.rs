@@ -29,7 +29,7 @@ struct Args {
     /// Measure this many steps of the settlement.
     #[arg(long, default_value_t = 1)]
     settlement: usize,
-    /// Lanes in each member. By default as many as a run would have.
+    /// TlsTransport in each member. By default as many as a run would have.
     #[arg(long)]
     lanes: Option<usize>,
     /// Use the sizes of a committee whose members are far apart.
@@ -39,7 +39,7 @@ struct Args {
     #[arg(long)]
     keep: Option<PathBuf>,
     #[command(flatten)]
-    seat: Seat,
+    select: Seat,
 }
 
 /// A cursor, and each part's name, length and words.
@@ -47,7 +47,7 @@ type Checkpoint = (Vec<u8>, Vec<(PartId, usize, Vec<u64>)>);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let Some(me) = args.seat.take()? else { return Ok(()) };
+    let Some(me) = args.select.take()? else { return Ok(()) };
     let job = job(args.firms);
     let mut trials = Vec::new();
     for (part, steps) in [(Landmark::Descent, args.descent), (Landmark::Settlement, args.settlement)] {
@@ -56,9 +56,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job)));
-    args.seat.sit(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
+    args.select.sit(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
         for (part, steps, start) in trials {
-            let report = measure(resume(&job, start)?, steps, Stopwatch::new(member, bytes_sent))?;
+            let report = measure(resume(&job, start)?, steps, SlowdownMeter::new(member, bytes_sent))?;
             println!("{part:?}, server {me}: {report}");
         }
         Ok(())
@@ -94,7 +94,7 @@ fn resume(job: &Job, (cursor, parts): Checkpoint) -> Result<Run, gridlock_cleari
     Run::resume(job, &cursor, parts.into_iter().map(share).collect())
 }
 
-fn measure(mut run: Run, steps: usize, mut watch: Stopwatch) -> Result<String, Box<dyn Error>> {
+fn measure(mut run: Run, steps: usize, mut watch: SlowdownMeter) -> Result<String, Box<dyn Error>> {
     let _pages = KeepFreedPages::for_now();
     let layers_before = run.cost().layers();
     (0..steps).try_for_each(|_| run.step(&mut watch))?;
@@ -136,7 +136,7 @@ impl std::fmt::Display for Reading {
 }
 
 /// A member that is timed from its last route on.
-struct Stopwatch<'a> {
+struct SlowdownMeter<'a> {
     member: &'a mut Member,
     bytes_sent: &'a dyn Fn() -> u64,
     epoch: Instant,
@@ -146,7 +146,7 @@ struct Stopwatch<'a> {
     routes: Vec<RouteId>,
 }
 
-impl<'a> Stopwatch<'a> {
+impl<'a> SlowdownMeter<'a> {
     fn new(member: &'a mut Member, bytes_sent: &'a dyn Fn() -> u64) -> Self {
         let (made, began, routes) = Default::default();
         Self { member, bytes_sent, epoch: Instant::now(), made, began, routes }
@@ -158,7 +158,7 @@ impl<'a> Stopwatch<'a> {
     }
 }
 
-impl Backend for Stopwatch<'_> {
+impl Backend for SlowdownMeter<'_> {
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
         // A coin is a barrier, so that all five start their watches together.
         if self.routes.is_empty() {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     context::Context,
     results,
-    store::{Pin, Store},
+    store::{Pin, RunStore},
 };
 
 /// A question reads one part whole. Only a part with a single statement holds more than this many bytes.
@@ -36,12 +36,16 @@ fn key(bundle: &StatementBundle) -> Key {
     (bundle.run(), bundle.slice.firm)
 }
 
-pub(crate) fn parts(store: &Store, archive: Option<BlobRef>) -> io::Result<Vec<Part>> {
+pub(crate) fn parts(store: &RunStore, archive: Option<BlobRef>) -> io::Result<Vec<Part>> {
     archive.map_or(Ok(Vec::new()), |archive| store.read_value(archive))
 }
 
 /// A statement from the newest archive.
-pub(crate) fn statement(store: &Store, state: &RunState, wanted: Key) -> io::Result<Option<StatementBundle>> {
+pub(crate) fn statement(
+    store: &RunStore,
+    state: &RunState,
+    wanted: Key,
+) -> io::Result<Option<StatementBundle>> {
     let parts = parts(store, state.archive())?;
     let Some(part) = parts.iter().find(|part| wanted <= part.last) else { return Ok(None) };
     let bundles: Vec<StatementBundle> = store.read_value(part.blob)?;

@@ -3,56 +3,60 @@
 use std::{collections::BTreeSet, io};
 
 use gridlock_protocol::Digest;
-use gridlock_rules::run::{Holding, Outcome};
+use gridlock_rules::run::{Artifact, Outcome};
 
-use crate::{archive, checkpoint, links::Wanted, results, store::Store};
+use crate::{archive, checkpoint, links::Wanted, results, store::RunStore};
 
-/// What a holding consists of on this server's disk.
+/// What an artifact consists of on this server's disk.
 pub(crate) trait OnDisk {
     /// The files that its manifest lists.
-    fn files(&self, store: &Store) -> io::Result<Vec<Wanted>>;
+    fn files(&self, store: &RunStore) -> io::Result<Vec<Wanted>>;
 
     /// The names of its manifest and of all its files.
-    fn names(&self, store: &Store) -> io::Result<BTreeSet<Digest>>;
+    fn names(&self, store: &RunStore) -> io::Result<BTreeSet<Digest>>;
 
     /// Whether all of it is on disk.
-    fn is_complete(&self, store: &Store) -> bool;
+    fn is_complete(&self, store: &RunStore) -> bool;
 }
 
-impl OnDisk for Holding {
-    fn names(&self, store: &Store) -> io::Result<BTreeSet<Digest>> {
+impl OnDisk for Artifact {
+    fn names(&self, store: &RunStore) -> io::Result<BTreeSet<Digest>> {
         let name = |file: Wanted| match file {
             Wanted::Blob(blob) => blob.digest,
-            Wanted::Keys(keys) => keys.name(),
+            Wanted::Seeds(keys) => keys.name(),
         };
         Ok(self.files(store)?.into_iter().map(name).chain([self.manifest().digest]).collect())
     }
 
-    fn is_complete(&self, store: &Store) -> bool {
+    fn is_complete(&self, store: &RunStore) -> bool {
         self.files(store).is_ok_and(|files| files.iter().all(|file| has(store, file)))
     }
 
-    fn files(&self, store: &Store) -> io::Result<Vec<Wanted>> {
+    fn files(&self, store: &RunStore) -> io::Result<Vec<Wanted>> {
         let of_result = |outcome: &Outcome| {
-            store.read_value(outcome.manifest).map(|it: results::Manifest| it.files(outcome.publication.run))
+            store
+                .read_value(outcome.manifest)
+                .map(|it: results::ResultManifest| it.files(outcome.publication.run))
         };
         match self {
-            Self::Checkpoint(manifest) => Ok(store.read_value::<checkpoint::Manifest>(*manifest)?.files()),
+            Self::Checkpoint(manifest) => {
+                Ok(store.read_value::<checkpoint::CheckpointManifest>(*manifest)?.files())
+            }
             Self::Archive(list) => {
                 Ok(archive::parts(store, Some(*list))?.iter().map(|part| Wanted::Blob(part.blob)).collect())
             }
             Self::Published(outcome) => of_result(outcome),
             Self::Unreleased(outcome) => {
-                let release = Wanted::Keys(results::release_keys(&outcome.publication).into());
+                let release = Wanted::Seeds(results::release_seeds(&outcome.publication).into());
                 Ok([vec![release], of_result(outcome)?].concat())
             }
         }
     }
 }
 
-pub(crate) fn has(store: &Store, file: &Wanted) -> bool {
+pub(crate) fn has(store: &RunStore, file: &Wanted) -> bool {
     match file {
         Wanted::Blob(blob) => store.has_blob(*blob),
-        Wanted::Keys(keys) => store.read_keys(keys).is_ok(),
+        Wanted::Seeds(keys) => store.read_seeds(keys).is_ok(),
     }
 }

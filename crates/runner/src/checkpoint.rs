@@ -1,4 +1,4 @@
-//! A run between two segments, sealed so that any five servers can take it up.
+//! A run between two intervals, sealed so that any five servers can take it up.
 //!
 //! The circuit's state is a public cursor and named secret parts. Most parts do not change from one
 //! checkpoint to the next, so a manifest refers to old blobs, and only new parts are sealed.
@@ -14,19 +14,24 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    keys::{KeyRef, Keys},
     links::Wanted,
+    sealing_seeds::{SealingSeeds, SeedsRef},
     shares,
-    store::{Pin, Store},
-    worker::Start,
+    store::{Pin, RunStore},
 };
 
 /// Work is divided among threads in pieces of this size.
 const PIECE_BYTES: usize = 1 << 20;
 
+/// This server's shares of where the circuit stands.
+pub(crate) enum Start {
+    Input(Column),
+    Checkpoint { cursor: Vec<u8>, parts: Vec<(PartId, Column)> },
+}
+
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct CheckpointManifest {
     cursor: BlobRef,
     pub parts: Vec<SealedPart>,
 }
@@ -37,7 +42,7 @@ pub(crate) struct SealedPart {
     bits: usize,
     blob: BlobRef,
     /// Those of the attempt that sealed it.
-    keys: KeyRef,
+    keys: SeedsRef,
     /// Counts that attempt's checkpoints.
     sealing: u32,
 }
@@ -75,31 +80,36 @@ fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + S
 
 impl Sealed {
     /// Syncs it to the disk, and returns its manifest. `before` are the parts of the checkpoint before.
-    pub fn write(self, before: &[SealedPart], keys: &Keys, pin: &mut Pin<'_>) -> io::Result<Manifest> {
+    pub fn write(
+        self,
+        before: &[SealedPart],
+        keys: &SealingSeeds,
+        pin: &mut Pin<'_>,
+    ) -> io::Result<CheckpointManifest> {
         let mut parts: Vec<_> = before.iter().filter(|part| self.kept.contains(&part.id)).cloned().collect();
-        pin.write_keys(&keys.public, &keys.seeds)?;
+        pin.write_seeds(&keys.public, &keys.seeds)?;
         for (id, bits, blob) in self.fresh {
             #[cfg(feature = "testing")]
             crate::tap::sealed_part(&id, label(&id, self.sealing), &keys.seeds, &blob);
             let blob = pin.write_blob(&blob)?;
             parts.push(SealedPart { id, bits, blob, keys: keys.public.clone(), sealing: self.sealing });
         }
-        Ok(Manifest { cursor: pin.write_blob(&self.cursor)?, parts })
+        Ok(CheckpointManifest { cursor: pin.write_blob(&self.cursor)?, parts })
     }
 }
 
-impl Manifest {
+impl CheckpointManifest {
     /// The files that it refers to, seeds first: fewer servers hold those.
     pub fn files(&self) -> Vec<Wanted> {
         let mut files: Vec<_> =
-            self.parts.iter().map(|part| Wanted::Keys(part.keys.clone().into())).collect();
+            self.parts.iter().map(|part| Wanted::Seeds(part.keys.clone().into())).collect();
         files.dedup();
         files.extend(self.parts.iter().map(|part| part.blob).chain([self.cursor]).map(Wanted::Blob));
         files
     }
 
     /// The cursor, and this server's shares of the parts.
-    pub fn unseal(&self, store: &Store) -> io::Result<Start> {
+    pub fn unseal(&self, store: &RunStore) -> io::Result<Start> {
         let parts = self.parts.par_iter().map(|part| Ok((part.id.clone(), part.unseal(store)?)));
         Ok(Start::Checkpoint {
             cursor: store.read_blob(self.cursor)?,
@@ -109,8 +119,8 @@ impl Manifest {
 }
 
 impl SealedPart {
-    fn unseal(&self, store: &Store) -> io::Result<Column> {
-        let (seeds, blob) = (store.read_keys(&self.keys)?, store.read_blob(self.blob)?);
+    fn unseal(&self, store: &RunStore) -> io::Result<Column> {
+        let (seeds, blob) = (store.read_seeds(&self.keys)?, store.read_blob(self.blob)?);
         if blob.len() < self.bits.div_ceil(8) {
             return Err(io::Error::new(ErrorKind::InvalidData, "a part is shorter than its manifest says"));
         }

@@ -14,7 +14,7 @@ use gridlock_rules::run::{ActiveRun, RunEntry};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{Host, links::Port, status::Report, store::Store};
+use crate::{Host, links::Port, status::Report, store::RunStore};
 
 /// How often a thread that waits for the log looks at it.
 const POLL: Duration = Duration::from_millis(20);
@@ -25,13 +25,13 @@ pub(crate) struct Context {
     pub me: ServerId,
     pub charter: Arc<Charter>,
     pub key: SecretKey,
-    /// See [`Config::segment`](crate::Config::segment).
-    pub segment: Option<Duration>,
+    /// See [`Config::interval`](crate::Config::interval).
+    pub interval: Option<Duration>,
     pub host: Arc<dyn Host>,
     pub port: Port,
-    pub store: Store,
+    pub store: RunStore,
     pub report: Report,
-    /// The usual one to another server, as last measured by the survey.
+    /// The usual one to another server, as last measured by the round-trip probe.
     pub round_trip: Mutex<Duration>,
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
@@ -53,10 +53,13 @@ impl Context {
         !self.is_stopping()
     }
 
-    /// What has become of `earlier`, as long as its round lasts.
-    pub fn same_round(&self, earlier: &ActiveRun) -> Option<ActiveRun> {
+    /// What has become of `earlier`, as long as its attempt lasts.
+    pub fn same_attempt(&self, earlier: &ActiveRun) -> Option<ActiveRun> {
         let state = self.host.state().filter(|_| !self.is_stopping())?;
-        state.active().filter(|now| (now.run, now.round) == (earlier.run, earlier.round)).cloned()
+        state
+            .active()
+            .filter(|now| (now.run, now.attempt_number) == (earlier.run, earlier.attempt_number))
+            .cloned()
     }
 
     pub fn ballot(&self, entry: RunEntry) -> Ballot<'_> {

@@ -21,6 +21,23 @@ use crate::{
     shares::{self, cut},
 };
 
+/// What a server keeps in memory throughout a run.
+pub(crate) struct Books {
+    pub run: RunId,
+    pub roster: Roster,
+    /// Those of each firm's book. They are read with the first input or checkpoint.
+    pub seeds: Vec<HeldSeeds>,
+}
+
+impl Books {
+    pub fn read_seeds(&mut self, cx: &Context) -> io::Result<()> {
+        if self.seeds.is_empty() {
+            self.seeds = book_seeds(&*cx.host, &self.roster)?;
+        }
+        Ok(())
+    }
+}
+
 /// A published run that some firm's input draws on.
 struct Earlier<'a> {
     result: OpenResult<'a>,
@@ -51,7 +68,7 @@ pub(crate) fn share(cx: &Context, state: &RunState, roster: &Roster) -> io::Resu
 }
 
 /// The seeds alone, for a server that joins at a checkpoint.
-pub(crate) fn book_seeds(host: &dyn Host, roster: &Roster) -> io::Result<Vec<HeldSeeds>> {
+fn book_seeds(host: &dyn Host, roster: &Roster) -> io::Result<Vec<HeldSeeds>> {
     let firms = (&roster.job.firms, &roster.sources).into_par_iter();
     firms.map(|(firm, sources)| Ok(host.book(firm.tag, sources.book)?.seeds)).collect()
 }

@@ -6,12 +6,12 @@
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `worker` | Gets ready, answers the roll call, releases the result |
-//! | `attempt`, `segments`, `laps`, `scribe`, `watchdog` | A member's time in one committee |
-//! | `links`, `survey` | The committee's connections, and how far apart the servers are |
+//! | `worker` | Gets ready, answers the selection, releases the result |
+//! | `attempt`, `intervals`, `laps`, `checkpoint writer`, `watchdog` | A member's time in one committee |
+//! | `links`, `round-trip probe` | The committee's connections, and how far apart the servers are |
 //! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
 //! | `archive` | The statements that outlive their runs |
-//! | `store`, `keeper`, `repair` | Files, and making them match the log |
+//! | `store`, `file sync`, `repair` | Files, and making them match the log |
 //! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
 //! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
 
@@ -19,25 +19,27 @@ mod archive;
 mod artifact;
 mod attempt;
 mod checkpoint;
+mod checkpoint_writer;
+mod compute;
 mod context;
+mod dealing;
+mod file_sync;
 mod host;
 mod input;
-mod keeper;
-mod keys;
-mod laps;
+mod intervals;
 mod links;
+mod member;
 mod repair;
 mod results;
+mod round_trip_probe;
 #[cfg(test)]
 mod scale;
-mod scribe;
+mod sealing_seeds;
 #[cfg(test)]
 mod seed_requests;
-mod segments;
 mod shares;
 mod status;
 mod store;
-mod survey;
 #[cfg(feature = "testing")]
 pub mod tap;
 #[cfg(feature = "testing")]
@@ -59,7 +61,7 @@ use gridlock_protocol::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKe
 use gridlock_rules::run::Published;
 
 pub use self::host::{HeldBook, Host};
-use self::{context::Context, links::Port, repair::Source, store::Store};
+use self::{context::Context, links::Port, repair::Source, store::RunStore};
 pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
 
 /// How a runner is set up.
@@ -73,7 +75,7 @@ pub struct Config {
     /// A directory for the runner alone.
     pub dir: PathBuf,
     /// The time between checkpoints. By default it grows with the job, to 20 s.
-    pub segment: Option<Duration>,
+    pub interval: Option<Duration>,
 }
 
 /// One server's part in all runs. It works on threads of its own until it is dropped.
@@ -85,16 +87,16 @@ pub struct Runner {
 impl Runner {
     /// Starts following the log.
     pub fn start(config: Config, host: Arc<dyn Host>) -> io::Result<Self> {
-        let Config { charter, key, listener, dir, segment } = config;
+        let Config { charter, key, listener, dir, interval } = config;
         let port = Port::new(charter.clone(), &key, listener)?;
         let cx = Arc::new(Context {
             me: port.me,
             charter,
             key,
-            segment,
+            interval,
             host,
             port,
-            store: Store::open(&dir)?,
+            store: RunStore::open(&dir)?,
             report: Default::default(),
             round_trip: Default::default(),
             bytes_sent: Default::default(),
@@ -106,8 +108,8 @@ impl Runner {
         });
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;
-        runner.spawn("run-keeper", keeper::run)?;
-        runner.spawn("run-survey", survey::run)?;
+        runner.spawn("run-file-sync", file_sync::run)?;
+        runner.spawn("run-probe", round_trip_probe::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();
             cx.port.listen(|| !cx.is_stopping(), |peer, wanted, wire| source.serve(cx, peer, wanted, wire));
@@ -137,12 +139,12 @@ impl Runner {
 
     /// Whether the last checkpoint and all kept results are on this server's disk.
     pub fn holds_all(&self) -> bool {
-        keeper::holds_all(&self.cx)
+        file_sync::holds_all(&self.cx)
     }
 
     /// The run in progress, or else the last one.
     pub fn status(&self) -> Option<RunStatus> {
-        self.cx.report.status(&self.cx)
+        self.cx.report.status(&*self.cx.host.state()?, self.cx.bytes_sent.load(Ordering::Relaxed))
     }
 
     fn read<T>(&self, run: RunId, read: impl FnOnce(&Published) -> io::Result<T>) -> Result<T, Refusal> {

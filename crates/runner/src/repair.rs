@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 use crate::{
     artifact::OnDisk,
     context::Context,
-    keys::KeyRef,
-    links::{Hello, Wanted, Wire},
+    links::{Hello, TlsConnection, Wanted},
+    sealing_seeds::SeedsRef,
 };
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -37,7 +37,7 @@ const FILES_AT_ONCE_A_PEER: usize = 3;
 /// asks for, and a twentieth of a link. The burst holds two results of 12 million invoices.
 const FILE_BYTES_A_PEER: Rate = Rate { a_second: 5_000_000, burst: 1 << 30 };
 /// A peer that ran out of time goes to the back of the queue for this long.
-const GRUDGE: Duration = Duration::from_secs(60);
+const DEMOTION: Duration = Duration::from_secs(60);
 
 /// Answers requests for files, a few at a time for each peer.
 #[derive(Default)]
@@ -66,17 +66,23 @@ pub(crate) struct Fetcher {
 
 impl Source {
     /// `peer` is who the handshake proved the caller to be.
-    pub fn serve(&self, cx: &Context, peer: ServerId, wanted: Wanted, mut wire: Wire) -> io::Result<()> {
+    pub fn serve(
+        &self,
+        cx: &Context,
+        peer: ServerId,
+        wanted: Wanted,
+        mut wire: TlsConnection,
+    ) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
         #[cfg(feature = "testing")]
         crate::testing::serve_falsely(cx, &wanted, &mut wire)?;
         let deadline = || Instant::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
-            Wanted::Keys(keys) => {
+            Wanted::Seeds(keys) => {
                 #[cfg(feature = "testing")]
                 let peer = if crate::tap::has(crate::tap::Leak::RunSeeds) { cx.me } else { peer };
-                let held = cx.store.read_keys(&keys)?;
+                let held = cx.store.read_seeds(&keys)?;
                 let theirs: Vec<_> = held.iter().filter(|(pair, _)| !pair.contains(peer)).collect();
                 wire.send(&theirs, deadline())
             }
@@ -105,8 +111,8 @@ impl Source {
 
 /// Those of the last checkpoint, or else of the last result.
 fn newest_blobs(cx: &Context) -> BTreeSet<Digest> {
-    let newest = cx.host.state().and_then(|state| state.holdings().into_iter().next());
-    newest.and_then(|holding| holding.names(&cx.store).ok()).unwrap_or_default()
+    let newest = cx.host.state().and_then(|state| state.artifacts().into_iter().next());
+    newest.and_then(|artifact| artifact.names(&cx.store).ok()).unwrap_or_default()
 }
 
 impl Default for Allowance {
@@ -139,9 +145,9 @@ impl Fetcher {
     pub fn fetch(&mut self, cx: &Context, wanted: &Wanted) -> bool {
         let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
         peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
-        let has_grudge =
-            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| at.elapsed() < GRUDGE);
-        peers.sort_by_cached_key(|peer| (has_grudge(peer), self.waited[peer.index()]));
+        let is_demoted =
+            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| at.elapsed() < DEMOTION);
+        peers.sort_by_cached_key(|peer| (is_demoted(peer), self.waited[peer.index()]));
 
         let (mut seeds, mut too_slow) = (BTreeMap::new(), false);
         for peer in peers.into_iter().take_while(|_| !cx.is_stopping()) {
@@ -181,11 +187,17 @@ impl Fetcher {
         wire.send(&Hello::Fetch(wanted.clone()), deadline)?;
         match wanted {
             Wanted::Blob(blob) => self.receive_blob(cx, *blob, wire, deadline).map(|()| true),
-            Wanted::Keys(keys) => collect_seeds(cx, keys, wire.recv(deadline)?, seeds),
+            Wanted::Seeds(keys) => collect_seeds(cx, keys, wire.recv(deadline)?, seeds),
         }
     }
 
-    fn receive_blob(&self, cx: &Context, blob: BlobRef, mut wire: Wire, mut due: Instant) -> io::Result<()> {
+    fn receive_blob(
+        &self,
+        cx: &Context,
+        blob: BlobRef,
+        mut wire: TlsConnection,
+        mut due: Instant,
+    ) -> io::Result<()> {
         let (mut draft, mut hasher, mut piece) =
             (cx.store.draft()?, blake3::Hasher::new(), vec![0; PIECE_BYTES]);
         for offset in (0..blob.bytes).step_by(PIECE_BYTES).take_while(|_| !cx.is_stopping()) {
@@ -208,13 +220,13 @@ impl Fetcher {
 /// Adds the good seeds among those `offered`, and stores them once all 15 are there.
 fn collect_seeds(
     cx: &Context,
-    keys: &KeyRef,
+    keys: &SeedsRef,
     offered: Vec<(Pair, Seed)>,
     seeds: &mut BTreeMap<Pair, Seed>,
 ) -> io::Result<bool> {
     seeds.extend(offered.into_iter().filter(|(pair, seed)| keys.admits(*pair, seed)));
     match HeldSeeds::collect(cx.me, |pair| seeds.get(&pair).cloned()) {
-        Some(held) => cx.store.write_keys(keys, &held).map(|()| true),
+        Some(held) => cx.store.write_seeds(keys, &held).map(|()| true),
         None => Ok(false),
     }
 }

@@ -24,15 +24,15 @@ use serde::{Deserialize, Serialize};
 
 use self::index::{Index, Row};
 use crate::{
-    keys::{KeyRef, Keys, Purpose},
     links::Wanted,
+    sealing_seeds::{Purpose, SealingSeeds, SeedsRef},
     shares,
-    store::{OpenBlob, Pin, Store},
+    store::{OpenBlob, Pin, RunStore},
 };
 
 /// All that a result consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct ResultManifest {
     /// A [`Row`] for each firm, in order of tag.
     index: BlobRef,
     /// The [nodes](MerkleTree::nodes) of the tree over the slices.
@@ -46,8 +46,8 @@ pub(crate) struct Manifest {
 pub(crate) struct Sealed {
     pub slices: Vec<u8>,
     pub audit: Vec<u8>,
-    pub release_keys: Keys,
-    pub audit_keys: Keys,
+    pub release_seeds: SealingSeeds,
+    pub audit_seeds: SealingSeeds,
     pub blocks: u32,
     pub certified: Option<bool>,
     pub and_gates: u64,
@@ -79,12 +79,12 @@ pub(crate) fn audit_mask(seeds: &HeldSeeds, attempt: Digest) -> Column {
     mask
 }
 
-pub(crate) fn release_keys(publication: &Publication) -> KeyRef {
-    KeyRef { purpose: Purpose::Release(publication.run), commitments: publication.release.clone() }
+pub(crate) fn release_seeds(publication: &Publication) -> SeedsRef {
+    SeedsRef { purpose: Purpose::Release(publication.run), commitments: publication.release.clone() }
 }
 
 impl Sealed {
-    /// Syncs it to the disk, and returns what to vouch for.
+    /// Syncs it to the disk, and returns what to attest to.
     pub fn write(
         self,
         run: RunId,
@@ -96,14 +96,14 @@ impl Sealed {
         crate::tap::sealed_result(run, attempt, &self);
         let index = self.index(roster);
         let tree = MerkleTree::new(index.iter().map(|row| row.leaf).collect());
-        for keys in [&self.release_keys, &self.audit_keys] {
-            pin.write_keys(&keys.public, &keys.seeds)?;
+        for keys in [&self.release_seeds, &self.audit_seeds] {
+            pin.write_seeds(&keys.public, &keys.seeds)?;
         }
-        let manifest = Manifest {
+        let manifest = ResultManifest {
             index: pin.write_blob(&index::encode(&index))?,
             tree: pin.write_blob(tree.nodes().map(|node| node.0).collect::<Vec<_>>().as_flattened())?,
             slices: pin.write_blob(&self.slices)?,
-            audit: SealedAudit { commitments: self.audit_keys.public.commitments, blob: self.audit },
+            audit: SealedAudit { commitments: self.audit_seeds.public.commitments, blob: self.audit },
         };
         let publication = Publication {
             run,
@@ -111,7 +111,7 @@ impl Sealed {
             attempt: attempt.0,
             root: tree.root(),
             firms: index.len() as u32,
-            release: self.release_keys.public.commitments,
+            release: self.release_seeds.public.commitments,
             audit: manifest.audit.digest(),
             blocks: self.blocks,
             certified: self.certified,
@@ -140,15 +140,15 @@ impl Sealed {
     }
 }
 
-impl Manifest {
+impl ResultManifest {
     /// The files that it refers to.
     pub fn files(&self, run: RunId) -> Vec<Wanted> {
         let blobs = [self.index, self.tree, self.slices].map(Wanted::Blob);
-        [Wanted::Keys(self.audit_keys(run).into())].into_iter().chain(blobs).collect()
+        [Wanted::Seeds(self.audit_seeds(run).into())].into_iter().chain(blobs).collect()
     }
 
-    fn audit_keys(&self, run: RunId) -> KeyRef {
-        KeyRef { purpose: Purpose::Audit(run), commitments: self.audit.commitments.clone() }
+    fn audit_seeds(&self, run: RunId) -> SeedsRef {
+        SeedsRef { purpose: Purpose::Audit(run), commitments: self.audit.commitments.clone() }
     }
 }
 
@@ -162,8 +162,8 @@ pub(crate) struct OpenResult<'a> {
 }
 
 impl<'a> OpenResult<'a> {
-    pub fn open(store: &'a Store, outcome: &Outcome) -> io::Result<Self> {
-        let manifest: Manifest = store.read_value(outcome.manifest)?;
+    pub fn open(store: &'a RunStore, outcome: &Outcome) -> io::Result<Self> {
+        let manifest: ResultManifest = store.read_value(outcome.manifest)?;
         Ok(Self {
             root: outcome.publication.root,
             index: Index::new(store.open_pieces(manifest.index)?),
@@ -173,7 +173,7 @@ impl<'a> OpenResult<'a> {
     }
 
     /// For a reader of every firm's slice. It takes 8 bytes of memory a firm.
-    pub fn open_for_all(store: &'a Store, outcome: &Outcome) -> io::Result<Self> {
+    pub fn open_for_all(store: &'a RunStore, outcome: &Outcome) -> io::Result<Self> {
         let mut result = Self::open(store, outcome)?;
         result.index.load_tags().map(|()| result)
     }
@@ -206,7 +206,7 @@ impl<'a> OpenResult<'a> {
 
 /// A firm's statement, unless the firm was not in the run.
 pub(crate) fn statement(
-    store: &Store,
+    store: &RunStore,
     published: &Published,
     firm: FirmTag,
 ) -> io::Result<Option<StatementBundle>> {
@@ -219,8 +219,8 @@ pub(crate) fn statement(
     Ok(OpenResult::open(store, &published.outcome)?.slice_with_path(firm)?.map(bundle))
 }
 
-pub(crate) fn audit_share(store: &Store, published: &Published) -> io::Result<AuditShare> {
-    let manifest: Manifest = store.read_value(published.outcome.manifest)?;
-    let seeds = store.read_keys(&manifest.audit_keys(published.outcome.publication.run))?;
+pub(crate) fn audit_share(store: &RunStore, published: &Published) -> io::Result<AuditShare> {
+    let manifest: ResultManifest = store.read_value(published.outcome.manifest)?;
+    let seeds = store.read_seeds(&manifest.audit_seeds(published.outcome.publication.run))?;
     Ok(AuditShare { certificate: published.certificate.clone(), audit: manifest.audit, seeds })
 }

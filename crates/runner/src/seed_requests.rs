@@ -15,8 +15,8 @@ use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 
 use crate::{
     Config, HeldBook, Host, Runner,
-    keys::{KeyRef, Purpose},
     links::{Hello, Port, Wanted},
+    sealing_seeds::{Purpose, SeedsRef},
     testing,
 };
 
@@ -54,19 +54,19 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
         key: testing::key(holder),
         listener: listener(holder),
         dir: dir.path().into(),
-        segment: None,
+        interval: None,
     };
     let runner = Runner::start(config, Arc::new(NoLog)).unwrap();
 
     for (purpose, (owner, object)) in purposes {
         let seeds = Seeds::deal();
-        let keys = KeyRef { purpose, commitments: seeds.commit(owner, &object) };
-        runner.cx.store.write_keys(&keys, &seeds.held_by(holder)).unwrap();
+        let keys = SeedsRef { purpose, commitments: seeds.commit(owner, &object) };
+        runner.cx.store.write_seeds(&keys, &seeds.held_by(holder)).unwrap();
         for peer in ServerId::ALL.into_iter().filter(|&peer| peer != holder) {
             let port = Port::new(charter.clone(), &testing::key(peer), listener(peer)).unwrap();
             let deadline = Instant::now() + Duration::from_secs(60);
             let mut wire = port.dial(holder, deadline).unwrap();
-            wire.send(&Hello::Fetch(Wanted::Keys(keys.clone().into())), deadline).unwrap();
+            wire.send(&Hello::Fetch(Wanted::Seeds(keys.clone().into())), deadline).unwrap();
             let given: Vec<(Pair, Seed)> = wire.recv(deadline).unwrap();
 
             let given: BTreeSet<_> = given.iter().map(|(_, seed)| *seed.expose()).collect();

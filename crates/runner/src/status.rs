@@ -1,14 +1,12 @@
 //! What operators see of a run. All of it is public: the log's view, and this server's counters.
 
-use std::{io, sync::atomic::Ordering};
+use std::io;
 
 use gridlock_clearing::Run;
 use gridlock_protocol::{RunId, RunStatus};
-use gridlock_rules::run::{ActiveRun, MEMBERS, RunState, Setbacks, Stage};
+use gridlock_rules::run::{ActiveRun, MEMBERS, RunStage, RunState, Setbacks};
 use jiff::Timestamp;
 use parking_lot::Mutex;
-
-use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Report(Mutex<Option<Local>>);
@@ -21,14 +19,14 @@ struct Local {
     published_at: Option<Timestamp>,
     bytes_sent_before: u64,
     /// The last step that it computed.
-    step: Option<Step>,
+    step: Option<StepReport>,
     /// What keeps it from taking part.
     obstacle: Option<String>,
 }
 
 #[derive(Clone, Copy)]
-struct Step {
-    round: u32,
+struct StepReport {
+    attempt_number: u32,
     phase: &'static str,
     progress: f64,
     and_gates: u64,
@@ -37,7 +35,7 @@ struct Step {
 
 impl Report {
     /// Notes when a run begins and ends.
-    pub fn follow(&self, state: &RunState, cx: &Context) {
+    pub fn follow(&self, state: &RunState, bytes_sent: u64) {
         let mut local = self.0.lock();
         let Some(ActiveRun { run, .. }) = state.active() else {
             if let Some(local) = local.as_mut().filter(|local| state.published().contains_key(&local.run)) {
@@ -50,17 +48,22 @@ impl Report {
             run: *run,
             closed_at: Timestamp::now(),
             published_at: None,
-            bytes_sent_before: cx.bytes_sent.load(Ordering::Relaxed),
+            bytes_sent_before: bytes_sent,
             step: None,
             obstacle: None,
         });
     }
 
-    pub fn set_step(&self, round: u32, run: &Run) {
+    pub fn set_step(&self, attempt_number: u32, run: &Run) {
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         if let Some(local) = &mut *self.0.lock() {
-            local.step =
-                Some(Step { round, phase: run.phase(), progress: run.progress(), and_gates, layers });
+            local.step = Some(StepReport {
+                attempt_number,
+                phase: run.phase(),
+                progress: run.progress(),
+                and_gates,
+                layers,
+            });
         }
     }
 
@@ -75,9 +78,8 @@ impl Report {
     }
 
     /// The run in progress, or else the last one.
-    pub fn status(&self, cx: &Context) -> Option<RunStatus> {
-        let state = cx.host.state()?;
-        self.follow(&state, cx);
+    pub fn status(&self, state: &RunState, bytes_sent: u64) -> Option<RunStatus> {
+        self.follow(state, bytes_sent);
         let latest = state.published().last_key_value();
         let run = state.active().map(|active| active.run).or(latest.map(|(&run, _)| run))?;
         let local = self.0.lock().clone().filter(|local| local.run == run);
@@ -91,7 +93,7 @@ impl Report {
         }
         if let Some(local) = local {
             (status.closed_at, status.published_at) = (Some(local.closed_at), local.published_at);
-            status.bytes_sent = cx.bytes_sent.load(Ordering::Relaxed) - local.bytes_sent_before;
+            status.bytes_sent = bytes_sent - local.bytes_sent_before;
         }
         Some(status)
     }
@@ -100,22 +102,24 @@ impl Report {
 fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
     status.progress = active.checkpoint.map_or(0.0, |checkpoint| f64::from(checkpoint.progress_ppm) / 1e6);
     status.phase = match &active.stage {
-        Stage::RollCall(call) if call.ready.len() < MEMBERS => {
+        RunStage::Selecting(call) if call.ready.len() < MEMBERS => {
             format!("waiting: it takes five servers, and those ready are {}", call.present())
         }
-        Stage::RollCall(call) if !active.has_untried_among(call.present()) => {
+        RunStage::Selecting(call) if !active.has_untried_among(call.present()) => {
             format!("waiting for more servers: every committee among {} has failed", call.present())
         }
-        Stage::RollCall(_) => "choosing a committee".into(),
-        Stage::Computing(attempt) => {
+        RunStage::Selecting(_) => "choosing a committee".into(),
+        RunStage::Computing(attempt) => {
             status.committee = attempt.members().into();
-            let step = local.and_then(|local| local.step).filter(|step| step.round == active.round);
-            if let Some(Step { progress, and_gates, layers, .. }) = step {
+            let step = local
+                .and_then(|local| local.step)
+                .filter(|step| step.attempt_number == active.attempt_number);
+            if let Some(StepReport { progress, and_gates, layers, .. }) = step {
                 (status.progress, status.and_gates, status.layers) = (progress, and_gates, layers);
             }
             step.map_or("computing", |step| step.phase).into()
         }
-        Stage::Releasing(_) => {
+        RunStage::Releasing(_) => {
             status.progress = 1.0;
             "releasing the result".into()
         }
@@ -129,10 +133,10 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
 }
 
 fn list(setbacks: &Setbacks, status: &mut RunStatus) {
-    status.strikes = setbacks.strikes.iter().map(ToString::to_string).collect();
+    status.strikes = setbacks.aborts.iter().map(ToString::to_string).collect();
     let swapped_out = |server| format!("server {server} kept pausing or was slow, and was swapped out");
     status.strikes.extend(setbacks.stragglers.iter().map(swapped_out));
-    let relieved = |committee| format!("servers {committee} fell behind, and were relieved");
-    status.strikes.extend(setbacks.laggards.iter().map(relieved));
-    status.segments_redone = setbacks.segments_redone.into();
+    let replaced = |committee| format!("servers {committee} fell behind, and were replaced");
+    status.strikes.extend(setbacks.slow_committees.iter().map(replaced));
+    status.segments_redone = setbacks.intervals_redone.into();
 }

@@ -1,7 +1,7 @@
 //! The files of runs: blobs named by their hash, and this server's seeds named by their commitments.
 //!
 //! A file appears under its name only when it is whole and synced, and is checked whenever it is read.
-//! One that fails the check is removed, so that the keeper fetches it again.
+//! One that fails the check is removed, so that the file sync fetches it again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::keys::KeyRef;
+use crate::sealing_seeds::SeedsRef;
 
 const BLOBS: &str = "blobs";
 const KEYS: &str = "keys";
@@ -28,7 +28,7 @@ const DRAFTS: &str = "drafts";
 /// A longer file holds no seeds, and is not worth overwriting.
 const MOST_KEY_BYTES: u64 = 4096;
 
-pub(crate) struct Store {
+pub(crate) struct RunStore {
     dir: PathBuf,
     drafts: AtomicU64,
     /// Files that the log does not refer to yet, and how many [`Pin`]s hold each.
@@ -37,15 +37,15 @@ pub(crate) struct Store {
     may_sweep: AtomicBool,
 }
 
-/// Shields files from [`Store::sweep`] until it is dropped.
+/// Shields files from [`RunStore::sweep`] until it is dropped.
 pub(crate) struct Pin<'a> {
-    store: &'a Store,
+    store: &'a RunStore,
     names: Vec<Digest>,
 }
 
 /// A blob that is too large to check whole at each reading. Its reader checks each piece.
 pub(crate) struct OpenBlob<'a> {
-    store: &'a Store,
+    store: &'a RunStore,
     blob: BlobRef,
     file: File,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Draft {
     file: File,
 }
 
-impl Store {
+impl RunStore {
     pub fn open(dir: &Path) -> io::Result<Self> {
         for folder in [BLOBS, KEYS, DRAFTS] {
             fs::create_dir_all(dir.join(folder))?;
@@ -113,14 +113,14 @@ impl Store {
         self.keep(BLOBS, blob.digest, draft)
     }
 
-    pub fn read_keys(&self, key: &KeyRef) -> io::Result<HeldSeeds> {
+    pub fn read_seeds(&self, key: &SeedsRef) -> io::Result<HeldSeeds> {
         let path = self.path(KEYS, key.name());
         let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
         seeds.filter(|seeds| key.admits_all(seeds)).ok_or_else(|| discard(&path, erase))
     }
 
-    pub fn write_keys(&self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
-        if self.read_keys(key).is_ok() {
+    pub fn write_seeds(&self, key: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
+        if self.read_seeds(key).is_ok() {
             return Ok(());
         }
         let mut draft = self.draft()?;
@@ -207,9 +207,9 @@ impl Pin<'_> {
         self.store.keep_blob(blob, draft).map(|()| blob)
     }
 
-    pub fn write_keys(&mut self, key: &KeyRef, seeds: &HeldSeeds) -> io::Result<()> {
+    pub fn write_seeds(&mut self, key: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
         self.hold(key.name());
-        self.store.write_keys(key, seeds)
+        self.store.write_seeds(key, seeds)
     }
 
     fn hold(&mut self, name: Digest) {
@@ -274,7 +274,7 @@ mod tests {
     use gridlock_sharing::{Seeds, ServerId};
 
     use super::*;
-    use crate::keys::Purpose;
+    use crate::sealing_seeds::Purpose;
 
     /// A second name for a file shows what its blocks hold once the store has let go of it.
     fn is_erased_by(file: &Path, removal: impl FnOnce()) -> bool {
@@ -290,11 +290,11 @@ mod tests {
     fn seeds_are_overwritten_however_their_file_ends() {
         let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
         let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
-        let key = KeyRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
-        let (store, held) = (Store::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let key = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunStore::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
         let file = store.path(KEYS, key.name());
 
-        store.write_keys(&key, &held).unwrap();
+        store.write_seeds(&key, &held).unwrap();
         store.allow_sweeps();
         assert!(is_erased_by(&file, || store.sweep(|| Some(BTreeSet::new())).unwrap()), "swept");
 
@@ -302,7 +302,7 @@ mod tests {
         let mut damaged = encode(&held);
         damaged[100] ^= 1;
         fs::write(&file, damaged).unwrap();
-        assert!(is_erased_by(&file, || assert!(store.read_keys(&key).is_err())), "damaged");
+        assert!(is_erased_by(&file, || assert!(store.read_seeds(&key).is_err())), "damaged");
 
         let draft = || {
             let mut draft = store.draft().unwrap();
@@ -312,6 +312,6 @@ mod tests {
         let (file, given_up) = draft();
         assert!(is_erased_by(&file, || drop(given_up)), "given up");
         let (file, _cut_short) = draft();
-        assert!(is_erased_by(&file, || drop(Store::open(dir.path()).unwrap())), "left by a crash");
+        assert!(is_erased_by(&file, || drop(RunStore::open(dir.path()).unwrap())), "left by a crash");
     }
 }

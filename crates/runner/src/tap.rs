@@ -14,7 +14,7 @@ use gridlock_sharing::{HeldSeeds, Label, Pair, Seed, ServerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{keys::Purpose, results};
+use crate::{results, sealing_seeds::Purpose};
 
 static TAP: OnceLock<(Mutex<File>, Vec<Leak>)> = OnceLock::new();
 
@@ -24,7 +24,7 @@ static TAP: OnceLock<(Mutex<File>, Vec<Leak>)> = OnceLock::new();
 pub enum Sight {
     /// Bytes that came in, decrypted.
     Heard { source: Source, bytes: Vec<u8> },
-    /// It took its seat in a committee. The next three belong to the last seat that it took.
+    /// It took its select in a committee. The next three belong to the last select that it took.
     Seated,
     /// The outline of a message of the circuit. Its bytes have been heard.
     Message { from: ServerId, code: u8, bytes: usize },
@@ -127,8 +127,8 @@ pub(crate) fn sealed_result(run: RunId, attempt: Digest, sealed: &results::Seale
     see(|| Sight::Result {
         run,
         attempt,
-        slices: (sealed.slices.clone(), sealed.release_keys.seeds.clone().into()),
-        audit: (sealed.audit.clone(), sealed.audit_keys.seeds.clone().into()),
+        slices: (sealed.slices.clone(), sealed.release_seeds.seeds.clone().into()),
+        audit: (sealed.audit.clone(), sealed.audit_seeds.seeds.clone().into()),
     });
 }
 

@@ -20,9 +20,9 @@ use gridlock_sharing::{Pair, Seed, ServerId};
 use crate::{
     Runner,
     artifact::OnDisk,
+    compute::committee_of,
     context::Context,
-    links::{Hello, Links, Meter, Plan, Port, Wanted, Wire},
-    segments::committee_of,
+    links::{Hello, Links, Meter, Plan, Port, TlsConnection, Wanted},
     tap::{self, Sight},
 };
 
@@ -46,8 +46,10 @@ impl Runner {
         let cx = self.cx.clone();
         thread::spawn(move || {
             while cx.pause() {
-                let holdings = cx.host.state().map(|state| state.holdings()).unwrap_or_default();
-                for file in holdings.iter().flat_map(|holding| holding.files(&cx.store).unwrap_or_default()) {
+                let artifacts = cx.host.state().map(|state| state.artifacts()).unwrap_or_default();
+                for file in
+                    artifacts.iter().flat_map(|artifact| artifact.files(&cx.store).unwrap_or_default())
+                {
                     pull(&cx, peer, file).ok();
                 }
             }
@@ -76,14 +78,14 @@ pub struct FalseSource {
 }
 
 /// Fails if the request needs no honest answer any more.
-pub(crate) fn serve_falsely(cx: &Context, wanted: &Wanted, wire: &mut Wire) -> io::Result<()> {
+pub(crate) fn serve_falsely(cx: &Context, wanted: &Wanted, wire: &mut TlsConnection) -> io::Result<()> {
     let FalseSource { delay, forges } = *cx.false_source.lock();
     thread::sleep(delay);
     let deadline = Instant::now() + Duration::from_secs(60);
     match wanted {
         _ if !forges => return Ok(()),
         Wanted::Blob(blob) => wire.send_bytes(&vec![0; blob.bytes as usize], deadline)?,
-        Wanted::Keys(_) => {
+        Wanted::Seeds(_) => {
             wire.send(&Pair::all().map(|pair| (pair, Seed::random())).collect::<Vec<_>>(), deadline)?;
         }
     }
@@ -163,8 +165,8 @@ pub(crate) fn connect(
     channels: Vec<usize>,
     meter: &Arc<Meter>,
 ) -> io::Result<Links> {
-    let patience = Duration::from_secs(120);
-    let plan = Plan { attempt: Digest([0; 32]), members, channels, patience, is_wanted: &|| true };
+    let timeout = Duration::from_secs(120);
+    let plan = Plan { attempt: Digest([0; 32]), members, channels, timeout, is_wanted: &|| true };
     let is_open = AtomicBool::new(true);
     thread::scope(|scope| {
         scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));

@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, Fault, Servers};
+use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
-use crate::links::{Meter, Signs};
+use crate::links::{Liveness, Meter};
 
 /// How often the watchdog looks, and how often members send heartbeats.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -24,7 +24,7 @@ pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(300);
 const CREDIT_TIMEOUTS: f64 = 6.0;
 /// The floor of a small job, which may be run on anything: 4 MB/s, or 50 ms a message.
 const LOWEST_FLOOR: Floor = Floor { bytes_a_second: 4e6, messages_a_second: 20.0 };
-/// A step is as long as its job is large, and a committee can be relieved only between steps. So from
+/// A step is as long as its job is large, and a committee can be replaced only between steps. So from
 /// this many slots on the floor rises with the job, up to a third of what par asks for.
 const SLOTS_OF_A_SMALL_JOB: f64 = 2.5e6;
 const HIGHEST_RISE: f64 = 10.0;
@@ -42,7 +42,7 @@ const NOTABLE: Duration = Duration::from_millis(2500);
 /// A straggler is late this many times as long as the second most punctual member, who is not slow.
 const LATE_RATIO: u32 = 2;
 /// Or the middle member of the five is kept waiting this many times as long as the straggler is.
-const PACE_RATIO: u32 = 4;
+const WAIT_RATIO: u32 = 4;
 
 /// Sending so many bytes, or so many messages one after the other, earns a second of waiting. A
 /// committee whose timeout has been doubled earns two.
@@ -74,12 +74,12 @@ pub(crate) struct Watchdog {
     bytes_counted: u64,
     /// How long this server was kept waiting in the last tick.
     kept_waiting: Duration,
-    window: VecDeque<(Duration, ServerId, Conduct)>,
+    window: VecDeque<(Duration, ServerId, Behaviour)>,
 }
 
 /// How a member behaved in a tick, or in the whole window.
 #[derive(Clone, Copy, Default)]
-struct Conduct {
+struct Behaviour {
     pauses: usize,
     /// How long we waited for it alone.
     lateness: Duration,
@@ -98,16 +98,16 @@ impl Watchdog {
         self.kept_waiting
     }
 
-    pub fn tick(&mut self, tick: Duration, signs: &[Signs], meter: &Meter) -> Result<(), Complaint> {
+    pub fn tick(&mut self, tick: Duration, liveness: &[Liveness], meter: &Meter) -> Result<(), Complaint> {
         self.clock += tick;
         self.kept_waiting = Duration::ZERO;
-        for &Signs { peer, silence, is_heard, kept_waiting } in signs {
+        for &Liveness { peer, silence, is_heard, kept_waiting } in liveness {
             if silence > self.timeout && !is_heard {
-                return Err(Fault::Silent.by(peer));
+                return Err(RunFault::Silent.by(peer));
             }
             let (pauses, lateness) = (usize::from(silence > PAUSE && is_heard), meter.take_lateness(peer));
             self.kept_waiting += lateness;
-            self.window.push_back((self.clock, peer, Conduct { pauses, lateness, kept_waiting }));
+            self.window.push_back((self.clock, peer, Behaviour { pauses, lateness, kept_waiting }));
         }
         self.window.retain(|&(at, ..)| at + WINDOW >= self.clock);
 
@@ -120,23 +120,23 @@ impl Watchdog {
         let spent = if meter.is_waiting() { tick.div_duration_f64(self.timeout) } else { 0.0 };
         self.credit = (self.credit + earned - spent).min(CREDIT_TIMEOUTS);
         if self.credit < 0.0 {
-            return Err(Complaint { fault: Fault::Crawling, accused: self.stragglers().iter().next() });
+            return Err(Complaint { fault: RunFault::BelowFloor, accused: self.stragglers().iter().next() });
         }
         Ok(())
     }
 
     pub fn saw_pauses(&self) -> bool {
-        self.conduct().values().any(|member| member.pauses >= REPEATED)
+        self.behaviour().values().any(|member| member.pauses >= REPEATED)
     }
 
     /// Of each other member, over the window.
-    fn conduct(&self) -> BTreeMap<ServerId, Conduct> {
-        let mut members = BTreeMap::<ServerId, Conduct>::new();
-        for (_, peer, conduct) in &self.window {
+    fn behaviour(&self) -> BTreeMap<ServerId, Behaviour> {
+        let mut members = BTreeMap::<ServerId, Behaviour>::new();
+        for (_, peer, behaviour) in &self.window {
             let total = members.entry(*peer).or_default();
-            total.pauses += conduct.pauses;
-            total.lateness += conduct.lateness;
-            total.kept_waiting += conduct.kept_waiting;
+            total.pauses += behaviour.pauses;
+            total.lateness += behaviour.lateness;
+            total.kept_waiting += behaviour.kept_waiting;
         }
         members
     }
@@ -144,16 +144,16 @@ impl Watchdog {
     /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
     /// the one who sets the pace is the only one who never has to wait.
     pub fn stragglers(&self) -> Servers {
-        let members = self.conduct();
+        let members = self.behaviour();
         let lateness: Vec<_> = members.values().map(|member| member.lateness).collect();
         let ours = lateness.iter().sum();
         let usual_wait =
             ranked(2, members.values().map(|member| member.kept_waiting).chain([ours]).collect());
         let usual_lateness = ranked(1, lateness);
-        let straggles = |member: &Conduct| {
+        let straggles = |member: &Behaviour| {
             let is_late = member.lateness > NOTABLE.max(usual_lateness * LATE_RATIO);
-            let sets_the_pace = usual_wait > NOTABLE.max(member.kept_waiting * PACE_RATIO);
-            member.pauses >= REPEATED || self.clock >= SHORTEST_WINDOW && (is_late || sets_the_pace)
+            let is_bottleneck = usual_wait > NOTABLE.max(member.kept_waiting * WAIT_RATIO);
+            member.pauses >= REPEATED || self.clock >= SHORTEST_WINDOW && (is_late || is_bottleneck)
         };
         members.into_iter().filter(|(_, member)| straggles(member)).map(|(peer, _)| peer).collect()
     }
@@ -186,7 +186,7 @@ mod tests {
             let silences = PEERS.map(|peer| {
                 let missed = (0..tick).rev().take_while(|&earlier| is_paused(peer, earlier)).count() as u32;
                 let (silence, is_heard) = (TICK * (missed + 1), !is_paused(peer, tick));
-                Signs { peer, silence, is_heard, kept_waiting: TICK }
+                Liveness { peer, silence, is_heard, kept_waiting: TICK }
             });
             traffic(&meter, tick);
             watchdog.tick(TICK, &silences, &meter)?;
@@ -202,7 +202,7 @@ mod tests {
     fn a_silence_fails_the_committee_only_after_a_timeout() {
         let silent_for = |ticks| watch(200, |peer, tick| peer == PEERS[2] && tick < ticks, brisk);
         assert_eq!(silent_for(45), Ok(vec![]));
-        assert_eq!(silent_for(55), Err(Fault::Silent.by(PEERS[2])));
+        assert_eq!(silent_for(55), Err(RunFault::Silent.by(PEERS[2])));
     }
 
     #[test]
@@ -232,15 +232,15 @@ mod tests {
     }
 
     #[test]
-    fn the_member_that_never_waits_sets_the_pace_though_all_are_late() {
+    fn the_member_that_never_waits_sets_the_slowdown_though_all_are_late() {
         let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
         for _ in 0..300 {
-            let signs = PEERS.map(|peer| {
+            let liveness = PEERS.map(|peer| {
                 meter.count_lateness(peer, TICK / 4);
                 let kept_waiting = if peer == PEERS[1] { TICK / 100 } else { TICK };
-                Signs { peer, silence: TICK, is_heard: true, kept_waiting }
+                Liveness { peer, silence: TICK, is_heard: true, kept_waiting }
             });
-            watchdog.tick(TICK, &signs, &meter).unwrap();
+            watchdog.tick(TICK, &liveness, &meter).unwrap();
         }
         assert_eq!(Vec::from(watchdog.stragglers()), [PEERS[1]]);
     }
@@ -262,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn heartbeats_and_a_drip_do_not_keep_a_committee_in_office() {
+    fn heartbeats_and_a_drip_do_not_keep_a_committee_running() {
         // A different channel is at work in each tick.
         let messages_a_second = |rate: u32| {
             let send = |meter: &Meter, tick: u32| {
@@ -271,12 +271,12 @@ mod tests {
             };
             watch(1000, |_, _| false, send)
         };
-        assert_eq!(messages_a_second(5), Err(Fault::Crawling.by_someone()));
+        assert_eq!(messages_a_second(5), Err(RunFault::BelowFloor.by_someone()));
         assert_eq!(messages_a_second(25), Ok(vec![]));
 
         // Channels that drip side by side earn no more than one.
         let side_by_side =
             |meter: &Meter, _| (0..8).for_each(|_| meter.message_counter().store(1, Ordering::Relaxed));
-        assert_eq!(watch(1000, |_, _| false, side_by_side), Err(Fault::Crawling.by_someone()));
+        assert_eq!(watch(1000, |_, _| false, side_by_side), Err(RunFault::BelowFloor.by_someone()));
     }
 }

@@ -197,7 +197,7 @@ impl Checker {
 
 /// A server at rest has on its disk every result that is kept, whole, and no other file of a run.
 pub fn has_the_right_files(world: &World, node: &Node) -> bool {
-    let ([.., disk], due) = (world.disks(node.core.me), node.core.replica.runs.read().holdings());
+    let ([.., disk], due) = (world.disks(node.core.me), node.core.replica.runs.read().artifacts());
     let count = disk.lock().records.len();
-    count == due.len() && due.iter().all(|holding| model::file_on(&disk, holding.manifest()).is_some())
+    count == due.len() && due.iter().all(|artifact| model::file_on(&disk, artifact.manifest()).is_some())
 }

@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, join, ready};
 use gridlock_book::FirmTag;
 use gridlock_protocol::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
 use gridlock_rules::run::{
-    ActiveRun, Attempt, BlobRef, Checkpoint, Fault, Holding, MEMBERS, Nonce, Outcome, Roster, Servers, Stage,
-    Timing, Vote,
+    ActiveRun, Artifact, Attempt, BlobRef, Checkpoint, MEMBERS, Nonce, Outcome, Roster, RunFault, RunStage,
+    Servers, Timing, Vote,
 };
 use gridlock_runner::Host;
 use parking_lot::Mutex;
@@ -83,13 +83,13 @@ impl Model {
         loop {
             self.world.dice.pause(150..300).await;
             let Some(state) = self.node.state() else { continue };
-            if !state.seats(me) {
+            if !state.is_member(me) {
                 *self.pinned.lock() = Some(Vec::new());
             }
             let Some(active) = state.active() else { continue };
-            let lacks_five = matches!(&active.stage, Stage::RollCall(call) if call.ready.len() < MEMBERS);
-            let number = if state.seats(me) { active.next_checkpoint() } else { 0 };
-            let moment = (active.run, active.round, number, lacks_five);
+            let lacks_five = matches!(&active.stage, RunStage::Selecting(call) if call.ready.len() < MEMBERS);
+            let number = if state.is_member(me) { active.next_checkpoint() } else { 0 };
+            let moment = (active.run, active.attempt_number, number, lacks_five);
             last.take_if(|(earlier, _)| *earlier != moment);
             let waited = platform.since(last.get_or_insert((moment, platform.now())).1);
             for vote in self.votes(active, nonce, waited).await {
@@ -106,20 +106,20 @@ impl Model {
             None => self.holds_input(&roster).then(|| digest(&roster)),
         };
         let vote = match &active.stage {
-            Stage::RollCall(call) if start().is_some() => {
-                return active.roll_call_votes(call, me, nonce, waited);
+            RunStage::Selecting(call) if start().is_some() => {
+                return active.selection_votes(call, me, nonce, waited);
             }
-            Stage::RollCall(_) => None,
-            Stage::Computing(attempt) => match (attempt.nonces.get(&me), start()) {
-                (None, start) => start.filter(|_| attempt.wants_volunteer(me)).map(|_| Vote::Volunteer),
-                (Some(&seated), _) if seated != nonce => Some(Vote::Complain(Fault::Restarted.by(me))),
+            RunStage::Selecting(_) => None,
+            RunStage::Computing(attempt) => match (attempt.nonces.get(&me), start()) {
+                (None, start) => start.filter(|_| attempt.awaits_stand_by(me)).map(|_| Vote::ReadyToTakeOver),
+                (Some(&seated), _) if seated != nonce => Some(Vote::Complain(RunFault::Restarted.by(me))),
                 _ if waited > TIMEOUT => Some(Vote::Complain(attempt.complaint_of_delay())),
-                (_, Some(state)) if !attempt.vouched.contains_key(&me) => {
+                (_, Some(state)) if !attempt.attested.contains_key(&me) => {
                     Some(self.compute(active, attempt, state, waited).await)
                 }
                 _ => None,
             },
-            Stage::Releasing(release) => self
+            RunStage::Releasing(release) => self
                 .read(release.outcome.manifest)
                 .map(|_| fixtures::release(&self.world.charter, me, &release.outcome)),
         };
@@ -143,7 +143,7 @@ impl Model {
             checkpoint: Checkpoint { number, manifest, progress_ppm: number * 250_000 },
             stragglers: stragglers.without(me),
             saw_pauses: !stragglers.is_empty(),
-            timing: Timing { took_ms: took.as_millis() as u32, par_ms: 500 },
+            timing: Timing { took_ms: took.as_millis() as u32, expected_ms: 500 },
         }
     }
 
@@ -174,7 +174,7 @@ impl Model {
             world.dice.pause(100..200).await;
             let Some(state) = self.node.state() else { continue };
             if let Some(pinned) = self.pinned.lock().clone() {
-                let needed = state.worth_keeping(core.me).into_iter().map(|holding| holding.manifest());
+                let needed = state.worth_keeping(core.me).into_iter().map(|artifact| artifact.manifest());
                 let kept: Vec<_> = needed.chain(pinned).map(key).collect();
                 let mut stale = self.files.keys(&[]).unwrap();
                 stale.retain(|name| !kept.contains(name));
@@ -183,7 +183,7 @@ impl Model {
                 }
             }
             for file in
-                state.holdings().iter().map(Holding::manifest).filter(|&file| self.read(file).is_none())
+                state.artifacts().iter().map(Artifact::manifest).filter(|&file| self.read(file).is_none())
             {
                 let peer = world.dice.pick(&core.peers.all().collect::<Vec<_>>());
                 if let Some(bytes) = world.copy_file(core.me, peer, file).await {

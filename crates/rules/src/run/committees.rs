@@ -9,20 +9,20 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Fault, MAX_DOUBLINGS, Servers, Strike,
+    AbortedAttempt, MAX_DOUBLINGS, RunFault, Servers,
     evidence::{Doubt, Evidence},
-    pace::Pace,
+    slowdown::Slowdown,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Committees {
     /// Those that have not failed since the list was last filled.
     untried: Vec<Servers>,
-    /// Those that were relieved because they lagged, and their pace then.
-    laggards: BTreeMap<Servers, Pace>,
+    /// Those that were replaced because they lagged, and their pace then.
+    slow_committees: BTreeMap<Servers, Slowdown>,
     /// How often each has run out of time.
     doublings: BTreeMap<Servers, u32>,
-    /// The one for which the last was relieved, until the roll call ends.
+    /// The one for which the last was replaced, until the selection ends.
     successor: Option<Servers>,
     pub evidence: Evidence,
 }
@@ -30,8 +30,8 @@ pub(super) struct Committees {
 impl Committees {
     /// All 21, equally good.
     pub fn new() -> Self {
-        let (laggards, doublings, successor, evidence) = Default::default();
-        Self { untried: Servers::committees().collect(), laggards, doublings, successor, evidence }
+        let (slow_committees, doublings, successor, evidence) = Default::default();
+        Self { untried: Servers::committees().collect(), slow_committees, doublings, successor, evidence }
     }
 
     /// The most promising untried committee that consists of `available` servers.
@@ -45,8 +45,8 @@ impl Committees {
         self.untried.iter().all(|&other| self.rank(committee) <= self.rank(other))
     }
 
-    /// Ends a roll call, if `is_overdue` or if waiting for more servers could teach nothing.
-    pub fn seat(&mut self, ready: Servers, is_overdue: bool) -> Option<Servers> {
+    /// Ends a selection, if `is_overdue` or if waiting for more servers could teach nothing.
+    pub fn select(&mut self, ready: Servers, is_overdue: bool) -> Option<Servers> {
         if let Some(successor) = self.successor.take_if(|successor| successor.is_within(ready)) {
             return Some(successor);
         }
@@ -57,41 +57,46 @@ impl Committees {
         self.evidence.settle(ready);
         // Or else a stand-by could offer itself for ever, and never come.
         if let Some(absent) = self.successor.take() {
-            let pace = self.laggards.entry(absent).or_insert(Pace::PAR);
-            *pace = pace.doubled();
+            let slowdown = self.slow_committees.entry(absent).or_insert(Slowdown::NONE);
+            *slowdown = slowdown.doubled();
         }
         self.best_among(ready).filter(|&committee| is_overdue || self.is_unbeatable(committee))
     }
 
-    pub fn strike(&mut self, strike: &Strike) {
-        self.untried.retain(|&other| other != strike.committee);
-        self.evidence.note(strike);
-        if let Fault::Unreachable | Fault::Silent | Fault::Crawling | Fault::DidNotVouch =
-            strike.complaint.fault
+    pub fn abort(&mut self, abort: &AbortedAttempt) {
+        self.untried.retain(|&other| other != abort.committee);
+        self.evidence.note(abort);
+        if let RunFault::Unreachable | RunFault::Silent | RunFault::BelowFloor | RunFault::DidNotAttest =
+            abort.complaint.fault
         {
-            self.doublings.insert(strike.committee, MAX_DOUBLINGS.min(self.doublings(strike.committee) + 1));
+            self.doublings.insert(abort.committee, MAX_DOUBLINGS.min(self.doublings(abort.committee) + 1));
         }
     }
 
-    /// The best committee to relieve `sitting`, if it is likely to be faster. `lagging_at` is the pace
+    /// The best committee to replace `sitting`, if it is likely to be faster. `lagging_at` is the pace
     /// of one that lags. Otherwise it merely has a straggler.
-    pub fn relief(&self, sitting: Servers, lagging_at: Option<Pace>, available: Servers) -> Option<Servers> {
-        let others = self.untried.iter().copied().filter(|&it| it != sitting && it.is_within(available));
-        let relief = others.min_by_key(|&committee| self.rank(committee))?;
-        let ((ours, our_doubt), (theirs, their_doubt)) = (self.rank(sitting), self.rank(relief));
+    pub fn best_successor(
+        &self,
+        current: Servers,
+        lagging_at: Option<Slowdown>,
+        available: Servers,
+    ) -> Option<Servers> {
+        let others = self.untried.iter().copied().filter(|&it| it != current && it.is_within(available));
+        let best_successor = others.min_by_key(|&committee| self.rank(committee))?;
+        let ((ours, our_doubt), (theirs, their_doubt)) = (self.rank(current), self.rank(best_successor));
         let is_promising = match lagging_at {
-            Some(pace) => theirs.is_none_or(|theirs| theirs.clearly_beats(pace)),
+            Some(slowdown) => theirs.is_none_or(|theirs| theirs.clearly_beats(slowdown)),
             // With more stragglers than stand-bys, the factor makes each stay twice as long as the last.
             None => {
                 (theirs, their_doubt) < (ours, our_doubt)
                     && 2 * their_doubt.hints_unexplained < our_doubt.hints_unexplained
             }
         };
-        is_promising.then_some(relief)
+        is_promising.then_some(best_successor)
     }
 
-    pub fn relieve(&mut self, sitting: Servers, lagging_at: Option<Pace>, successor: Servers) {
-        self.laggards.extend(lagging_at.map(|pace| (sitting, pace)));
+    pub fn hand_over(&mut self, current: Servers, lagging_at: Option<Slowdown>, successor: Servers) {
+        self.slow_committees.extend(lagging_at.map(|slowdown| (current, slowdown)));
         self.successor = Some(successor);
     }
 
@@ -116,7 +121,7 @@ impl Committees {
 
     /// That a committee lagged is a fact about those five, and comes first: liars can arrange the
     /// evidence so that it favours a committee in which they drip.
-    fn rank(&self, committee: Servers) -> (Option<Pace>, Doubt) {
-        (self.laggards.get(&committee).copied(), self.evidence.doubt(committee))
+    fn rank(&self, committee: Servers) -> (Option<Slowdown>, Doubt) {
+        (self.slow_committees.get(&committee).copied(), self.evidence.doubt(committee))
     }
 }

@@ -1,4 +1,4 @@
-//! What a server should say and keep, given the log. These are the decisions of the worker and the keeper
+//! What a server should say and keep, given the log. These are the decisions of the worker and the file sync
 //! without their clocks, files and threads, so that the server's simulator runs them too.
 
 use std::time::Duration;
@@ -8,20 +8,21 @@ use gridlock_protocol::RunId;
 use gridlock_sharing::ServerId;
 
 use super::{
-    ActiveRun, Attempt, BlobRef, Complaint, Fault, MEMBERS, Nonce, Outcome, RollCall, RunState, Stage, Vote,
+    ActiveRun, Attempt, BlobRef, Complaint, MEMBERS, Nonce, Outcome, RunFault, RunStage, RunState, Selection,
+    Vote,
 };
 
 /// Once five are ready, the others get this part of a timeout to make a better committee.
 const GRACE: f64 = 0.2;
-/// After a failed check they get more: nobody need have crashed, and haste would seat the liar again.
-const GRACE_AFTER_A_LIE: f64 = 1.0;
-/// After a swap, the stand-bys have said that they will come. They may have one checkpoint to fetch.
-const GRACE_AFTER_A_SWAP: f64 = 2.0;
+/// After a failed check they get more: nobody need have crashed, and haste would select the liar again.
+const GRACE_AFTER_A_FAILED_CHECK: f64 = 1.0;
+/// After a handover, the stand-bys have said that they will come. They may have one checkpoint to fetch.
+const GRACE_AFTER_A_HANDOVER: f64 = 2.0;
 
 /// Something that the log names by the hash of its manifest.
 #[derive(Clone, PartialEq)]
-pub enum Holding {
-    /// The state between two segments.
+pub enum Artifact {
+    /// The state between two intervals.
     Checkpoint(BlobRef),
     /// A fixed result, with the seeds of its release pad.
     Unreleased(Outcome),
@@ -31,7 +32,7 @@ pub enum Holding {
     Archive(BlobRef),
 }
 
-impl Holding {
+impl Artifact {
     /// The file that lists all others.
     pub fn manifest(&self) -> BlobRef {
         match self {
@@ -51,14 +52,15 @@ impl Holding {
 
 impl RunState {
     /// What every server should have on its disk, the most urgent first.
-    pub fn holdings(&self) -> Vec<Holding> {
+    pub fn artifacts(&self) -> Vec<Artifact> {
         let active = self.active().and_then(|active| match &active.stage {
-            Stage::Releasing(release) => Some(Holding::Unreleased((*release.outcome).clone())),
-            _ => active.checkpoint.map(|checkpoint| Holding::Checkpoint(checkpoint.manifest)),
+            RunStage::Releasing(release) => Some(Artifact::Unreleased((*release.outcome).clone())),
+            _ => active.checkpoint.map(|checkpoint| Artifact::Checkpoint(checkpoint.manifest)),
         });
         let mut published =
-            self.published().values().rev().map(|run| Holding::Published(run.outcome.clone()));
-        let archives = [active.as_ref().and_then(Holding::new_archive), self.archive().map(Holding::Archive)];
+            self.published().values().rev().map(|run| Artifact::Published(run.outcome.clone()));
+        let archives =
+            [active.as_ref().and_then(Artifact::new_archive), self.archive().map(Artifact::Archive)];
         active
             .into_iter()
             .chain(published.next())
@@ -69,14 +71,14 @@ impl RunState {
 
     /// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a
     /// restart, and outlives our patience: the last member can complete the five at any moment of the attempt.
-    pub fn worth_keeping(&self, me: ServerId) -> Vec<Holding> {
-        let vouched = self.attempt().and_then(|attempt| match attempt.vouched.get(&me)? {
-            Vote::Checkpoint { checkpoint, .. } => Some(Holding::Checkpoint(checkpoint.manifest)),
-            Vote::Finish(outcome) => Some(Holding::Unreleased((**outcome).clone())),
+    pub fn worth_keeping(&self, me: ServerId) -> Vec<Artifact> {
+        let attested = self.attempt().and_then(|attempt| match attempt.attested.get(&me)? {
+            Vote::Checkpoint { checkpoint, .. } => Some(Artifact::Checkpoint(checkpoint.manifest)),
+            Vote::Finish(outcome) => Some(Artifact::Unreleased((**outcome).clone())),
             _ => None,
         });
-        let archive = vouched.as_ref().and_then(Holding::new_archive);
-        self.holdings().into_iter().chain(vouched).chain(archive).collect()
+        let archive = attested.as_ref().and_then(Artifact::new_archive);
+        self.artifacts().into_iter().chain(attested).chain(archive).collect()
     }
 
     /// The archive of the last published run.
@@ -85,19 +87,19 @@ impl RunState {
     }
 
     /// What it takes to write an archive of these statements.
-    pub fn archive_sources(&self, wanted: &[(RunId, FirmTag)]) -> Vec<Holding> {
+    pub fn archive_sources(&self, wanted: &[(RunId, FirmTag)]) -> Vec<Artifact> {
         let runs = wanted.chunk_by(|a, b| a.0 == b.0).filter_map(|same| self.published().get(&same[0].0));
-        let results = runs.map(|run| Holding::Published(run.outcome.clone()));
-        self.archive().map(Holding::Archive).into_iter().chain(results).collect()
+        let results = runs.map(|run| Artifact::Published(run.outcome.clone()));
+        self.archive().map(Artifact::Archive).into_iter().chain(results).collect()
     }
 
     /// Whether `me` sits in the committee that is computing.
-    pub fn seats(&self, me: ServerId) -> bool {
+    pub fn is_member(&self, me: ServerId) -> bool {
         self.attempt().is_some_and(|attempt| attempt.members().contains(me))
     }
 
     fn attempt(&self) -> Option<&Attempt> {
-        let Stage::Computing(attempt) = &self.active()?.stage else { return None };
+        let RunStage::Computing(attempt) = &self.active()?.stage else { return None };
         Some(attempt)
     }
 }
@@ -105,16 +107,16 @@ impl RunState {
 impl ActiveRun {
     /// The votes that `call` still lacks from a server that is ready under `nonce`, and has `waited` since
     /// five were.
-    pub fn roll_call_votes(
+    pub fn selection_votes(
         &self,
-        call: &RollCall,
+        call: &Selection,
         me: ServerId,
         nonce: Nonce,
         waited: Duration,
     ) -> Vec<Vote> {
-        let grace = match self.last_strike().map(|strike| strike.complaint.fault) {
-            Some(Fault::CheckFailed | Fault::Disagreed) => GRACE_AFTER_A_LIE,
-            None if self.round > 0 => GRACE_AFTER_A_SWAP,
+        let grace = match self.last_abort().map(|abort| abort.complaint.fault) {
+            Some(RunFault::CheckFailed | RunFault::Disagreed) => GRACE_AFTER_A_FAILED_CHECK,
+            None if self.attempt_number > 0 => GRACE_AFTER_A_HANDOVER,
             _ => GRACE,
         };
         let has_waited = |time| call.ready.len() >= MEMBERS && waited > time;
@@ -131,13 +133,13 @@ impl ActiveRun {
 
 impl Attempt {
     /// Whether a stand-by that holds the last checkpoint should say so.
-    pub fn wants_volunteer(&self, me: ServerId) -> bool {
-        self.call_for_relief.as_ref().is_some_and(|call| !call.volunteers.contains(me))
+    pub fn awaits_stand_by(&self, me: ServerId) -> bool {
+        self.handover_request.as_ref().is_some_and(|call| !call.ready_stand_bys.contains(me))
     }
 
-    /// What to say when the other members have had time enough to vouch.
+    /// What to say when the other members have had time enough to attest.
     pub fn complaint_of_delay(&self) -> Complaint {
-        let accused = self.members().iter().find(|member| !self.vouched.contains_key(member));
-        Complaint { fault: Fault::DidNotVouch, accused }
+        let accused = self.members().iter().find(|member| !self.attested.contains_key(member));
+        Complaint { fault: RunFault::DidNotAttest, accused }
     }
 }

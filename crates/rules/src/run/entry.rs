@@ -13,8 +13,8 @@ use super::servers::Servers;
 pub struct RunEntry {
     /// The run that it speaks of.
     pub run: RunId,
-    /// The round that it speaks of. A vote for any other than the current round is void.
-    pub round: u32,
+    /// The attempt that it speaks of. A vote for any other than the current attempt is void.
+    pub attempt_number: u32,
     /// What it says.
     pub vote: Vote,
 }
@@ -29,7 +29,7 @@ pub enum Vote {
     },
     /// These servers are markedly farther from me than the others.
     Far(Servers),
-    /// Five are ready and I have waited a moment for the others: seat the best committee on hand.
+    /// Five are ready and I have waited a moment for the others: select the best committee on hand.
     Proceed,
     /// All committees on hand have failed and I have waited long enough for others: try them again.
     Refill,
@@ -46,8 +46,8 @@ pub enum Vote {
         /// Of the work since the checkpoint before.
         timing: Timing,
     },
-    /// I stand by with the last checkpoint on my disk, and could relieve this committee.
-    Volunteer,
+    /// I stand by with the last checkpoint on my disk, and could replace this committee.
+    ReadyToTakeOver,
     /// This result is verified and on my disk.
     Finish(Box<Outcome>),
     /// I have seen the log fix the result.
@@ -65,7 +65,7 @@ pub type Nonce = [u8; 32];
 /// A seed of a release pad, which is a secret no longer.
 pub type RevealedSeed = [u8; 32];
 
-/// The state of a run between two segments.
+/// The state of a run between two intervals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// Counts from 1 within the run.
@@ -76,13 +76,13 @@ pub struct Checkpoint {
     pub progress_ppm: u32,
 }
 
-/// How long a segment took by one member's clock.
+/// How long an interval took by one member's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
     /// In fact.
     pub took_ms: u32,
     /// What its bytes and layers take on the links that operators are asked to have.
-    pub par_ms: u32,
+    pub expected_ms: u32,
 }
 
 /// A finished run.
@@ -120,14 +120,14 @@ impl BlobRef {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Complaint {
     /// What it saw.
-    pub fault: Fault,
+    pub fault: RunFault,
     /// From whom, if it can tell.
     pub accused: Option<ServerId>,
 }
 
 /// The ways in which a committee fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Fault {
+pub enum RunFault {
     /// A connection could not be made in time.
     #[error("a member could not be reached")]
     Unreachable,
@@ -139,17 +139,17 @@ pub enum Fault {
     Silent,
     /// Messages came, but under the throughput floor.
     #[error("the committee fell under the throughput floor")]
-    Crawling,
+    BelowFloor,
     /// A message was malformed, or a verification failed. Somebody lied, or has broken hardware.
     #[error("a check failed")]
     CheckFailed,
-    /// Members vouched for different checkpoints or results.
-    #[error("members vouched for different things")]
+    /// Members attested to different checkpoints or results.
+    #[error("members attested to different things")]
     Disagreed,
-    /// A member did not vouch for a checkpoint or result that others did.
-    #[error("a member did not vouch in time")]
-    DidNotVouch,
-    /// The complainant was seated under a nonce that it no longer holds.
+    /// A member did not attest to a checkpoint or result that others did.
+    #[error("a member did not attest in time")]
+    DidNotAttest,
+    /// The complainant was selected under a nonce that it no longer holds.
     #[error("a member was restarted")]
     Restarted,
     /// The complainant cannot go on, for example because its disk is full.
@@ -157,7 +157,7 @@ pub enum Fault {
     Local,
 }
 
-impl Fault {
+impl RunFault {
     /// A complaint that names a server.
     pub fn by(self, accused: ServerId) -> Complaint {
         Complaint { fault: self, accused: Some(accused) }

@@ -10,7 +10,7 @@ use gridlock_protocol::WITNESSES;
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{Complaint, Fault, MEMBERS, Servers, Strike};
+use super::{AbortedAttempt, Complaint, MEMBERS, RunFault, Servers};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Evidence {
@@ -24,7 +24,7 @@ pub(super) struct Evidence {
     pausers: Servers,
     /// Committees that lagged. Each holds a slow server, unless all are slow.
     lags: BTreeSet<Servers>,
-    /// The suspects of the latest failure, until the roll call has shown whether one of them is gone.
+    /// The suspects of the latest failure, until the selection has shown whether one of them is gone.
     pending: Option<Servers>,
     /// Sets that probably hold a slow or lying server, and how often that was said.
     hints: BTreeMap<Servers, u32>,
@@ -50,23 +50,23 @@ pub(super) struct Doubt {
 }
 
 impl Evidence {
-    pub fn note(&mut self, &Strike { committee, complainant, complaint, .. }: &Strike) {
+    pub fn note(&mut self, &AbortedAttempt { committee, complainant, complaint, .. }: &AbortedAttempt) {
         let Complaint { fault, accused } = complaint;
         let accused = accused.filter(|&it| committee.contains(it));
         let dispute = accused.map(|it| Servers::of([complainant, it]));
         match fault {
             // A member sees these on its own connection, so either it or the accused is at fault.
-            Fault::Unreachable | Fault::Disconnected | Fault::Silent => {
+            RunFault::Unreachable | RunFault::Disconnected | RunFault::Silent => {
                 self.pending = Some(dispute.unwrap_or(committee));
                 accused.into_iter().for_each(|server| self.missed.insert(server));
             }
-            Fault::Restarted | Fault::Local => _ = self.failures.insert(Servers::of([complainant])),
+            RunFault::Restarted | RunFault::Local => _ = self.failures.insert(Servers::of([complainant])),
             // With the rest, a liar can make one honest member look bad to another.
-            Fault::Crawling | Fault::DidNotVouch => {
+            RunFault::BelowFloor | RunFault::DidNotAttest => {
                 self.pending = Some(committee);
                 self.hint(dispute);
             }
-            Fault::CheckFailed | Fault::Disagreed => {
+            RunFault::CheckFailed | RunFault::Disagreed => {
                 self.lies.insert(committee);
                 self.hint(dispute);
             }
@@ -78,7 +78,7 @@ impl Evidence {
         self.pending.unwrap_or_default()
     }
 
-    /// Ends a roll call. A failure that an absence explains counts against nobody else.
+    /// Ends a selection. A failure that an absence explains counts against nobody else.
     pub fn settle(&mut self, present: Servers) {
         if let Some(suspects) = self.pending.take() {
             let absent = suspects.among(present.others());

@@ -1,24 +1,24 @@
 //! The runs, as the log knows them: a pure function of the entries so far, the same on every server.
 //!
-//! A run goes through *rounds*. Each begins with a roll call, which seats a committee of servers that
-//! have just shown themselves ready. The committee logs checkpoints until it finishes, is struck, or
-//! is relieved as too slow. No clock is read here: where time matters, servers vote that it has
+//! A run goes through *attempts*. Each begins with a selection, which selects a committee of servers that
+//! have just shown themselves ready. The committee logs checkpoints until it finishes, is aborted, or
+//! is replaced as too slow. No clock is read here: where time matters, servers vote that it has
 //! passed, and three votes include an honest one.
 //!
-//! An `entry` is counted by `roll_call`, `tenure` or `release`, as the round's [`Stage`] has it.
+//! An `entry` is counted by `roll_call`, `tenure` or `release`, as the attempt's [`RunStage`] has it.
 //! `committees` chooses who sits next, by the `evidence` and by each committee's `pace`.
 
+mod attempt;
 mod committees;
 mod duty;
 mod entry;
 mod evidence;
-mod pace;
 mod release;
-mod roll_call;
 mod roster;
+mod selection;
 mod servers;
 mod setbacks;
-mod tenure;
+mod slowdown;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -30,18 +30,18 @@ use gridlock_protocol::{Charter, RunId};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
+pub use attempt::{Attempt, HandoverRequest};
 use committees::Committees;
-pub use duty::Holding;
+pub use duty::Artifact;
 pub use entry::{
-    BlobRef, Checkpoint, Complaint, Fault, Nonce, Outcome, RevealedSeed, RunEntry, Timing, Vote,
+    BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Timing, Vote,
 };
-use pace::Pace;
 pub use release::{Published, Release};
-pub use roll_call::RollCall;
 pub use roster::{Roster, Sources};
+pub use selection::Selection;
 pub use servers::{MEMBERS, Servers};
-pub use setbacks::{Setbacks, Strike};
-pub use tenure::{Attempt, CallForRelief};
+pub use setbacks::{AbortedAttempt, Setbacks};
+use slowdown::Slowdown;
 
 /// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
 /// fail every committee.
@@ -62,26 +62,26 @@ pub struct RunState {
 pub struct ActiveRun {
     /// Which.
     pub run: RunId,
-    /// Counts roll calls, from 0.
-    pub round: u32,
-    /// What the round has come to.
-    pub stage: Stage,
+    /// Counts selections, from 0.
+    pub attempt_number: u32,
+    /// What the attempt has come to.
+    pub stage: RunStage,
     /// Where the next committee would take over.
     pub checkpoint: Option<Checkpoint>,
     /// What has gone wrong so far.
     pub setbacks: Setbacks,
     committees: Committees,
     /// The best that any committee has kept up.
-    best_pace: Option<Pace>,
+    best_slowdown: Option<Slowdown>,
     /// How often the list of committees was refilled since the last checkpoint.
     refills_in_vain: u32,
 }
 
-/// What a round has come to.
+/// What an attempt has come to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
+pub enum RunStage {
     /// Servers report ready. With fewer than five the run stays here, paused.
-    RollCall(RollCall),
+    Selecting(Selection),
     /// A committee computes.
     Computing(Attempt),
     /// The result is fixed for good. Servers sign it and hand in the seeds of its release pad.
@@ -93,12 +93,12 @@ impl RunState {
     pub fn begin(&mut self, run: RunId) {
         self.active.get_or_insert_with(|| ActiveRun {
             run,
-            round: 0,
-            stage: Stage::RollCall(RollCall::default()),
+            attempt_number: 0,
+            stage: RunStage::Selecting(Selection::default()),
             checkpoint: None,
             setbacks: Setbacks::default(),
             committees: Committees::new(),
-            best_pace: None,
+            best_slowdown: None,
             refills_in_vain: 0,
         });
     }
@@ -106,7 +106,10 @@ impl RunState {
     /// Counts one committed entry, or ignores it if it is void. Returns the run that it published,
     /// if it did.
     pub fn apply(&mut self, charter: &Charter, from: ServerId, entry: &RunEntry) -> Option<RunId> {
-        let active = self.active.as_mut().filter(|it| (it.run, it.round) == (entry.run, entry.round))?;
+        let active = self
+            .active
+            .as_mut()
+            .filter(|it| (it.run, it.attempt_number) == (entry.run, entry.attempt_number))?;
         active.count(charter, from, &entry.vote);
         let published = active.publishable()?;
         Arc::make_mut(&mut self.published).insert(entry.run, published);
@@ -117,7 +120,7 @@ impl RunState {
     /// Whether `run` is in progress, and its result not yet fixed. After that the seeds of the release pad
     /// are on their way, and liars could show firms a result that was never published.
     pub fn may_abandon(&self, run: RunId) -> bool {
-        self.active.as_ref().is_some_and(|it| it.run == run && !matches!(it.stage, Stage::Releasing(_)))
+        self.active.as_ref().is_some_and(|it| it.run == run && !matches!(it.stage, RunStage::Releasing(_)))
     }
 
     /// Gives up `run` if it may be, and says whether it was. Servers then erase its checkpoints.
@@ -145,7 +148,9 @@ impl ActiveRun {
     /// How long a silence must last to count as a failure.
     pub fn timeout(&self) -> Duration {
         match &self.stage {
-            Stage::Computing(attempt) => FIRST_TIMEOUT * (1 << self.committees.doublings(attempt.members())),
+            RunStage::Computing(attempt) => {
+                FIRST_TIMEOUT * (1 << self.committees.doublings(attempt.members()))
+            }
             _ => FIRST_TIMEOUT,
         }
     }
@@ -155,38 +160,38 @@ impl ActiveRun {
         self.checkpoint.map_or(0, |last| last.number).saturating_add(1)
     }
 
-    /// Wraps a vote for the current round.
+    /// Wraps a vote for the current attempt.
     pub fn entry(&self, vote: Vote) -> RunEntry {
-        RunEntry { run: self.run, round: self.round, vote }
+        RunEntry { run: self.run, attempt_number: self.attempt_number, vote }
     }
 
     fn count(&mut self, charter: &Charter, from: ServerId, vote: &Vote) {
         match (&mut self.stage, vote) {
-            (Stage::RollCall(call), Vote::Ready { nonce }) => {
+            (RunStage::Selecting(call), Vote::Ready { nonce }) => {
                 call.ready.insert(from, *nonce);
             }
             (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
-            (Stage::RollCall(call), Vote::Proceed) => call.proceed.insert(from),
-            (Stage::RollCall(call), Vote::Refill) => call.refill.insert(from),
-            (Stage::Computing(attempt), _) if attempt.members().contains(from) => {
+            (RunStage::Selecting(call), Vote::Proceed) => call.proceed.insert(from),
+            (RunStage::Selecting(call), Vote::Refill) => call.refill.insert(from),
+            (RunStage::Computing(attempt), _) if attempt.members().contains(from) => {
                 return self.count_member(from, vote);
             }
-            (Stage::Computing(_), Vote::Volunteer) => return self.count_volunteer(from),
-            (Stage::Releasing(release), Vote::Release { signature, seeds }) => {
-                release.hand_in(charter, from, signature, seeds);
+            (RunStage::Computing(_), Vote::ReadyToTakeOver) => return self.count_stand_by(from),
+            (RunStage::Releasing(release), Vote::Release { signature, seeds }) => {
+                release.release_to_log(charter, from, signature, seeds);
             }
             _ => {}
         }
-        self.try_to_seat(charter);
+        self.try_to_select(charter);
     }
 
-    /// The strike that ended the round before this one, if one did.
-    pub fn last_strike(&self) -> Option<&Strike> {
-        self.setbacks.strikes.last().filter(|strike| strike.round + 1 == self.round)
+    /// The abort that ended the attempt before this one, if one did.
+    pub fn last_abort(&self) -> Option<&AbortedAttempt> {
+        self.setbacks.aborts.last().filter(|abort| abort.attempt_number + 1 == self.attempt_number)
     }
 
-    fn next_round(&mut self) {
-        self.round += 1;
-        self.stage = Stage::RollCall(RollCall::default());
+    fn next_attempt(&mut self) {
+        self.attempt_number += 1;
+        self.stage = RunStage::Selecting(Selection::default());
     }
 }

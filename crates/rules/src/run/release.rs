@@ -6,7 +6,7 @@ use gridlock_protocol::{Certificate, Charter, Publication, QUORUM, Signature};
 use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::{ActiveRun, Outcome, RevealedSeed, Setbacks, Stage};
+use super::{ActiveRun, Outcome, RevealedSeed, RunStage, Setbacks};
 
 /// A fixed result on its way out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub struct Published {
 
 impl Release {
     /// Takes the signature and each seed if it is true, and ignores it otherwise.
-    pub(super) fn hand_in(
+    pub(super) fn release_to_log(
         &mut self,
         charter: &Charter,
         from: ServerId,
@@ -56,7 +56,7 @@ impl Release {
 impl ActiveRun {
     /// The run as published, once five have signed and all 21 seeds are in.
     pub(super) fn publishable(&self) -> Option<Published> {
-        let Stage::Releasing(Release { outcome, signatures, seeds }) = &self.stage else { return None };
+        let RunStage::Releasing(Release { outcome, signatures, seeds }) = &self.stage else { return None };
         let release = (signatures.len() >= QUORUM && seeds.len() == Pair::COUNT).then(|| seeds.clone())?;
         let signatures = signatures.clone().into_iter().collect();
         let certificate = Certificate { message: outcome.publication.clone(), signatures };

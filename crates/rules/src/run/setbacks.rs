@@ -7,31 +7,31 @@ use serde::{Deserialize, Serialize};
 
 use super::{Complaint, Servers};
 
-/// Operators see this many of a run's latest strikes.
-const STRIKES_KEPT: usize = 64;
+/// Operators see this many of a run's latest aborts.
+const ABORTS_KEPT: usize = 64;
 
 /// What went wrong in one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setbacks {
-    /// Committees struck. Each lost the segment that it was working on.
-    pub segments_redone: u32,
-    /// Committees relieved because they were slow or had a straggler, which loses no segment.
-    pub swaps: u32,
+    /// Committees aborted. Each lost the interval that it was working on.
+    pub intervals_redone: u32,
+    /// Committees replaced because they were slow or had a straggler, which loses no interval.
+    pub handovers: u32,
     /// The stragglers that were swapped out.
     pub stragglers: Servers,
-    /// The committees that were relieved because they fell behind.
-    pub laggards: Vec<Servers>,
+    /// The committees that were replaced because they fell behind.
+    pub slow_committees: Vec<Servers>,
     /// How often the list of untried committees was refilled.
     pub refills: u32,
-    /// The latest strikes, oldest first.
-    pub strikes: Vec<Strike>,
+    /// The latest aborts, oldest first.
+    pub aborts: Vec<AbortedAttempt>,
 }
 
 /// A committee that failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Strike {
-    /// In which round.
-    pub round: u32,
+pub struct AbortedAttempt {
+    /// In which attempt.
+    pub attempt_number: u32,
     /// Who sat in it.
     pub committee: Servers,
     /// The first member to complain.
@@ -41,18 +41,18 @@ pub struct Strike {
 }
 
 impl Setbacks {
-    pub(super) fn note(&mut self, strike: Strike) {
-        self.segments_redone = self.segments_redone.saturating_add(1);
-        if self.strikes.len() == STRIKES_KEPT {
-            self.strikes.remove(0);
+    pub(super) fn note(&mut self, abort: AbortedAttempt) {
+        self.intervals_redone = self.intervals_redone.saturating_add(1);
+        if self.aborts.len() == ABORTS_KEPT {
+            self.aborts.remove(0);
         }
-        self.strikes.push(strike);
+        self.aborts.push(abort);
     }
 }
 
-impl fmt::Display for Strike {
+impl fmt::Display for AbortedAttempt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { round, committee, complainant, complaint } = self;
-        write!(f, "round {round}, servers {committee}: server {complainant} says that {complaint}")
+        let Self { attempt_number, committee, complainant, complaint } = self;
+        write!(f, "attempt {attempt_number}, servers {committee}: server {complainant} says that {complaint}")
     }
 }

@@ -47,7 +47,7 @@ impl Log {
         self.state.active().unwrap()
     }
 
-    /// Each of `voters` casts `vote` for the round that is current when the first does.
+    /// Each of `voters` casts `vote` for the attempt that is current when the first does.
     fn cast(&mut self, voters: Servers, vote: Vote) {
         let entry = self.active().entry(vote);
         for voter in voters.iter() {
@@ -57,19 +57,22 @@ impl Log {
 
     fn committee(&self) -> Option<Servers> {
         match &self.active().stage {
-            Stage::Computing(attempt) => Some(attempt.members()),
+            RunStage::Computing(attempt) => Some(attempt.members()),
             _ => None,
         }
     }
 
-    fn roll_call(&mut self, alive: Servers) -> Option<Servers> {
+    fn selection(&mut self, alive: Servers) -> Option<Servers> {
         self.cast(alive, Vote::Ready { nonce: [0; 32] });
         self.cast(alive, Vote::Proceed);
         self.committee()
     }
 
     fn complain(&mut self, from: ServerId, accused: Option<ServerId>) {
-        self.cast([from].into_iter().collect(), Vote::Complain(Complaint { fault: Fault::Silent, accused }));
+        self.cast(
+            [from].into_iter().collect(),
+            Vote::Complain(Complaint { fault: RunFault::Silent, accused }),
+        );
     }
 
     fn checkpoint(&self, contents: u8, stragglers: Servers) -> Vote {
@@ -78,26 +81,26 @@ impl Log {
         Vote::Checkpoint { checkpoint, stragglers, saw_pauses: false, timing: Timing::default() }
     }
 
-    /// The sitting committee logs a segment, and `volunteers` answer if relief is called for.
-    fn segment(&mut self, took_s: u32, par_s: u32, stragglers: Servers, volunteers: Servers) {
+    /// The sitting committee logs an interval, and `volunteers` answer if successor is called for.
+    fn interval(&mut self, took_s: u32, par_s: u32, stragglers: Servers, ready_stand_bys: Servers) {
         let mut vote = self.checkpoint(0, stragglers);
         if let Vote::Checkpoint { timing, .. } = &mut vote {
-            *timing = Timing { took_ms: 1000 * took_s, par_ms: 1000 * par_s };
+            *timing = Timing { took_ms: 1000 * took_s, expected_ms: 1000 * par_s };
         }
         self.cast(self.committee().unwrap(), vote);
-        self.cast(volunteers, Vote::Volunteer);
+        self.cast(ready_stand_bys, Vote::ReadyToTakeOver);
     }
 
-    /// Plays 60 segments of 20 s at par, and returns how many seconds they took. A change takes 15.
+    /// Plays 60 intervals of 20 s at par, and returns how many seconds they took. A change takes 15.
     fn run(&mut self, took_s: impl Fn(Servers, u32) -> u32) -> u32 {
         let mut clock = 0;
-        for segment in 0..60 {
+        for interval in 0..60 {
             let committee = self.committee().unwrap_or_else(|| {
                 clock += 15;
-                self.roll_call(Servers::ALL).unwrap()
+                self.selection(Servers::ALL).unwrap()
             });
-            clock += took_s(committee, segment);
-            self.segment(took_s(committee, segment), 20, Servers::default(), Servers::ALL);
+            clock += took_s(committee, interval);
+            self.interval(took_s(committee, interval), 20, Servers::default(), Servers::ALL);
         }
         clock
     }
@@ -119,7 +122,7 @@ impl Log {
         Box::new(Outcome { publication, manifest, archive: None, and_gates: 0, layers: 0 })
     }
 
-    fn hand_in(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
+    fn release_to_log(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
         let signature = key(signer).sign(self.charter.id(), &self.outcome().publication);
         let seeds = seeds.held_by(from).iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
         let entry = self.active().entry(Vote::Release { signature, seeds });
@@ -129,24 +132,24 @@ impl Log {
     /// How many committees `liars` can spoil, if they always report first and blame as `frame` says.
     fn failures_caused_by(&mut self, liars: Servers, mut frame: impl FnMut() -> Option<ServerId>) -> u32 {
         loop {
-            let round = self.active().round;
+            let attempt_number = self.active().attempt_number;
             for vote in [Vote::Ready { nonce: [1; 32] }, Vote::Proceed, Vote::Refill] {
                 self.cast(liars, vote);
             }
             self.cast(liars.others(), Vote::Ready { nonce: [0; 32] });
             match self.committee().unwrap().iter().find(|&member| liars.contains(member)) {
                 Some(liar) => self.complain(liar, frame()),
-                None => return round,
+                None => return attempt_number,
             }
         }
     }
 }
 
 #[test]
-fn servers_that_are_down_are_never_seated() {
+fn servers_that_are_down_are_never_selected() {
     for alive in Servers::committees() {
         let mut log = Log::new();
-        assert_eq!(log.roll_call(alive), Some(alive));
+        assert_eq!(log.selection(alive), Some(alive));
         assert_eq!(log.active().setbacks, Setbacks::default());
     }
 }
@@ -154,18 +157,18 @@ fn servers_that_are_down_are_never_seated() {
 #[test]
 fn with_four_servers_it_pauses_and_a_fifth_resumes_it() {
     let mut log = Log::new();
-    assert_eq!(log.roll_call(servers(&[1, 3, 5, 7])), None);
+    assert_eq!(log.selection(servers(&[1, 3, 5, 7])), None);
     log.cast(servers(&[1, 3, 5, 7]), Vote::Refill);
-    assert_eq!(log.roll_call(servers(&[6])), Some(servers(&[1, 3, 5, 6, 7])));
+    assert_eq!(log.selection(servers(&[6])), Some(servers(&[1, 3, 5, 6, 7])));
     assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
 }
 
 #[test]
-fn a_struck_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
+fn a_aborted_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
     let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
-    log.roll_call(alive);
+    log.selection(alive);
     log.complain(ServerId::ALL[0], None);
-    assert_eq!(log.roll_call(alive), None);
+    assert_eq!(log.selection(alive), None);
     log.cast(servers(&[1, 2]), Vote::Refill);
     assert_eq!(log.committee(), None);
     log.cast(servers(&[3]), Vote::Refill);
@@ -175,25 +178,25 @@ fn a_struck_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
 #[test]
 fn stand_bys_and_old_rounds_count_for_nothing() {
     let mut log = Log::new();
-    let first = log.roll_call(Servers::ALL).unwrap();
-    let complaint = log.active().entry(Vote::Complain(Fault::Silent.by_someone()));
+    let first = log.selection(Servers::ALL).unwrap();
+    let complaint = log.active().entry(Vote::Complain(RunFault::Silent.by_someone()));
     log.cast(first.others(), complaint.vote.clone());
     log.cast(first.others(), log.checkpoint(9, Servers::ALL));
     assert_eq!(log.committee(), Some(first));
 
     log.cast(first, complaint.vote.clone());
-    log.roll_call(Servers::ALL);
+    log.selection(Servers::ALL);
     let before = log.state.clone();
     for server in ServerId::ALL {
         log.state.apply(&log.charter, server, &complaint);
     }
-    assert_eq!((&log.state, before.active().unwrap().setbacks.segments_redone), (&before, 1));
+    assert_eq!((&log.state, before.active().unwrap().setbacks.intervals_redone), (&before, 1));
 }
 
 #[test]
 fn a_checkpoint_takes_all_five_and_outlives_its_committee() {
     let mut log = Log::new();
-    let committee = log.roll_call(Servers::ALL).unwrap();
+    let committee = log.selection(Servers::ALL).unwrap();
     let last = committee.iter().last().unwrap();
     let vote = log.checkpoint(1, Servers::default());
     log.cast(committee.without(last), vote.clone());
@@ -205,44 +208,44 @@ fn a_checkpoint_takes_all_five_and_outlives_its_committee() {
 
     log.cast(committee.without(last), log.checkpoint(2, Servers::default()));
     log.cast(committee, log.checkpoint(3, Servers::default()));
-    assert_eq!(log.active().setbacks.strikes[0].complaint.fault, Fault::Disagreed);
+    assert_eq!(log.active().setbacks.aborts[0].complaint.fault, RunFault::Disagreed);
     assert_eq!(log.active().checkpoint, first);
 }
 
 #[test]
 fn three_members_can_swap_a_straggler_out_and_two_cannot() {
     let mut log = Log::new();
-    let committee = log.roll_call(Servers::ALL).unwrap();
+    let committee = log.selection(Servers::ALL).unwrap();
     let slow = committee.iter().last().unwrap();
     for accusers in [2, 3] {
         let named = log.checkpoint(0, [slow].into_iter().collect());
         let silent = log.checkpoint(0, Servers::default());
         log.cast(committee.iter().take(accusers).collect(), named);
         log.cast(committee, silent);
-        log.cast(committee.others(), Vote::Volunteer);
+        log.cast(committee.others(), Vote::ReadyToTakeOver);
         assert_eq!(log.committee().is_none(), accusers == 3);
     }
-    assert!(!log.roll_call(Servers::ALL).unwrap().contains(slow));
-    assert_eq!((log.active().next_checkpoint(), log.active().setbacks.segments_redone), (3, 0));
+    assert!(!log.selection(Servers::ALL).unwrap().contains(slow));
+    assert_eq!((log.active().next_checkpoint(), log.active().setbacks.intervals_redone), (3, 0));
 }
 
 #[test]
-fn a_fixed_result_cannot_be_struck_and_goes_out_with_five_true_signatures_and_all_seeds() {
+fn a_fixed_result_cannot_be_aborted_and_goes_out_with_five_true_signatures_and_all_seeds() {
     let mut log = Log::new();
-    let committee = log.roll_call(Servers::ALL).unwrap();
+    let committee = log.selection(Servers::ALL).unwrap();
     let [one, two, three, four, five, six, seven] = ServerId::ALL;
     let release = log.release.clone();
-    assert_eq!(log.hand_in(one, one, &release), None);
+    assert_eq!(log.release_to_log(one, one, &release), None);
 
     log.cast(committee, Vote::Finish(log.outcome()));
-    log.cast(committee, Vote::Complain(Fault::CheckFailed.by_someone()));
-    assert!(matches!(&log.active().stage, Stage::Releasing(release) if release.seeds.is_empty()));
+    log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+    assert!(matches!(&log.active().stage, RunStage::Releasing(release) if release.seeds.is_empty()));
 
-    assert_eq!(log.hand_in(one, two, &Seeds::deal()), None);
+    assert_eq!(log.release_to_log(one, two, &Seeds::deal()), None);
     for server in [three, four, five, six] {
-        assert_eq!(log.hand_in(server, server, &release), None);
+        assert_eq!(log.release_to_log(server, server, &release), None);
     }
-    assert_eq!(log.hand_in(seven, seven, &Seeds::deal()), Some(RUN));
+    assert_eq!(log.release_to_log(seven, seven, &Seeds::deal()), Some(RUN));
     let published = &log.state.published()[&RUN];
     published.certificate.verify(&log.charter, QUORUM).unwrap().check_release(&published.release()).unwrap();
 }
@@ -252,8 +255,8 @@ fn each_nonce_changes_the_attempt() {
     let attempt = |odd_one: Option<ServerId>| {
         let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
         log.cast(odd_one.into_iter().collect(), Vote::Ready { nonce: [1; 32] });
-        log.roll_call(odd_one.map_or(alive, |member| alive.without(member)));
-        let Stage::Computing(attempt) = &log.active().stage else { panic!("nobody was seated") };
+        log.selection(odd_one.map_or(alive, |member| alive.without(member)));
+        let RunStage::Computing(attempt) = &log.active().stage else { panic!("nobody was selected") };
         attempt.id
     };
     assert!(ServerId::ALL[..5].iter().all(|&member| attempt(Some(member)) != attempt(None)));
@@ -263,19 +266,19 @@ fn each_nonce_changes_the_attempt() {
 fn a_failure_that_an_absence_explains_counts_against_nobody_else() {
     let (mut log, [one, .., seven]) = (Log::new(), ServerId::ALL);
     log.cast(Servers::ALL, Vote::Far(Servers::of([seven])));
-    assert_eq!(log.roll_call(Servers::ALL), Some(servers(&[1, 2, 3, 4, 5])));
+    assert_eq!(log.selection(Servers::ALL), Some(servers(&[1, 2, 3, 4, 5])));
     log.complain(one, Some(ServerId::ALL[1]));
-    assert_eq!(log.roll_call(servers(&[1, 3, 4, 5, 6, 7])), Some(servers(&[1, 3, 4, 5, 6])));
+    assert_eq!(log.selection(servers(&[1, 3, 4, 5, 6, 7])), Some(servers(&[1, 3, 4, 5, 6])));
 }
 
 #[test]
 fn a_failed_check_outweighs_straggling() {
     let mut log = Log::new();
-    log.roll_call(Servers::ALL);
-    log.segment(1, 1, servers(&[1, 2]), Servers::ALL);
-    assert_eq!(log.roll_call(Servers::ALL), Some(servers(&[3, 4, 5, 6, 7])));
-    log.cast(servers(&[7]), Vote::Complain(Fault::CheckFailed.by_someone()));
-    assert!(servers(&[1, 2]).is_within(log.roll_call(Servers::ALL).unwrap()));
+    log.selection(Servers::ALL);
+    log.interval(1, 1, servers(&[1, 2]), Servers::ALL);
+    assert_eq!(log.selection(Servers::ALL), Some(servers(&[3, 4, 5, 6, 7])));
+    log.cast(servers(&[7]), Vote::Complain(RunFault::CheckFailed.by_someone()));
+    assert!(servers(&[1, 2]).is_within(log.selection(Servers::ALL).unwrap()));
 }
 
 #[test]
@@ -283,19 +286,19 @@ fn the_first_committee_leaves_out_a_server_that_three_find_far() {
     for witnesses in [servers(&[2, 3]), servers(&[2, 3, 4])] {
         let mut log = Log::new();
         log.cast(witnesses, Vote::Far(servers(&[1])));
-        assert_eq!(log.roll_call(Servers::ALL).unwrap().contains(ServerId::ALL[0]), witnesses.len() < 3);
+        assert_eq!(log.selection(Servers::ALL).unwrap().contains(ServerId::ALL[0]), witnesses.len() < 3);
     }
 }
 
 #[test]
 fn a_slow_committee_stays_until_a_stand_by_can_take_over() {
     let (mut log, nobody) = (Log::new(), Servers::default());
-    let first = log.roll_call(Servers::ALL).unwrap();
-    (0..5).for_each(|_| log.segment(60, 20, servers(&[1]), nobody));
-    assert_eq!((log.committee(), log.active().round), (Some(first), 0));
+    let first = log.selection(Servers::ALL).unwrap();
+    (0..5).for_each(|_| log.interval(60, 20, servers(&[1]), nobody));
+    assert_eq!((log.committee(), log.active().attempt_number), (Some(first), 0));
 
-    // Server 6 is dead, so it takes one more checkpoint, and then the roll call does not wait.
-    (0..2).for_each(|_| log.segment(60, 20, servers(&[1]), servers(&[7])));
+    // Server 6 is dead, so it takes one more checkpoint, and then the selection does not wait.
+    (0..2).for_each(|_| log.interval(60, 20, servers(&[1]), servers(&[7])));
     log.cast(servers(&[1, 2, 3, 4, 5, 7]), Vote::Ready { nonce: [0; 32] });
     assert_eq!(log.committee(), Some(servers(&[2, 3, 4, 5, 7])));
 }
@@ -304,42 +307,42 @@ fn a_slow_committee_stays_until_a_stand_by_can_take_over() {
 fn stand_bys_who_volunteer_and_never_come_are_soon_ignored() {
     let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
     for _ in 0..200 {
-        log.roll_call(alive);
-        log.segment(40, 20, Servers::default(), alive.others());
+        log.selection(alive);
+        log.interval(40, 20, Servers::default(), alive.others());
     }
-    assert_eq!(log.active().setbacks.swaps, 20);
+    assert_eq!(log.active().setbacks.handovers, 20);
 }
 
 #[test]
 fn three_stragglers_do_not_keep_the_committee_changing() {
-    for (pausing, swaps) in [(false, 3), (true, 7)] {
+    for (pausing, handovers) in [(false, 3), (true, 7)] {
         let mut log = Log::new();
         for _ in 0..60 {
-            let committee = log.roll_call(Servers::ALL).unwrap();
+            let committee = log.selection(Servers::ALL).unwrap();
             let mut vote = log.checkpoint(0, servers(&[1, 2, 3]));
             if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
                 *saw_pauses = pausing;
             }
             log.cast(committee, vote);
-            log.cast(Servers::ALL, Vote::Volunteer);
+            log.cast(Servers::ALL, Vote::ReadyToTakeOver);
         }
-        assert_eq!(log.active().setbacks.swaps, swaps);
+        assert_eq!(log.active().setbacks.handovers, handovers);
     }
 }
 
 #[test]
 fn a_pauser_stays_out_while_other_committees_are_tried() {
     let mut log = Log::new();
-    let first = log.roll_call(Servers::ALL).unwrap();
+    let first = log.selection(Servers::ALL).unwrap();
     let mut vote = log.checkpoint(0, servers(&[1]));
     if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
         *saw_pauses = true;
     }
     log.cast(first, vote);
-    log.cast(Servers::ALL, Vote::Volunteer);
+    log.cast(Servers::ALL, Vote::ReadyToTakeOver);
     for _ in 0..6 {
-        assert!(!log.roll_call(Servers::ALL).unwrap().contains(ServerId::ALL[0]));
-        (0..2).for_each(|_| log.segment(40, 20, Servers::default(), Servers::ALL));
+        assert!(!log.selection(Servers::ALL).unwrap().contains(ServerId::ALL[0]));
+        (0..2).for_each(|_| log.interval(40, 20, Servers::default(), Servers::ALL));
     }
 }
 
@@ -348,7 +351,7 @@ fn two_who_drip_unseen_cannot_hold_a_run() {
     for honest in Servers::committees() {
         for drip_s in [21, 25, 30, 35, 36, 60] {
             let took_s = Log::new().run(|committee, _| if committee == honest { 14 } else { drip_s });
-            // Each of 20 committees loses a change, and one segment's lag beyond the first or the tolerated.
+            // Each of 20 committees loses a change, and one interval's lag beyond the first or the tolerated.
             let (lag_s, change_s) = (drip_s - 20, 15);
             assert!(
                 took_s <= 60 * 20 + change_s + 20 * (lag_s.max(15) + lag_s + change_s),
@@ -359,38 +362,38 @@ fn two_who_drip_unseen_cannot_hold_a_run() {
 }
 
 #[test]
-fn a_committee_is_held_to_the_best_pace_seen_but_only_three_times() {
+fn a_committee_is_held_to_the_best_slowdown_seen_but_only_three_times() {
     let (mut log, slow) = (Log::new(), ServerId::ALL[0]);
-    log.run(|committee, segment| if segment > 10 && committee.contains(slow) { 19 } else { 8 });
+    log.run(|committee, interval| if interval > 10 && committee.contains(slow) { 19 } else { 8 });
     assert!(!log.committee().unwrap().contains(slow));
 
     let mut log = Log::new();
-    log.run(|_, segment| if segment > 10 { 19 } else { 8 });
-    assert_eq!(log.active().setbacks.swaps, 3);
+    log.run(|_, interval| if interval > 10 { 19 } else { 8 });
+    assert_eq!(log.active().setbacks.handovers, 3);
 }
 
 #[test]
-fn a_committee_is_excused_one_long_segment_and_not_two() {
-    for (long, swaps) in [(&[0][..], 0), (&[0, 30], 1), (&[0, 30, 31], 1)] {
+fn a_committee_is_excused_one_long_interval_and_not_two() {
+    for (long, handovers) in [(&[0][..], 0), (&[0, 30], 1), (&[0, 30, 31], 1)] {
         let mut log = Log::new();
-        log.run(|_, segment| if long.contains(&segment) { 90 } else { 18 });
-        assert_eq!(log.active().setbacks.swaps, swaps);
+        log.run(|_, interval| if long.contains(&interval) { 90 } else { 18 });
+        assert_eq!(log.active().setbacks.handovers, handovers);
     }
 }
 
 #[test]
-fn when_all_are_slow_each_is_tried_once_and_at_par_none_is() {
-    for (took_s, swaps) in [(20, 0), (40, 20)] {
+fn when_all_are_slow_each_is_tried_once_and_on_time_none_is() {
+    for (took_s, handovers) in [(20, 0), (40, 20)] {
         let mut log = Log::new();
         log.run(|_, _| took_s);
-        assert_eq!(log.active().setbacks.swaps, swaps);
+        assert_eq!(log.active().setbacks.handovers, handovers);
     }
 }
 
 #[test]
 fn two_members_cannot_make_a_committee_look_slow() {
     let mut log = Log::new();
-    let committee = log.roll_call(Servers::ALL).unwrap();
+    let committee = log.selection(Servers::ALL).unwrap();
     let mut lie = log.checkpoint(0, Servers::ALL);
     let truth = log.checkpoint(0, Servers::default());
     if let Vote::Checkpoint { timing, .. } = &mut lie {
@@ -398,24 +401,24 @@ fn two_members_cannot_make_a_committee_look_slow() {
     }
     log.cast(servers(&[1, 2]), lie);
     log.cast(committee, truth);
-    log.cast(Servers::ALL, Vote::Volunteer);
+    log.cast(Servers::ALL, Vote::ReadyToTakeOver);
     assert_eq!(log.committee(), Some(committee));
 }
 
 #[test]
 fn doubled_timeouts_stay_with_their_committee_and_wear_off() {
     let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
-    log.roll_call(five);
+    log.selection(five);
     for _ in 0..3 {
         log.complain(ServerId::ALL[0], None);
-        log.roll_call(five);
+        log.selection(five);
         log.cast(five, Vote::Refill);
     }
     assert_eq!(log.active().timeout(), 8 * FIRST_TIMEOUT);
-    log.segment(20, 20, Servers::default(), Servers::default());
+    log.interval(20, 20, Servers::default(), Servers::default());
     assert_eq!(log.active().timeout(), 4 * FIRST_TIMEOUT);
     log.complain(ServerId::ALL[0], None);
-    assert!(log.roll_call(Servers::ALL).is_some());
+    assert!(log.selection(Servers::ALL).is_some());
     assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
 }
 
@@ -426,12 +429,12 @@ fn liars_cannot_keep_out_an_honest_server_that_is_slow_to_get_ready() {
     for (liars, dead) in [(servers(&[1, 2]), servers(&[])), (servers(&[1]), servers(&[2]))] {
         let (mut log, quick) = (Log::new(), dead.others().without(slow));
         loop {
-            assert!(log.active().round < 100, "the run goes nowhere");
+            assert!(log.active().attempt_number < 100, "the run goes nowhere");
             for waited in (0..).map(Duration::from_secs) {
                 for me in (if waited < delay { quick } else { dead.others() }).iter() {
-                    let Stage::RollCall(call) = &log.active().stage else { break };
+                    let RunStage::Selecting(call) = &log.active().stage else { break };
                     let claimed = if liars.contains(me) { Duration::MAX } else { waited };
-                    for vote in log.active().roll_call_votes(call, me, [0; 32], claimed) {
+                    for vote in log.active().selection_votes(call, me, [0; 32], claimed) {
                         log.cast(Servers::of([me]), vote);
                     }
                 }
@@ -440,7 +443,7 @@ fn liars_cannot_keep_out_an_honest_server_that_is_slow_to_get_ready() {
                 }
             }
             let Some(liar) = log.committee().unwrap().among(liars).iter().next() else { break };
-            log.cast(Servers::of([liar]), Vote::Complain(Fault::CheckFailed.by_someone()));
+            log.cast(Servers::of([liar]), Vote::Complain(RunFault::CheckFailed.by_someone()));
         }
     }
 }

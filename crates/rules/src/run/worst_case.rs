@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use gridlock_protocol::encode;
 use gridlock_sharing::ServerId;
 
-use super::{Fault, Servers, Strike, committees::Committees, pace::Pace};
+use super::{AbortedAttempt, RunFault, Servers, committees::Committees, slowdown::Slowdown};
 
 /// A way to end a committee.
 #[derive(Clone, Copy)]
@@ -23,10 +23,10 @@ enum Move {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Mortal {
     Alive(ServerId),
-    /// It will miss a roll call at least.
+    /// It will miss a selection at least.
     Dying(ServerId),
     Dead(ServerId),
-    /// It will fail, and be back before the roll call ends. Nothing tells that from a lie.
+    /// It will fail, and be back before the selection ends. Nothing tells that from a lie.
     Fickle(ServerId),
     None,
 }
@@ -38,11 +38,11 @@ struct Search {
     known: HashMap<(Vec<u8>, Mortal), u32>,
 }
 
-/// No committee but the honest one is ever seated twice.
+/// No committee but the honest one is ever selected twice.
 const MOST: u32 = 20;
 
 impl Search {
-    /// From a roll call on. Liars answer it or not, and the mortal may die before it, or come back.
+    /// From a selection on. Liars answer it or not, and the mortal may die before it, or come back.
     fn worst(&mut self, committees: &Committees, mortal: Mortal) -> u32 {
         let key = (encode(committees), mortal);
         if let Some(&worst) = self.known.get(&key) {
@@ -61,8 +61,8 @@ impl Search {
             let ready =
                 if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
             let mut committees = committees.clone();
-            let seated = committees.seat(ready, true);
-            for (next, fate) in seated.map_or(Vec::new(), |it| self.endings(&committees, it, ready, fate)) {
+            let selected = committees.select(ready, true);
+            for (next, fate) in selected.map_or(Vec::new(), |it| self.endings(&committees, it, ready, fate)) {
                 if worst < ceiling {
                     worst = worst.max(1 + self.worst(&next, fate));
                 }
@@ -92,12 +92,12 @@ impl Search {
             let mut next = now.clone();
             match ending {
                 Move::Complaint(complainant, complaint) => {
-                    next.strike(&Strike { round: 0, committee, complainant, complaint });
+                    next.abort(&AbortedAttempt { attempt_number: 0, committee, complainant, complaint });
                 }
                 Move::Drip => {
-                    let pace = Some(Pace::PAR.doubled());
+                    let slowdown = Some(Slowdown::NONE.doubled());
                     next.evidence.note_lag(committee);
-                    next.relieve(committee, pace, next.relief(committee, pace, ready)?);
+                    next.hand_over(committee, slowdown, next.best_successor(committee, slowdown, ready)?);
                 }
             }
             Some((next, mortal))
@@ -107,11 +107,15 @@ impl Search {
 }
 
 fn fall_silent(culprit: ServerId, committee: Servers) -> Vec<Move> {
-    committee.without(culprit).iter().map(|other| Move::Complaint(other, Fault::Silent.by(culprit))).collect()
+    committee
+        .without(culprit)
+        .iter()
+        .map(|other| Move::Complaint(other, RunFault::Silent.by(culprit)))
+        .collect()
 }
 
 fn quarrel(liar: ServerId, committee: Servers) -> Vec<Move> {
-    let accusations = committee.iter().map(|other| Move::Complaint(liar, Fault::Silent.by(other)));
+    let accusations = committee.iter().map(|other| Move::Complaint(liar, RunFault::Silent.by(other)));
     accusations.chain(fall_silent(liar, committee)).collect()
 }
 
@@ -120,13 +124,14 @@ fn spoil(liar: ServerId, committee: Servers) -> Vec<Move> {
     let mut moves = Vec::new();
     for complainant in committee.iter() {
         let accused = committee.iter().filter(|&accused| accused >= complainant);
-        moves.extend(accused.map(|accused| Move::Complaint(complainant, Fault::CheckFailed.by(accused))));
+        moves.extend(accused.map(|accused| Move::Complaint(complainant, RunFault::CheckFailed.by(accused))));
     }
     [moves, spoil_unseen(liar, committee)].concat()
 }
 
 fn spoil_unseen(liar: ServerId, committee: Servers) -> Vec<Move> {
-    let unseen = [Fault::CheckFailed, Fault::Crawling].map(|fault| Move::Complaint(liar, fault.by_someone()));
+    let unseen =
+        [RunFault::CheckFailed, RunFault::BelowFloor].map(|fault| Move::Complaint(liar, fault.by_someone()));
     [unseen.to_vec(), quarrel(liar, committee)].concat()
 }
 
@@ -177,12 +182,12 @@ fn two_who_fall_silent_or_accuse_others_of_it_spoil_five() {
 #[test]
 fn two_liars_spoil_twenty() {
     assert_eq!(
-        worst_of(two_liars(), |liar, _| vec![Move::Complaint(liar, Fault::CheckFailed.by_someone())]),
+        worst_of(two_liars(), |liar, _| vec![Move::Complaint(liar, RunFault::CheckFailed.by_someone())]),
         MOST
     );
 }
 
 #[test]
-fn one_who_drips_unseen_has_three_committees_relieved() {
+fn one_who_drips_unseen_has_three_committees_replaced() {
     assert_eq!(worst_of(one_liar(), |_, _| vec![Move::Drip]), 3);
 }

@@ -1,6 +1,6 @@
 //! The rules of the state, played by scripted servers.
 
-use crate::run::{Stage, Vote};
+use crate::run::{RunStage, Vote};
 use gridlock_clearing::History;
 use gridlock_protocol::{CutoffRule, Digest, Limits, Schedule, ScheduleMode};
 use jiff::Timestamp;
@@ -90,9 +90,9 @@ impl Cooperative {
         for server in ALL.into_iter().cycle() {
             let Some(active) = self.state.runs().active().filter(|active| active.run == run) else { break };
             let vote = match active.stage {
-                Stage::RollCall(_) => Vote::Ready { nonce: [0; 32] },
-                Stage::Computing(_) => Vote::Finish(outcome.clone()),
-                Stage::Releasing(_) => release(&self.charter, server, &outcome),
+                RunStage::Selecting(_) => Vote::Ready { nonce: [0; 32] },
+                RunStage::Computing(_) => Vote::Finish(outcome.clone()),
+                RunStage::Releasing(_) => release(&self.charter, server, &outcome),
             };
             self.say(&[server], Command::Run(active.entry(vote)));
         }

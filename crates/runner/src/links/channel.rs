@@ -16,19 +16,19 @@ use std::{
 };
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
-use gridlock_rules::run::{Complaint, Fault};
+use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 use rustix::event::{PollFd, PollFlags};
 
 use super::{
     meter::Meter,
-    wire::{READ_BYTES, Wire, wait_for_any},
+    tls_connection::{READ_BYTES, TlsConnection, wait_for_any},
 };
 
 /// How soon a waiting thread notices that the attempt is over.
 const HALT_LATENCY: Duration = Duration::from_millis(50);
 
-pub(crate) struct Channel {
+pub(crate) struct TlsChannel {
     ends: Vec<End>,
     /// How many messages have gone to each server, and how many have come from it.
     sent: [usize; ServerId::COUNT],
@@ -40,7 +40,7 @@ pub(crate) struct Channel {
 
 struct End {
     peer: ServerId,
-    wire: Wire,
+    wire: TlsConnection,
     /// What arrived before the break can still be taken.
     broken: bool,
 }
@@ -50,9 +50,9 @@ fn header(step: u32, bytes: usize) -> [u8; 8] {
     (u64::from(step) << 32 | bytes as u64).to_le_bytes()
 }
 
-impl Channel {
+impl TlsChannel {
     /// Both ends must list the connections between them in the same order.
-    pub(super) fn new(wires: Vec<(ServerId, Wire)>, meter: Arc<Meter>) -> Self {
+    pub(super) fn new(wires: Vec<(ServerId, TlsConnection)>, meter: Arc<Meter>) -> Self {
         let ends = wires.into_iter().map(|(peer, wire)| End { peer, wire, broken: false }).collect();
         let (sent, received) = Default::default();
         Self {
@@ -92,7 +92,7 @@ impl Channel {
         let mut received = [0; 8];
         self.take(end, &mut received)?;
         if received != header(step, message.len()) {
-            return Err(self.meter.halt(Fault::CheckFailed.by(from)));
+            return Err(self.meter.halt(RunFault::CheckFailed.by(from)));
         }
         self.take(end, message)
     }
@@ -115,7 +115,7 @@ impl Channel {
         self.meter.check()?;
         let turn = earlier.checked_rem(self.ends_to(peer).count());
         let end = turn.and_then(|turn| self.ends_to(peer).nth(turn));
-        end.ok_or_else(|| self.meter.halt(Fault::Local.by_someone()))
+        end.ok_or_else(|| self.meter.halt(RunFault::Local.by_someone()))
     }
 
     fn take(&mut self, end: usize, into: &mut [u8]) -> Result<(), Complaint> {
@@ -141,9 +141,9 @@ impl Channel {
         loop {
             meter.check()?;
             if self.ends[awaited].broken {
-                return Err(meter.halt(Fault::Disconnected.by(peer)));
+                return Err(meter.halt(RunFault::Disconnected.by(peer)));
             }
-            if self.take_in(awaited, event).map_err(|_| meter.halt(Fault::Local.by_someone()))? {
+            if self.take_in(awaited, event).map_err(|_| meter.halt(RunFault::Local.by_someone()))? {
                 others_last_heard = Instant::now();
             }
             if is_done(&mut self.ends[awaited]) {

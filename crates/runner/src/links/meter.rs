@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_rules::run::{Complaint, Fault};
+use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
@@ -56,7 +56,7 @@ impl Meter {
     /// Fails if the channels must stop.
     pub(super) fn check(&self) -> Result<(), Complaint> {
         self.verdict()?;
-        if self.closed.load(Relaxed) { Err(Fault::Local.by_someone()) } else { Ok(()) }
+        if self.closed.load(Relaxed) { Err(RunFault::Local.by_someone()) } else { Ok(()) }
     }
 
     pub fn bytes_sent(&self) -> u64 {

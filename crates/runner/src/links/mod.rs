@@ -4,13 +4,13 @@
 //! between lanes, encryption spreads over the cores by itself, and so does the kernel's work.
 
 mod channel;
+mod heartbeat;
 mod meter;
 mod port;
-mod pulse;
 #[cfg(test)]
 mod tests;
+mod tls_connection;
 mod transport;
-mod wire;
 
 use std::{
     io::ErrorKind,
@@ -21,16 +21,16 @@ use std::{
 };
 
 use gridlock_protocol::Digest;
-use gridlock_rules::run::{Complaint, Fault, Servers};
+use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
 pub(crate) use self::{
-    channel::Channel,
+    channel::TlsChannel,
+    heartbeat::{Heartbeats, Liveness},
     meter::Meter,
     port::{Hello, Port, Wanted},
-    pulse::{Pulse, Signs},
-    transport::Lanes,
-    wire::Wire,
+    tls_connection::TlsConnection,
+    transport::TlsTransport,
 };
 
 /// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
@@ -41,16 +41,16 @@ const REDIAL: Duration = Duration::from_millis(50);
 
 /// What members say to each other outside the circuit.
 #[derive(Clone, Copy)]
-pub(crate) enum Talk {
+pub(crate) enum ControlMessage {
     Deal,
     CompareDealings,
-    /// A vote: that the segment end, or at first that the committee count as far apart.
-    Wish,
+    /// A vote: that the interval end, or at first that the committee count as far apart.
+    Preference,
     /// Whether it was carried.
     Conclusion,
 }
 
-impl Talk {
+impl ControlMessage {
     pub fn step(self) -> u32 {
         self as u32
     }
@@ -58,11 +58,11 @@ impl Talk {
 
 /// All connections of one attempt.
 pub(crate) struct Links {
-    pub pulse: Pulse,
-    /// For [`Talk`].
-    pub control: Channel,
+    pub heartbeats: Heartbeats,
+    /// For [`ControlMessage`].
+    pub control: TlsChannel,
     /// For the circuit.
-    pub lanes: Lanes,
+    pub lanes: TlsTransport,
     /// Holds every connection open. A member that gives up keeps this until the log has its
     /// complaint, or else the others would blame it for hanging up.
     pub sockets: Vec<Arc<TcpStream>>,
@@ -75,7 +75,7 @@ pub(crate) struct Plan<'a> {
     /// For each of the circuit's channels, how many connections it has to each member.
     pub channels: Vec<usize>,
     /// How long a member may take over its connections.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Whether the attempt still stands.
     pub is_wanted: &'a (dyn Fn() -> bool + Sync),
 }
@@ -83,14 +83,14 @@ pub(crate) struct Plan<'a> {
 impl Links {
     /// Of two members, the one with the lower number dials.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
-        // A bundle is the connections of one user: the pulse, the control channel, and then the circuit's.
+        // A bundle is the connections of one user: the heartbeats, the control channel, and then the circuit's.
         let widths = [&[1, 1], &plan.channels[..]].concat();
         let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
-        let (count, deadline) = (bundle_of.len(), Instant::now() + plan.patience);
+        let (count, deadline) = (bundle_of.len(), Instant::now() + plan.timeout);
         let link = |peer: ServerId, index| {
             let obtain = if port.me < peer { dial } else { claim };
             let wire = obtain(port, plan, peer, index, deadline);
-            wire.map(|wire| (index, peer, wire)).ok_or(Fault::Unreachable.by(peer))
+            wire.map(|wire| (index, peer, wire)).ok_or(RunFault::Unreachable.by(peer))
         };
         let wires = thread::scope(|scope| {
             let mut tasks = Vec::new();
@@ -102,27 +102,34 @@ impl Links {
                     })
                 }));
             }
-            let joined = tasks.into_iter().map(|task| task.join().unwrap_or(Err(Fault::Local.by_someone())));
+            let joined =
+                tasks.into_iter().map(|task| task.join().unwrap_or(Err(RunFault::Local.by_someone())));
             joined.collect::<Result<Vec<Vec<_>>, _>>()
         })?;
 
         let mut wires = Vec::from_iter(wires.into_iter().flatten());
         wires.sort_by_key(|&(index, ..)| index);
         let sockets = wires.iter().map(|(.., wire)| wire.socket().clone()).collect();
-        let mut bundles: Vec<Vec<(ServerId, Wire)>> = widths.iter().map(|_| Vec::new()).collect();
+        let mut bundles: Vec<Vec<(ServerId, TlsConnection)>> = widths.iter().map(|_| Vec::new()).collect();
         for (index, peer, wire) in wires {
             bundles[bundle_of[index]].push((peer, wire));
         }
-        let pulse = Pulse::new(bundles.remove(0));
+        let heartbeats = Heartbeats::new(bundles.remove(0));
         let mut channels: Vec<_> =
-            bundles.into_iter().map(|wires| Channel::new(wires, meter.clone())).collect();
+            bundles.into_iter().map(|wires| TlsChannel::new(wires, meter.clone())).collect();
         let control = channels.remove(0);
-        Ok(Self { pulse, control, lanes: Lanes::new(channels, meter.clone()), sockets })
+        Ok(Self { heartbeats, control, lanes: TlsTransport::new(channels, meter.clone()), sockets })
     }
 }
 
 /// Makes connection `index` to `peer`, unless the time runs out or the attempt ends.
-fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
+fn dial(
+    port: &Port,
+    plan: &Plan<'_>,
+    peer: ServerId,
+    index: usize,
+    deadline: Instant,
+) -> Option<TlsConnection> {
     loop {
         let due = deadline.min(Instant::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
@@ -140,7 +147,13 @@ fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: In
 }
 
 /// The same for the member that is dialled.
-fn claim(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Wire> {
+fn claim(
+    port: &Port,
+    plan: &Plan<'_>,
+    peer: ServerId,
+    index: usize,
+    deadline: Instant,
+) -> Option<TlsConnection> {
     loop {
         let wire = port.claim(peer, plan.attempt, index);
         if wire.is_some() || Instant::now() > deadline || !(plan.is_wanted)() {

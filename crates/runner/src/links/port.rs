@@ -21,19 +21,19 @@ use rustix::event::{PollFd, PollFlags};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Wire, wait_for_any};
-use crate::keys::KeyRef;
+use super::tls_connection::{TlsConnection, wait_for_any};
+use crate::sealing_seeds::SeedsRef;
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
 /// When more callers than this have not yet said so, the oldest is hung up on.
-const MAX_STRANGERS: usize = 1024;
+const MAX_UNAUTHENTICATED: usize = 1024;
 /// One address's share of those, so that two servers cannot displace the others' calls. It has room for
 /// a whole committee on one machine.
-const STRANGERS_AN_ADDRESS: usize = 256;
+const UNAUTHENTICATED_AN_ADDRESS: usize = 256;
 /// A call is not displaced by another from the same address before it has had this long. Turning the
 /// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
-const HEAD_START: Duration = Duration::from_secs(5);
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
 pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
@@ -41,7 +41,7 @@ const MAX_UNCLAIMED: usize = 128;
 /// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
 const BACKLOG: i32 = 4096;
 /// Threads that take calls. Two liars with a thread each must not outrun them.
-const DOORMEN: usize = 4;
+const ACCEPT_THREADS: usize = 4;
 /// How long the first try to connect gets. Each further one gets a quarter more.
 const FIRST_TRY: Duration = Duration::from_millis(150);
 const POLL: Duration = Duration::from_millis(50);
@@ -59,12 +59,12 @@ pub(crate) enum Hello {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Wanted {
     Blob(BlobRef),
-    Keys(Box<KeyRef>),
+    Seeds(Box<SeedsRef>),
 }
 
-/// A caller that has not said who it is. One that hangs up instead keeps its place for [`HEAD_START`], or
+/// A caller that has not said who it is. One that hangs up instead keeps its place for [`GRACE_PERIOD`], or
 /// else a flood of calls that end at once would get a thread for each.
-struct Stranger {
+struct Unauthenticated {
     address: IpAddr,
     since: Instant,
     /// Gone once the call has failed.
@@ -77,10 +77,10 @@ pub(crate) struct Port {
     listener: TcpListener,
     answering: Arc<ServerConfig>,
     calling: [Arc<ClientConfig>; ServerId::COUNT],
-    strangers: Mutex<VecDeque<Stranger>>,
+    unauthenticated: Mutex<VecDeque<Unauthenticated>>,
     pub(super) calls: Mutex<[TokenBucket; ServerId::COUNT]>,
-    /// Links may arrive before this server has read in the log that it is seated.
-    unclaimed: Mutex<[VecDeque<(Digest, usize, Wire)>; ServerId::COUNT]>,
+    /// Links may arrive before this server has read in the log that it is selected.
+    unclaimed: Mutex<[VecDeque<(Digest, usize, TlsConnection)>; ServerId::COUNT]>,
     arrival: Condvar,
 }
 
@@ -95,7 +95,7 @@ impl Port {
             answering: tls::server_config(&charter, key, Audience::Peers),
             calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
             charter,
-            strangers: Mutex::default(),
+            unauthenticated: Mutex::default(),
             calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
@@ -103,30 +103,30 @@ impl Port {
     }
 
     /// Connects to a peer, which has proved who it is when this returns.
-    pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Wire> {
+    pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<TlsConnection> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
         for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
             socket = socket.or_else(|_: io::Error| connect(address, deadline));
         }
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
-        Wire::establish(Arc::new(socket?), tls.map_err(io::Error::other)?.into(), deadline)
+        TlsConnection::establish(Arc::new(socket?), tls.map_err(io::Error::other)?.into(), deadline)
     }
 
     /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
     pub fn listen(
         &self,
         is_open: impl Fn() -> bool + Sync,
-        serve: impl Fn(ServerId, Wanted, Wire) -> io::Result<()> + Sync,
+        serve: impl Fn(ServerId, Wanted, TlsConnection) -> io::Result<()> + Sync,
     ) {
         thread::scope(|scope| {
-            (0..DOORMEN).for_each(|_| _ = scope.spawn(|| self.take_calls(&is_open, &serve)))
+            (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(&is_open, &serve)))
         });
     }
 
     fn take_calls(
         &self,
         is_open: impl Fn() -> bool,
-        serve: impl Fn(ServerId, Wanted, Wire) -> io::Result<()> + Sync,
+        serve: impl Fn(ServerId, Wanted, TlsConnection) -> io::Result<()> + Sync,
     ) {
         thread::scope(|scope| {
             while is_open() {
@@ -137,7 +137,11 @@ impl Port {
                         continue;
                     }
                 };
-                if !self.admit(Stranger { address, since: Instant::now(), socket: Arc::downgrade(&socket) }) {
+                if !self.admit(Unauthenticated {
+                    address,
+                    since: Instant::now(),
+                    socket: Arc::downgrade(&socket),
+                }) {
                     continue;
                 }
                 let serve = &serve;
@@ -153,12 +157,12 @@ impl Port {
                     tracing::warn!(%error, "cannot take a call on the run port");
                 }
             }
-            self.strangers.lock().drain(..).for_each(hang_up);
+            self.unauthenticated.lock().drain(..).for_each(hang_up);
         });
     }
 
     /// Waits a moment for a link that `peer` dials.
-    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<Wire> {
+    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<TlsConnection> {
         let mut unclaimed = self.unclaimed.lock();
         let links = &mut unclaimed[peer.index()];
         match links.iter().position(|link| (link.0, link.1) == (attempt, index)) {
@@ -179,38 +183,39 @@ impl Port {
     }
 
     /// Makes room for a caller, by hanging up on an older one if need be. False if it is turned away.
-    fn admit(&self, newcomer: Stranger) -> bool {
-        let mut strangers = self.strangers.lock();
-        let is_neighbour = |stranger: &Stranger| stranger.address == newcomer.address;
-        let displaced = if strangers.iter().filter(|it| is_neighbour(it)).count() >= STRANGERS_AN_ADDRESS {
-            let oldest = strangers.iter().position(is_neighbour);
-            let Some(at) = oldest.filter(|&at| strangers[at].since.elapsed() > HEAD_START) else {
-                return false;
+    fn admit(&self, newcomer: Unauthenticated) -> bool {
+        let mut unauthenticated = self.unauthenticated.lock();
+        let is_neighbour = |caller: &Unauthenticated| caller.address == newcomer.address;
+        let displaced =
+            if unauthenticated.iter().filter(|it| is_neighbour(it)).count() >= UNAUTHENTICATED_AN_ADDRESS {
+                let oldest = unauthenticated.iter().position(is_neighbour);
+                let Some(at) = oldest.filter(|&at| unauthenticated[at].since.elapsed() > GRACE_PERIOD) else {
+                    return false;
+                };
+                Some(at)
+            } else {
+                (unauthenticated.len() >= MAX_UNAUTHENTICATED).then_some(0)
             };
-            Some(at)
-        } else {
-            (strangers.len() >= MAX_STRANGERS).then_some(0)
-        };
-        displaced.and_then(|at| strangers.remove(at)).into_iter().for_each(hang_up);
-        strangers.push_back(newcomer);
+        displaced.and_then(|at| unauthenticated.remove(at)).into_iter().for_each(hang_up);
+        unauthenticated.push_back(newcomer);
         true
     }
 
-    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Wire)> {
+    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, TlsConnection)> {
         let deadline = Instant::now() + GREETING_TIME;
         let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
-        let mut wire = Wire::establish(socket.clone(), tls.into(), deadline)?;
+        let mut wire = TlsConnection::establish(socket.clone(), tls.into(), deadline)?;
         let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
-        // Such a call keeps its place among the strangers, so its address is soon turned away unheard.
+        // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
         if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
             return Err(ErrorKind::QuotaExceeded.into());
         }
         let hello = wire.recv(deadline);
-        self.strangers.lock().retain(|stranger| stranger.socket.as_ptr() != Arc::as_ptr(&socket));
+        self.unauthenticated.lock().retain(|caller| caller.socket.as_ptr() != Arc::as_ptr(&socket));
         Ok((peer, hello?, wire))
     }
 
-    fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, Wire)) {
+    fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, TlsConnection)) {
         let links = &mut self.unclaimed.lock()[peer.index()];
         links.push_back(link);
         if links.len() > MAX_UNCLAIMED {
@@ -222,17 +227,17 @@ impl Port {
 
 /// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
 fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
-    let mut patience = FIRST_TRY;
+    let mut timeout = FIRST_TRY;
     loop {
         let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        match TcpStream::connect_timeout(&address, left.min(patience)) {
-            Err(error) if error.kind() == ErrorKind::TimedOut => patience += patience / 4,
+        match TcpStream::connect_timeout(&address, left.min(timeout)) {
+            Err(error) if error.kind() == ErrorKind::TimedOut => timeout += timeout / 4,
             outcome => return outcome,
         }
     }
 }
 
-fn hang_up(Stranger { socket, .. }: Stranger) {
+fn hang_up(Unauthenticated { socket, .. }: Unauthenticated) {
     // It fails only if the caller has gone already.
     socket.upgrade().and_then(|socket| socket.shutdown(std::net::Shutdown::Both).ok());
 }

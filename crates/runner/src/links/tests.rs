@@ -12,10 +12,7 @@ use gridlock_net::tls;
 use gridlock_protocol::SecretKey;
 
 use super::*;
-use crate::{
-    keys::{self, Purpose},
-    testing,
-};
+use crate::{dealing, sealing_seeds::Purpose, testing};
 
 const ONE: ServerId = ServerId::ALL[0];
 const TWO: ServerId = ServerId::ALL[1];
@@ -94,7 +91,7 @@ fn a_wrong_step_or_length_is_laid_at_the_senders_door() {
             TWO => control.recv(ONE, 7, &mut [0; 4]),
             _ => Ok(()),
         });
-        assert_eq!(outcomes[1], Err(Fault::CheckFailed.by(ONE)));
+        assert_eq!(outcomes[1], Err(RunFault::CheckFailed.by(ONE)));
     }
 }
 
@@ -104,7 +101,7 @@ fn a_flood_is_held_back_and_a_halt_wakes_both_ends() {
         thread::scope(|scope| {
             scope.spawn(|| {
                 thread::sleep(Duration::from_secs(2));
-                meter.halt(Fault::Silent.by_someone())
+                meter.halt(RunFault::Silent.by_someone())
             });
             let error = loop {
                 let outcome = match me {
@@ -115,7 +112,7 @@ fn a_flood_is_held_back_and_a_halt_wakes_both_ends() {
                     break error;
                 }
             };
-            assert_eq!(error.fault, Fault::Silent);
+            assert_eq!(error.fault, RunFault::Silent);
             meter.bytes_sent()
         })
     });
@@ -134,7 +131,7 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
         hung_up.wait();
         if me == TWO {
             links.control.recv(ONE, 7, &mut [0; 4]).unwrap();
-            assert_eq!(links.control.recv(ONE, 7, &mut [0; 4]), Err(Fault::Disconnected.by(ONE)));
+            assert_eq!(links.control.recv(ONE, 7, &mut [0; 4]), Err(RunFault::Disconnected.by(ONE)));
         }
     });
 }
@@ -143,7 +140,7 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
 fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let dealt =
-        committee(|me, links, _| [(); 2].map(|()| keys::deal(&mut links.control, me, purpose).unwrap()));
+        committee(|me, links, _| [(); 2].map(|()| dealing::deal(&mut links.control, me, purpose).unwrap()));
     for (member, [first, second]) in ServerId::ALL.into_iter().zip(&dealt) {
         assert!(first.public == dealt[0][0].public && first.public != second.public);
         assert!(first.seeds.server() == member && first.public.admits_all(&first.seeds));
@@ -155,18 +152,18 @@ fn a_two_faced_dealer_is_caught_by_all() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let outcomes = committee(|me, Links { control, .. }, _| {
         if me != ONE {
-            return keys::deal(control, me, purpose).err();
+            return dealing::deal(control, me, purpose).err();
         }
         for (_, peer) in ONE.held_pairs().flat_map(|pair| (1..5).map(move |i| (pair, ServerId::ALL[i]))) {
-            control.send(peer, Talk::Deal.step(), &[peer.get(); 32]).unwrap();
+            control.send(peer, ControlMessage::Deal.step(), &[peer.get(); 32]).unwrap();
         }
         control
             .peers()
             .into_iter()
-            .try_for_each(|to| control.send(to, Talk::CompareDealings.step(), &[0; 32]))
+            .try_for_each(|to| control.send(to, ControlMessage::CompareDealings.step(), &[0; 32]))
             .err()
     });
-    assert!(outcomes[1..].iter().all(|outcome| *outcome == Some(Fault::CheckFailed.by_someone())));
+    assert!(outcomes[1..].iter().all(|outcome| *outcome == Some(RunFault::CheckFailed.by_someone())));
 }
 
 #[test]
@@ -174,17 +171,18 @@ fn strangers_get_nothing_and_keep_nobody_out() {
     let ((charter, ports), is_open) = (ports(), AtomicBool::new(true));
     let deadline = Instant::now() + Duration::from_secs(60);
     let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
-    let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+    let ask =
+        |mut wire: TlsConnection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let call = || TcpStream::connect(&charter.operator(ONE).run_address).unwrap();
     let answers = thread::scope(|scope| {
-        let name_the_caller = |peer, _, mut wire: Wire| wire.send(&peer, deadline);
+        let name_the_caller = |peer, _, mut wire: TlsConnection| wire.send(&peer, deadline);
         let (port, is_open) = (&ports[0], &is_open);
         scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
         let _idle: Vec<_> = (0..20).map(|_| call()).collect();
         call().write_all(&[0xff; 100]).unwrap();
         let config = tls::client_config(&charter, ONE, Some(&SecretKey::generate()));
         let outsider = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let outsider = Wire::establish(call().into(), outsider.into(), deadline).and_then(ask);
+        let outsider = TlsConnection::establish(call().into(), outsider.into(), deadline).and_then(ask);
         let answers = [outsider.ok(), ports[1].dial(ONE, deadline).and_then(ask).ok()];
         is_open.store(false, Ordering::Relaxed);
         answers
@@ -214,11 +212,11 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
         let jammed: Vec<_> = (0..300).map(jam).collect();
         // Wait until the port has begun to hang up on callers.
         let mut sockets: Vec<_> = jammed.iter().map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
-        wire::wait_for_any(&mut sockets, Duration::from_secs(120)).unwrap();
+        tls_connection::wait_for_any(&mut sockets, Duration::from_secs(120)).unwrap();
 
         let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
         let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let wire = Wire::establish(honest, tls.into(), Instant::now() + Duration::from_secs(120));
+        let wire = TlsConnection::establish(honest, tls.into(), Instant::now() + Duration::from_secs(120));
         is_open.store(false, Ordering::Relaxed);
         assert!(wire.is_ok());
     });
@@ -254,9 +252,10 @@ fn a_peer_that_has_used_up_its_calls_is_not_answered_and_others_are() {
     let an_hour_of_calls = port::CALLS_A_PEER.burst + 3600 * port::CALLS_A_PEER.a_second;
     ports[0].calls.lock()[TWO.index()].reserve(an_hour_of_calls, Instant::now());
     let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
-    let ask = |mut wire: Wire| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+    let ask =
+        |mut wire: TlsConnection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let answers = thread::scope(|scope| {
-        let name_the_caller = |peer, _, mut wire: Wire| wire.send(&peer, deadline);
+        let name_the_caller = |peer, _, mut wire: TlsConnection| wire.send(&peer, deadline);
         let (port, is_open) = (&ports[0], &is_open);
         scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
         let answers = [1, 2].map(|caller| ports[caller].dial(ONE, deadline).and_then(ask).ok());

@@ -3,25 +3,25 @@
 use std::sync::Arc;
 
 use gridlock_mpc::{LinkError, Tag, Transport};
-use gridlock_rules::run::{Complaint, Fault};
+use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use super::{Channel, Meter};
+use super::{Meter, TlsChannel};
 
 /// The circuit's channels, until its threads take them.
-pub(crate) struct Lanes {
-    channels: Mutex<Vec<Option<Channel>>>,
+pub(crate) struct TlsTransport {
+    channels: Mutex<Vec<Option<TlsChannel>>>,
     meter: Arc<Meter>,
 }
 
-impl Lanes {
-    pub(super) fn new(channels: Vec<Channel>, meter: Arc<Meter>) -> Self {
+impl TlsTransport {
+    pub(super) fn new(channels: Vec<TlsChannel>, meter: Arc<Meter>) -> Self {
         Self { channels: Mutex::new(channels.into_iter().map(Some).collect()), meter }
     }
 }
 
-impl Transport for Lanes {
+impl Transport for TlsTransport {
     fn channel(&self, index: usize) -> Box<dyn gridlock_mpc::Channel> {
         Box::new(self.channels.lock()[index].take().expect("each channel is asked for once"))
     }
@@ -31,22 +31,22 @@ impl Transport for Lanes {
     }
 }
 
-impl gridlock_mpc::Channel for Channel {
+impl gridlock_mpc::Channel for TlsChannel {
     fn send(&mut self, to: ServerId, tag: Tag, message: &[u8]) -> Result<(), LinkError> {
-        Channel::send(self, to, tag.code().into(), message).map_err(link_error)
+        TlsChannel::send(self, to, tag.code().into(), message).map_err(link_error)
     }
 
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
-        Channel::recv(self, from, tag.code().into(), message).map_err(link_error)
+        TlsChannel::recv(self, from, tag.code().into(), message).map_err(link_error)
     }
 }
 
 /// The meter keeps the complaint itself.
 fn link_error(complaint: Complaint) -> LinkError {
     match complaint.fault {
-        Fault::Silent | Fault::Crawling => LinkError::Silent,
-        Fault::Disconnected => LinkError::Disconnected(complaint.to_string()),
-        Fault::CheckFailed => LinkError::WrongStep,
+        RunFault::Silent | RunFault::BelowFloor => LinkError::Silent,
+        RunFault::Disconnected => LinkError::Disconnected(complaint.to_string()),
+        RunFault::CheckFailed => LinkError::WrongStep,
         _ => LinkError::Closed,
     }
 }

@@ -16,7 +16,7 @@ pub fn tag(firm: u64) -> FirmTag {
 }
 
 /// A result in which every firm has the smallest book. Runs share their slices, which spares the disk.
-pub fn write(store: &Store, run: RunId, firms: u64) -> Outcome {
+pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
     let shape = Book::lay_out(&[], Padding::default()).unwrap().shape;
     let firm = |firm| Participant::up_to_date(tag(firm), shape);
     let roster = Roster {
@@ -26,13 +26,13 @@ pub fn write(store: &Store, run: RunId, firms: u64) -> Outcome {
         sources: vec![Sources { book: BookId([run.0 as u8; 32]), earlier: Vec::new() }; firms as usize],
     };
     let seeds = Seeds::deal();
-    let public = KeyRef { purpose: Purpose::Audit(run), commitments: seeds.commit(&[], &[]) };
-    let keys = Keys { public, seeds: seeds.held_by(ServerId::ALL[0]) };
+    let public = SeedsRef { purpose: Purpose::Audit(run), commitments: seeds.commit(&[], &[]) };
+    let keys = SealingSeeds { public, seeds: seeds.held_by(ServerId::ALL[0]) };
     let sealed = Sealed {
         slices: vec![0; firms as usize * shape.statement_bytes()],
         audit: Vec::new(),
-        release_keys: keys.clone(),
-        audit_keys: keys,
+        release_seeds: keys.clone(),
+        audit_seeds: keys,
         blocks: 0,
         certified: None,
         and_gates: 0,
@@ -50,7 +50,7 @@ fn a_question_reads_a_few_kilobytes_whichever_runs_were_asked_for_before() {
         counters.lines().find_map(|line| line.strip_prefix("rchar: ")?.parse::<u64>().ok()).unwrap()
     };
     let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(dir.path()).unwrap();
+    let store = RunStore::open(dir.path()).unwrap();
     let kept: Vec<_> = (1..=6).map(|run| write(&store, RunId(run), FIRMS)).collect();
     for (outcome, firm) in kept.iter().cycle().zip((0..FIRMS).step_by(97)) {
         let before = bytes_read();
@@ -64,13 +64,13 @@ fn a_question_reads_a_few_kilobytes_whichever_runs_were_asked_for_before() {
 fn a_damaged_byte_gives_the_true_answer_or_discards_its_file() {
     const FIRMS: u64 = 7;
     let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(dir.path()).unwrap();
+    let store = RunStore::open(dir.path()).unwrap();
     let outcome = write(&store, RunId::FIRST, FIRMS);
     let ask = |firm| OpenResult::open(&store, &outcome)?.slice_with_path(FirmTag(firm));
     let truth: Vec<_> = (0..=2 * FIRMS).map(|firm| ask(firm).unwrap()).collect();
     assert!(truth.iter().enumerate().all(|(firm, answer)| answer.is_some() == (firm % 2 == 1)));
 
-    let Manifest { index, tree, slices, .. } = store.read_value(outcome.manifest).unwrap();
+    let ResultManifest { index, tree, slices, .. } = store.read_value(outcome.manifest).unwrap();
     for blob in [index, tree, slices] {
         let path = dir.path().join("blobs").join(blob.digest.to_string());
         let (sound, second_name) = (fs::read(&path).unwrap(), dir.path().join(blob.digest.to_string()));

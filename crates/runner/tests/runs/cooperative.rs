@@ -15,7 +15,7 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
-use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunState, Servers, Stage};
+use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
 use gridlock_runner::{Config, HeldBook, Host, Runner, testing};
 use parking_lot::Mutex;
 
@@ -75,7 +75,7 @@ pub struct Cooperative {
     pub charter: Arc<Charter>,
     pub log: Arc<Mutex<Log>>,
     running: BTreeMap<ServerId, (Arc<Seat>, Runner)>,
-    segment: Duration,
+    interval: Duration,
     dir: tempfile::TempDir,
 }
 
@@ -88,10 +88,10 @@ fn free_ports() -> [TcpListener; 7] {
 }
 
 impl Cooperative {
-    pub fn new(up: Servers, segment: Duration) -> Self {
+    pub fn new(up: Servers, interval: Duration) -> Self {
         let charter = testing::charter(free_ports().map(|port| port.local_addr().unwrap().to_string()));
         let (log, running) = Default::default();
-        let mut cooperative = Self { charter, log, running, segment, dir: tempfile::tempdir().unwrap() };
+        let mut cooperative = Self { charter, log, running, interval, dir: tempfile::tempdir().unwrap() };
         up.iter().for_each(|server| cooperative.start(server));
         cooperative
     }
@@ -99,24 +99,24 @@ impl Cooperative {
     pub fn start(&mut self, me: ServerId) {
         let charter = self.charter.clone();
         let listener = TcpListener::bind(&charter.operator(me).run_address).unwrap();
-        let seat =
+        let select =
             Arc::new(Seat { me, charter: charter.clone(), log: self.log.clone(), is_alive: true.into() });
         let config = Config {
             charter,
             key: testing::key(me),
             listener,
             dir: self.dir(me),
-            segment: Some(self.segment),
+            interval: Some(self.interval),
         };
         self.log.lock().up.insert(me);
-        self.running.insert(me, (seat.clone(), Runner::start(config, seat).unwrap()));
+        self.running.insert(me, (select.clone(), Runner::start(config, select).unwrap()));
     }
 
     /// The servers get no last word in the log, and their memory is gone.
     pub fn crash(&mut self, servers: Servers) {
         let mut log = self.log.lock();
         let crashed: Vec<_> = servers.iter().filter_map(|server| self.running.remove(&server)).collect();
-        crashed.iter().for_each(|(seat, _)| seat.is_alive.store(false, Ordering::Relaxed));
+        crashed.iter().for_each(|(select, _)| select.is_alive.store(false, Ordering::Relaxed));
         log.up = self.running.keys().copied().collect();
         drop(log);
     }
@@ -166,7 +166,7 @@ impl Cooperative {
         let before = active().checkpoint;
         self.until(|| {
             let now = active();
-            let Stage::Computing(attempt) = &now.stage else { return None };
+            let RunStage::Computing(attempt) = &now.stage else { return None };
             (now.checkpoint != before).then(|| (now.clone(), attempt.members()))
         })
     }

@@ -10,7 +10,7 @@ use std::{
 
 use gridlock_clearing::Mode;
 use gridlock_protocol::ServerId;
-use gridlock_rules::run::{MEMBERS, Servers, Stage, Vote};
+use gridlock_rules::run::{MEMBERS, RunStage, Servers, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, cooperative::Meddler, only};
 
@@ -21,22 +21,23 @@ fn begun() -> (Cooperative, Night) {
 }
 
 #[test]
-fn two_crashes_cost_a_segment_each() {
+fn two_crashes_cost_a_interval_each() {
     let (mut cooperative, night) = begun();
     for _ in 0..2 {
         let (_, committee) = cooperative.next_checkpoint();
         cooperative.crash(committee.iter().take(1).collect());
-        let round = cooperative.state().active().unwrap().round;
-        let is_over = || cooperative.state().active().is_some_and(|active| active.round > round);
-        cooperative.until(|| (is_over() || !is_seated(&cooperative, committee)).then_some(()));
+        let attempt_number = cooperative.state().active().unwrap().attempt_number;
+        let is_over =
+            || cooperative.state().active().is_some_and(|active| active.attempt_number > attempt_number);
+        cooperative.until(|| (is_over() || !is_selected(&cooperative, committee)).then_some(()));
     }
     let published = cooperative.check(&night, cooperative.up());
-    assert_eq!((published.setbacks.segments_redone, published.setbacks.refills), (2, 0));
+    assert_eq!((published.setbacks.intervals_redone, published.setbacks.refills), (2, 0));
 }
 
-fn is_seated(cooperative: &Cooperative, committee: Servers) -> bool {
+fn is_selected(cooperative: &Cooperative, committee: Servers) -> bool {
     let state = cooperative.state();
-    matches!(&state.active().unwrap().stage, Stage::Computing(attempt) if attempt.members() == committee)
+    matches!(&state.active().unwrap().stage, RunStage::Computing(attempt) if attempt.members() == committee)
 }
 
 #[test]
@@ -50,7 +51,7 @@ fn all_seven_can_lose_power_and_none_rejoins_its_attempt() {
     cooperative.check(&night, Servers::ALL);
 
     for (_, entry) in &cooperative.log.lock().entries[logged..] {
-        assert!(entry.round > before.round || matches!(entry.vote, Vote::Complain(_)));
+        assert!(entry.attempt_number > before.attempt_number || matches!(entry.vote, Vote::Complain(_)));
         if let Vote::Checkpoint { checkpoint, .. } = entry.vote {
             assert!(checkpoint.progress_ppm >= before.checkpoint.unwrap().progress_ppm);
         }
@@ -153,7 +154,7 @@ fn a_member_that_cannot_write_is_left_out() {
     let broken = cooperative.next_checkpoint().1.iter().next().unwrap();
     cooperative.until(|| fs::remove_dir_all(cooperative.dir(broken).join("drafts")).ok());
     let published = cooperative.check(&night, Servers::ALL.without(broken));
-    assert_eq!(published.setbacks.strikes[0].complaint.accused, Some(broken));
+    assert_eq!(published.setbacks.aborts[0].complaint.accused, Some(broken));
 }
 
 /// Flips a bit in each of a server's files.

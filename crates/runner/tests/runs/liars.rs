@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use gridlock_clearing::Mode;
 use gridlock_mpc::Step;
 use gridlock_protocol::{Digest, ServerId};
-use gridlock_rules::run::{ActiveRun, Fault, Servers, Stage, Vote};
+use gridlock_rules::run::{ActiveRun, RunFault, RunStage, Servers, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, failures::damage, only};
 
@@ -14,13 +14,14 @@ fn liars() -> Servers {
 }
 
 /// Servers 6 and 7 start late, so that both liars sit in the first committee.
-fn begun_with(segment: Duration, corrupt: impl FnOnce(&Cooperative)) -> (Cooperative, Night) {
+fn begun_with(interval: Duration, corrupt: impl FnOnce(&Cooperative)) -> (Cooperative, Night) {
     let first: Servers = ServerId::ALL[..5].to_vec().into();
-    let (mut cooperative, night) = (Cooperative::new(first, segment), Night::first(FIRMS, Mode::Fixed));
+    let (mut cooperative, night) = (Cooperative::new(first, interval), Night::first(FIRMS, Mode::Fixed));
     corrupt(&cooperative);
     cooperative.close(&night);
-    let is_seated = |run: &ActiveRun| run.round > 0 || !matches!(run.stage, Stage::RollCall(_));
-    cooperative.until(|| cooperative.state().active().is_none_or(is_seated).then_some(()));
+    let is_selected =
+        |run: &ActiveRun| run.attempt_number > 0 || !matches!(run.stage, RunStage::Selecting(_));
+    cooperative.until(|| cooperative.state().active().is_none_or(is_selected).then_some(()));
     first.others().iter().for_each(|server| cooperative.start(server));
     (cooperative, night)
 }
@@ -35,8 +36,8 @@ fn wrong_shares_only_cost_committees() {
         }
     });
     let setbacks = cooperative.check(&night, liars().others()).setbacks;
-    assert!(setbacks.strikes.iter().any(|strike| strike.complaint.fault == Fault::CheckFailed));
-    assert!(setbacks.strikes.iter().all(|strike| strike.committee != liars().others()));
+    assert!(setbacks.aborts.iter().any(|abort| abort.complaint.fault == RunFault::CheckFailed));
+    assert!(setbacks.aborts.iter().all(|abort| abort.committee != liars().others()));
 }
 
 #[test]
@@ -45,10 +46,10 @@ fn false_checkpoints_results_seeds_and_complaints_only_cost_committees() {
         cooperative.log.lock().meddler = Some(Box::new(|_, _, from, entry| {
             match &mut entry.vote {
                 _ if !liars().contains(from) => {}
-                Vote::Checkpoint { checkpoint, .. } if entry.round % 2 == 0 => {
+                Vote::Checkpoint { checkpoint, .. } if entry.attempt_number % 2 == 0 => {
                     checkpoint.manifest.digest = Digest([0; 32]);
                 }
-                Vote::Checkpoint { .. } => entry.vote = Vote::Complain(Fault::Silent.by(ServerId::ALL[4])),
+                Vote::Checkpoint { .. } => entry.vote = Vote::Complain(RunFault::Silent.by(ServerId::ALL[4])),
                 Vote::Finish(outcome) => outcome.publication.root = Digest([0; 32]),
                 Vote::Release { seeds, .. } => seeds.values_mut().for_each(|seed| seed[0] ^= 1),
                 _ => {}
@@ -57,13 +58,13 @@ fn false_checkpoints_results_seeds_and_complaints_only_cost_committees() {
         }));
     });
     let setbacks = cooperative.check(&night, liars().others()).setbacks;
-    assert!(setbacks.strikes.iter().any(|strike| strike.complaint.fault == Fault::Disagreed));
+    assert!(setbacks.aborts.iter().any(|abort| abort.complaint.fault == RunFault::Disagreed));
 }
 
-/// Both liars hold back their vote until an honest member has let go of what it vouched for. Then they
+/// Both liars hold back their vote until an honest member has let go of what it attested to. Then they
 /// vote ahead of its complaint, and take with them the seed of which it is the only other holder.
-fn hold_back_the_last_votes(segment: Duration, let_go: impl FnOnce(&mut Cooperative)) {
-    let (mut cooperative, night) = begun_with(segment, |cooperative| {
+fn hold_back_the_last_votes(interval: Duration, let_go: impl FnOnce(&mut Cooperative)) {
+    let (mut cooperative, night) = begun_with(interval, |cooperative| {
         cooperative.log.lock().meddler = Some(Box::new(|_, _, from, entry| match entry.vote {
             Vote::Checkpoint { .. } | Vote::Finish(_) => !liars().contains(from),
             Vote::Complain(_) => false,
@@ -71,11 +72,13 @@ fn hold_back_the_last_votes(segment: Duration, let_go: impl FnOnce(&mut Cooperat
         }));
     });
     let vote = cooperative.until(|| match &cooperative.state().active()?.stage {
-        Stage::Computing(attempt) if attempt.vouched.len() == 3 => attempt.vouched.values().next().cloned(),
+        RunStage::Computing(attempt) if attempt.attested.len() == 3 => {
+            attempt.attested.values().next().cloned()
+        }
         _ => None,
     });
     let_go(&mut cooperative);
-    // Time for its keeper to look at the disk.
+    // Time for its file sync to look at the disk.
     thread::sleep(Duration::from_millis(2500));
     cooperative.crash(liars());
     let mut log = cooperative.log.lock();
@@ -90,8 +93,8 @@ fn hold_back_the_last_votes(segment: Duration, let_go: impl FnOnce(&mut Cooperat
 
 #[test]
 fn a_checkpoint_or_result_that_counts_late_survives_a_restart() {
-    for segment in [SHORT, NEVER] {
-        hold_back_the_last_votes(segment, |cooperative| {
+    for interval in [SHORT, NEVER] {
+        hold_back_the_last_votes(interval, |cooperative| {
             cooperative.crash(only(ServerId::ALL[2]));
             cooperative.start(ServerId::ALL[2]);
         });
@@ -122,12 +125,12 @@ fn false_files_do_not_stop_a_rebuild() {
 #[test]
 #[ignore = "waits half a minute for each committee to fall under the floor"]
 fn a_member_that_drips_does_not_hold_the_run() {
-    let dripper = ServerId::ALL[0];
+    let slow_sender = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
-        cooperative.runner(dripper).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));
+        cooperative.runner(slow_sender).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
-    assert!((1..=3).contains(&(setbacks.segments_redone + setbacks.swaps)));
+    assert!((1..=3).contains(&(setbacks.intervals_redone + setbacks.handovers)));
 }
 
 #[test]
@@ -138,13 +141,13 @@ fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
         cooperative.runner(slow).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
-    assert_eq!((setbacks.swaps, setbacks.segments_redone), (1, 0));
+    assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0));
 }
 
 /// 40 ms a flight is far above the throughput floor, and only one member is ever kept waiting by the liar.
 #[test]
 #[ignore = "waits for up to three committees to fall behind"]
-fn a_member_that_is_slow_towards_one_other_is_relieved_without_losing_work() {
+fn a_member_that_is_slow_towards_one_other_is_replaced_without_losing_work() {
     let (liar, victim) = (ServerId::ALL[0], ServerId::ALL[2]);
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
         cooperative.runner(liar).tamper(Arc::new(move |to, _, _| {
@@ -159,5 +162,5 @@ fn a_member_that_is_slow_towards_one_other_is_relieved_without_losing_work() {
         }));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
-    assert!((1..=3).contains(&setbacks.swaps) && setbacks.segments_redone == 0, "{setbacks:?}");
+    assert!((1..=3).contains(&setbacks.handovers) && setbacks.intervals_redone == 0, "{setbacks:?}");
 }

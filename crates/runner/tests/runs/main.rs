@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Audit, Mode};
 use gridlock_protocol::{AuditShare, Refusal, RunId, ServerId};
-use gridlock_rules::run::{Fault, Servers, Stage, Vote};
+use gridlock_rules::run::{RunFault, RunStage, Servers, Vote};
 
 use self::{cooperative::Cooperative, night::Night};
 
@@ -41,20 +41,20 @@ fn each_of_the_21_committees_gives_the_clear_result() {
     });
 }
 
-fn change_committee_at_every_checkpoint(night: &Night, segment: Duration) {
-    let cooperative = Cooperative::new(Servers::ALL, segment);
+fn change_committee_at_every_checkpoint(night: &Night, interval: Duration) {
+    let cooperative = Cooperative::new(Servers::ALL, interval);
     cooperative.log.lock().meddler = Some(Box::new(|charter, state, from, entry| {
         let checkpoint = |state: &gridlock_rules::run::RunState| state.active().and_then(|it| it.checkpoint);
         let before = checkpoint(state);
         state.apply(charter, from, entry);
         if let Some(active) = state.active().filter(|_| checkpoint(state) != before) {
-            state.apply(charter, from, &active.entry(Vote::Complain(Fault::Local.by(from))));
+            state.apply(charter, from, &active.entry(Vote::Complain(RunFault::Local.by(from))));
         }
         false
     }));
     cooperative.close(night);
     let published = cooperative.check(night, Servers::ALL);
-    assert!(published.setbacks.segments_redone >= 3);
+    assert!(published.setbacks.intervals_redone >= 3);
 }
 
 #[test]
@@ -97,13 +97,14 @@ fn statements_carry_into_the_next_night_and_are_erased_with_their_run() {
 #[test]
 fn nothing_is_released_until_the_log_has_fixed_the_result() {
     let (cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(FIRMS, Mode::Fixed));
-    // All five vouch for the result, and the log never commits the last of those votes.
+    // All five attest to the result, and the log never commits the last of those votes.
     cooperative.log.lock().meddler = Some(Box::new(
-        |_, state, _, _| !matches!(&state.active().unwrap().stage, Stage::Computing(attempt) if attempt.vouched.len() == 4),
+        |_, state, _, _| !matches!(&state.active().unwrap().stage, RunStage::Computing(attempt) if attempt.attested.len() == 4),
     ));
     cooperative.close(&night);
-    let vouched = |stage: &Stage| matches!(stage, Stage::Computing(attempt) if attempt.vouched.len() == 4);
-    cooperative.until(|| vouched(&cooperative.state().active()?.stage).then_some(()));
+    let attested =
+        |stage: &RunStage| matches!(stage, RunStage::Computing(attempt) if attempt.attested.len() == 4);
+    cooperative.until(|| attested(&cooperative.state().active()?.stage).then_some(()));
     std::thread::sleep(Duration::from_secs(1));
 
     for runner in ServerId::ALL.map(|server| cooperative.runner(server)) {

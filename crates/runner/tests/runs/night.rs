@@ -115,7 +115,7 @@ impl Night {
         let (once, set_up) = (&self.expected.cost, self.cost_of_a_set_up());
         let with = |repeats| (once.and_gates() + repeats * set_up.0, once.layers() + repeats * set_up.1);
         let (counted, changes) =
-            ((outcome.and_gates, outcome.layers), setbacks.segments_redone + setbacks.swaps);
+            ((outcome.and_gates, outcome.layers), setbacks.intervals_redone + setbacks.handovers);
         assert!(
             (0..=changes.into()).any(|repeats| with(repeats) == counted),
             "{counted:?} for {:?}",

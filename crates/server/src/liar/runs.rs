@@ -10,7 +10,7 @@ use std::{io, thread};
 use gridlock_book::FirmTag;
 use gridlock_mpc::{Step, Tag};
 use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
-use gridlock_rules::run::{ActiveRun, Fault, Roster, RunEntry, RunState, Stage, Vote};
+use gridlock_rules::run::{ActiveRun, Roster, RunEntry, RunFault, RunStage, RunState, Vote};
 use gridlock_runner::testing::FalseSource;
 use gridlock_runner::{HeldBook, Host, Runner};
 use parking_lot::Mutex;
@@ -60,7 +60,7 @@ impl Host for LyingHost {
                 *stragglers = honest(&self.0)
             }
             // A liar leaves it to the honest to notice.
-            Vote::Complain(complaint) if complaint.fault != Fault::Restarted && is_spoiling() => return,
+            Vote::Complain(complaint) if complaint.fault != RunFault::Restarted && is_spoiling() => return,
             _ => {}
         }
         self.0.submit(entry);
@@ -151,12 +151,12 @@ fn frame(node: &Node) {
         thread::sleep(POLL);
         let Some(run) = active(node) else { continue };
         let votes = match &run.stage {
-            Stage::RollCall(_) => vec![Vote::Proceed, Vote::Refill],
+            RunStage::Selecting(_) => vec![Vote::Proceed, Vote::Refill],
             // Stand-bys complain too, which must have no effect.
-            Stage::Computing(_) => vec![Vote::Complain(Fault::CheckFailed.by(victim(node)))],
-            Stage::Releasing(_) => vec![Vote::Complain(Fault::Disagreed.by(victim(node)))],
+            RunStage::Computing(_) => vec![Vote::Complain(RunFault::CheckFailed.by(victim(node)))],
+            RunStage::Releasing(_) => vec![Vote::Complain(RunFault::Disagreed.by(victim(node)))],
         };
-        let moment = Some((run.run, run.round, std::mem::discriminant(&run.stage)));
+        let moment = Some((run.run, run.attempt_number, std::mem::discriminant(&run.stage)));
         if std::mem::replace(&mut framed, moment) != moment {
             votes.into_iter().for_each(|vote| node.submit(run.entry(vote)));
         }

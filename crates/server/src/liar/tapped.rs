@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlock_net::Caller;
 use gridlock_protocol::{Request, decode, encode};
-use gridlock_rules::run::{MEMBERS, RunEntry, Stage, Vote};
+use gridlock_rules::run::{MEMBERS, RunEntry, RunStage, Vote};
 use gridlock_runner::Host;
 use gridlock_runner::tap::{self, Leak, Source};
 
@@ -45,9 +45,12 @@ pub fn balks(node: &Node, entry: &RunEntry) -> bool {
         Vote::Finish(_) => {}
         _ => return false,
     }
-    let is_early = |stage: &Stage| matches!(stage, Stage::Computing(it) if it.vouched.len() < MEMBERS - 1);
+    let is_early =
+        |stage: &RunStage| matches!(stage, RunStage::Computing(it) if it.attested.len() < MEMBERS - 1);
     while node.state().is_some_and(|state| {
-        state.active().is_some_and(|active| active.round == entry.round && is_early(&active.stage))
+        state
+            .active()
+            .is_some_and(|active| active.attempt_number == entry.attempt_number && is_early(&active.stage))
     }) {
         thread::sleep(Duration::from_millis(10));
     }

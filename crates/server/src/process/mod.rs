@@ -154,7 +154,7 @@ fn start_runner(
         key: node.core.key.clone(),
         listener,
         dir: dir.data(Data::Runs),
-        segment: settings.segment_ms.map(Duration::from_millis),
+        interval: settings.segment_ms.map(Duration::from_millis),
     };
     let host = Arc::new(node.clone());
     #[cfg(feature = "liar")]

@@ -117,7 +117,7 @@ async fn drippers() {
 async fn forgers_pass_off_last_nights_result() {
     let mut trial = Trial::of("forger").await;
     for _ in 0..2 {
-        assert_says(&trial.night().await, "vouched for different things");
+        assert_says(&trial.night().await, "attested to different things");
     }
 }
 

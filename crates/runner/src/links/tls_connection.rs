@@ -16,14 +16,14 @@ pub(super) const READ_BYTES: usize = 128 << 10;
 /// The longest request or answer, other than a blob.
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
-pub(crate) struct Wire {
+pub(crate) struct TlsConnection {
     socket: Arc<TcpStream>,
     tls: rustls::Connection,
     /// Decrypted, and not yet taken.
     inbox: VecDeque<u8>,
 }
 
-impl Wire {
+impl TlsConnection {
     /// Completes the handshake, which proves to each end who the other is.
     pub(super) fn establish(
         socket: Arc<TcpStream>,
@@ -166,8 +166,8 @@ impl Wire {
 }
 
 /// Sleeps until one of the sockets is ready, or for `patience` at most.
-pub(super) fn wait_for_any(sockets: &mut [PollFd<'_>], patience: Duration) -> io::Result<()> {
-    match poll(sockets, Some(&Timespec::try_from(patience).map_err(io::Error::other)?)) {
+pub(super) fn wait_for_any(sockets: &mut [PollFd<'_>], timeout: Duration) -> io::Result<()> {
+    match poll(sockets, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
         Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
         Err(error) => Err(error.into()),
     }

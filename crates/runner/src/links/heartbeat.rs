@@ -3,18 +3,18 @@
 
 use std::{io::IoSlice, time::Duration};
 
-use gridlock_rules::run::{Complaint, Fault};
+use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 
-use super::wire::Wire;
+use super::tls_connection::TlsConnection;
 
-pub(crate) struct Pulse {
+pub(crate) struct Heartbeats {
     /// Each with how long it has been silent.
-    wires: Vec<(ServerId, Wire, Duration)>,
+    wires: Vec<(ServerId, TlsConnection, Duration)>,
 }
 
 /// What one member's heartbeats show.
-pub(crate) struct Signs {
+pub(crate) struct Liveness {
     pub peer: ServerId,
     /// How long it has been, or was until now, without a heartbeat.
     pub silence: Duration,
@@ -23,15 +23,15 @@ pub(crate) struct Signs {
     pub kept_waiting: Duration,
 }
 
-impl Pulse {
-    pub(super) fn new(wires: Vec<(ServerId, Wire)>) -> Self {
+impl Heartbeats {
+    pub(super) fn new(wires: Vec<(ServerId, TlsConnection)>) -> Self {
         Self { wires: wires.into_iter().map(|(peer, wire)| (peer, wire, Duration::ZERO)).collect() }
     }
 
     /// Sends a heartbeat to each member and listens for theirs. Never blocks.
-    pub fn beat(&mut self, since_last: Duration, kept_waiting: Duration) -> Result<Vec<Signs>, Complaint> {
+    pub fn beat(&mut self, since_last: Duration, kept_waiting: Duration) -> Result<Vec<Liveness>, Complaint> {
         let ours = u32::try_from(kept_waiting.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
-        let beat = |(peer, wire, silent_for): &mut (ServerId, Wire, Duration)| {
+        let beat = |(peer, wire, silent_for): &mut (ServerId, TlsConnection, Duration)| {
             let mut exchange = || {
                 if wire.flush()? {
                     wire.queue(&[IoSlice::new(&ours)])?;
@@ -39,7 +39,7 @@ impl Pulse {
                 }
                 wire.fill(&mut [0; 4096])
             };
-            let is_heard = exchange().map_err(|_| Fault::Disconnected.by(*peer))?;
+            let is_heard = exchange().map_err(|_| RunFault::Disconnected.by(*peer))?;
             let (mut theirs, mut kept_waiting) = ([0; 4], Duration::ZERO);
             while wire.available() >= theirs.len() {
                 wire.take(&mut theirs);
@@ -47,7 +47,7 @@ impl Pulse {
             }
             let silence = *silent_for + since_last;
             *silent_for = if is_heard { Duration::ZERO } else { silence };
-            Ok(Signs { peer: *peer, silence, is_heard, kept_waiting })
+            Ok(Liveness { peer: *peer, silence, is_heard, kept_waiting })
         };
         self.wires.iter_mut().map(beat).collect()
     }

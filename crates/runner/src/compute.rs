@@ -1,4 +1,4 @@
-//! Drives the circuit on shares, and seals its state at the end of each segment and its output at the
+//! Drives the circuit on shares, and seals its state at the end of each interval and its output at the
 //! end of all. One member and one run last as long as the committee does, since setting up is costly.
 
 use std::{
@@ -11,17 +11,17 @@ use gridlock_clearing::{Job, PartId, Run, lanes_for};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
 use gridlock_protocol::WITNESSES;
-use gridlock_rules::run::{Complaint, Fault, Servers};
+use gridlock_rules::run::{Complaint, RunFault, Servers};
 
 use crate::{
-    attempt::{Office, computing},
-    checkpoint,
-    keys::{self, Keys, Purpose},
-    laps::{self, Lap},
-    links::{Channel, Lanes, Talk},
+    checkpoint::{self, Start},
+    checkpoint_writer::Work,
+    dealing,
+    intervals::{self, IntervalStart},
+    links::{ControlMessage, TlsChannel, TlsTransport},
+    member::{MemberContext, computing},
     results,
-    scribe::Work,
-    worker::Start,
+    sealing_seeds::{Purpose, SealingSeeds},
 };
 
 /// From this round trip on, a committee sends more to wait less.
@@ -31,9 +31,9 @@ pub(crate) fn tuning(job: &Job) -> Tuning {
     Tuning::for_lanes(lanes_for(job))
 }
 
-struct Computer<'a> {
-    office: &'a Office<'a>,
-    control: Channel,
+struct Evaluator<'a> {
+    context: &'a MemberContext<'a>,
+    control: TlsChannel,
     member: Member,
     /// The parts of the last checkpoint.
     sealed: BTreeSet<PartId>,
@@ -41,18 +41,18 @@ struct Computer<'a> {
     sealings: u32,
 }
 
-/// Computes from `start` to the result, and hands what it seals to the scribe.
+/// Computes from `start` to the result, and hands what it seals to the checkpoint writer.
 pub(crate) fn compute(
-    office: &Office<'_>,
-    mut control: Channel,
-    lanes: Lanes,
+    context: &MemberContext<'_>,
+    mut control: TlsChannel,
+    lanes: TlsTransport,
     start: Start,
     sealed: BTreeSet<PartId>,
-    scribe: SyncSender<Work>,
+    writer: SyncSender<Work>,
 ) -> Result<(), Complaint> {
-    let Office { cx, active, attempt, books, .. } = office;
+    let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
-    let keys = keys::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
+    let keys = dealing::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
     let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
     let transport = Arc::new(lanes);
@@ -60,52 +60,52 @@ pub(crate) fn compute(
     let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
     let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
-    let mut computer = Computer { office, control, member, sealed, sealings: 0 };
+    let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0 };
     let mut run = match start {
         Start::Input(input) => Run::start(job, input),
         Start::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts),
     }
-    .map_err(|error| computer.blame(&error))?;
+    .map_err(|error| evaluator.blame(&error))?;
 
-    let mut lap = Lap::new(office.seated_at, &run, 0);
+    let mut interval = IntervalStart::new(context.selected_at, &run, 0);
     while !run.is_done() {
         // The step comes first, so that every checkpoint is further on than the one before.
-        computer.step(&mut run)?;
-        cx.report.set_step(active.round, &run);
-        let wish = lap.began.elapsed() >= computer.segment() && computer.is_log_up_to_date();
-        if !run.is_done() && agree(&mut computer.control, wish)? {
-            let checkpoint = computer.seal_checkpoint(&run, &keys)?;
-            let next = Lap::new(Instant::now(), &run, office.meter.bytes_sent());
-            let timing = lap.until(&next, *cx.round_trip.lock());
-            tracing::debug!(timing.took_ms, timing.par_ms, "ended a segment");
-            lap = next;
-            scribe
+        evaluator.step(&mut run)?;
+        cx.report.set_step(active.attempt_number, &run);
+        let wish = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
+        if !run.is_done() && agree(&mut evaluator.control, wish)? {
+            let checkpoint = evaluator.seal_checkpoint(&run, &keys)?;
+            let next = IntervalStart::new(Instant::now(), &run, context.meter.bytes_sent());
+            let timing = interval.until(&next, *cx.round_trip.lock());
+            tracing::debug!(timing.took_ms, timing.expected_ms, "ended an interval");
+            interval = next;
+            writer
                 .send(Work::Checkpoint(checkpoint, keys.clone().into(), timing))
-                .map_err(|_| office.local_fault())?;
+                .map_err(|_| context.local_fault())?;
         }
     }
-    scribe.send(Work::Result(computer.seal_result(run)?.into())).map_err(|_| office.local_fault())
+    writer.send(Work::Result(evaluator.seal_result(run)?.into())).map_err(|_| context.local_fault())
 }
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
 /// vote is caught there, before honest members can go different ways.
-fn agree(control: &mut Channel, wish: bool) -> Result<bool, Complaint> {
-    let theirs = control.swap(Talk::Wish.step(), &[wish.into()])?;
+fn agree(control: &mut TlsChannel, wish: bool) -> Result<bool, Complaint> {
+    let theirs = control.swap(ControlMessage::Preference.step(), &[wish.into()])?;
     let wishes = usize::from(wish) + theirs.iter().filter(|(_, wish)| wish[0] != 0).count();
     let is_carried = wishes >= WITNESSES;
-    let conclusions = control.swap(Talk::Conclusion.step(), &[is_carried.into()])?;
+    let conclusions = control.swap(ControlMessage::Conclusion.step(), &[is_carried.into()])?;
     match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_carried)) {
-        Some((peer, _)) => Err(Fault::CheckFailed.by(*peer)),
+        Some((peer, _)) => Err(RunFault::CheckFailed.by(*peer)),
         None => Ok(is_carried),
     }
 }
 
-impl Computer<'_> {
-    /// How long the segment in progress should last.
-    fn segment(&self) -> Duration {
-        let Office { cx, active, books, seated_at, .. } = self.office;
-        let (slots, strikes) = (books.roster.job.slots(), active.setbacks.segments_redone);
-        cx.segment.unwrap_or_else(|| laps::length(slots, strikes, seated_at.elapsed()))
+impl Evaluator<'_> {
+    /// How long the interval in progress should last.
+    fn interval(&self) -> Duration {
+        let MemberContext { cx, active, books, selected_at, .. } = self.context;
+        let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
+        cx.interval.unwrap_or_else(|| intervals::length(slots, aborts, selected_at.elapsed()))
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
@@ -114,19 +114,19 @@ impl Computer<'_> {
         let _pages = run.is_iterating().then(KeepFreedPages::for_now);
         run.step(&mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
-        let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.office.meter.bytes_sent());
+        let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.context.meter.bytes_sent());
         tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, "stepped");
         Ok(())
     }
 
     /// Whether every checkpoint sealed so far has committed. Until then another would only queue.
     fn is_log_up_to_date(&self) -> bool {
-        let Office { cx, active, .. } = self.office;
+        let MemberContext { cx, active, .. } = self.context;
         let due = active.next_checkpoint() + self.sealings;
         computing(cx, active).is_some_and(|(now, _)| now.next_checkpoint() == due)
     }
 
-    fn seal_checkpoint(&mut self, run: &Run, keys: &Keys) -> Result<checkpoint::Sealed, Complaint> {
+    fn seal_checkpoint(&mut self, run: &Run, keys: &SealingSeeds) -> Result<checkpoint::Sealed, Complaint> {
         let began = Instant::now();
         // The cursor follows from opened values alone, and each was verified when it was opened.
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
@@ -152,19 +152,19 @@ impl Computer<'_> {
     }
 
     fn seal_result(mut self, run: Run) -> Result<results::Sealed, Complaint> {
-        let Office { cx, active, attempt, books, .. } = self.office;
+        let MemberContext { cx, active, attempt, books, .. } = self.context;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
         let output = run.finish();
-        let release_keys = keys::deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
-        let audit_keys = keys::deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
+        let release_seeds = dealing::deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
+        let audit_seeds = dealing::deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
         let mut seal = |secret, mask| self.member.seal(secret, mask).map_err(|fault| complaint_of(&fault));
-        let masks = results::statement_masks(&books.roster, &books.seeds, &release_keys.seeds, attempt.id);
+        let masks = results::statement_masks(&books.roster, &books.seeds, &release_seeds.seeds, attempt.id);
         Ok(results::Sealed {
             slices: seal(&output.statements, masks)?,
-            audit: seal(&output.audit, results::audit_mask(&audit_keys.seeds, attempt.id))?,
-            release_keys,
-            audit_keys,
+            audit: seal(&output.audit, results::audit_mask(&audit_seeds.seeds, attempt.id))?,
+            release_seeds,
+            audit_seeds,
             blocks: output.blocks,
             certified: output.certified,
             and_gates,
@@ -175,11 +175,11 @@ impl Computer<'_> {
     fn blame(&self, error: &gridlock_clearing::Error) -> Complaint {
         match error {
             gridlock_clearing::Error::Abort(abort) => {
-                abort.cause().map_or(self.office.local_fault(), complaint_of)
+                abort.cause().map_or(self.context.local_fault(), complaint_of)
             }
             _ => {
                 tracing::error!(%error, "the circuit cannot go on");
-                self.office.local_fault()
+                self.context.local_fault()
             }
         }
     }
@@ -195,13 +195,13 @@ fn complaint_of(fault: &committee::Fault) -> Complaint {
     if let committee::Fault::Link { peer, .. } = *fault {
         // That is also how an attempt ends that the log has called off.
         tracing::info!(%fault, "the circuit has stopped");
-        return Fault::Disconnected.by(peer);
+        return RunFault::Disconnected.by(peer);
     }
     tracing::warn!(%fault, "a check failed");
     match *fault {
         committee::Fault::KeysDiffer(peer) | committee::Fault::TranscriptsDiffer { peer, .. } => {
-            Fault::CheckFailed.by(peer)
+            RunFault::CheckFailed.by(peer)
         }
-        _ => Fault::CheckFailed.by_someone(),
+        _ => RunFault::CheckFailed.by_someone(),
     }
 }

@@ -1,4 +1,4 @@
-//! The start of a round: who is ready, and when five of them are seated.
+//! The start of an attempt: who is ready, and when five of them are selected.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,11 +6,11 @@ use gridlock_protocol::{Charter, Digest, WITNESSES};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{ActiveRun, Attempt, FIRST_TIMEOUT, MAX_DOUBLINGS, MEMBERS, Nonce, Servers, Stage};
+use super::{ActiveRun, Attempt, FIRST_TIMEOUT, MAX_DOUBLINGS, MEMBERS, Nonce, RunStage, Servers};
 
-/// The votes of a roll call.
+/// The votes of a selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RollCall {
+pub struct Selection {
     /// Who is ready.
     pub ready: BTreeMap<ServerId, Nonce>,
     /// Who has voted [`Proceed`](super::Vote::Proceed).
@@ -19,7 +19,7 @@ pub struct RollCall {
     pub refill: Servers,
 }
 
-impl RollCall {
+impl Selection {
     /// Who is ready.
     pub fn present(&self) -> Servers {
         self.ready.keys().copied().collect()
@@ -27,10 +27,10 @@ impl RollCall {
 }
 
 impl ActiveRun {
-    /// Seats the best committee at once, and a lesser one only when three servers are tired of waiting.
+    /// Selects the best committee at once, and a lesser one only when three servers are tired of waiting.
     /// Otherwise a liar who is quick to report would sit in every committee.
-    pub(super) fn try_to_seat(&mut self, charter: &Charter) {
-        let Stage::RollCall(call) = &self.stage else { return };
+    pub(super) fn try_to_select(&mut self, charter: &Charter) {
+        let RunStage::Selecting(call) = &self.stage else { return };
         let ready = call.present();
         let refill = call.refill.len() >= WITNESSES && ready.len() >= MEMBERS;
         if self.committees.untried() == 0 || refill && !self.has_untried_among(ready) {
@@ -38,12 +38,12 @@ impl ActiveRun {
             self.setbacks.refills = self.setbacks.refills.saturating_add(1);
             self.refills_in_vain = self.refills_in_vain.saturating_add(1);
         }
-        if let Some(committee) = self.committees.seat(ready, refill || call.proceed.len() >= WITNESSES) {
+        if let Some(committee) = self.committees.select(ready, refill || call.proceed.len() >= WITNESSES) {
             let mut nonces = call.ready.clone();
             nonces.retain(|&server, _| committee.contains(server));
-            let bound = (charter.id(), self.run, self.round, self.checkpoint, &nonces);
+            let bound = (charter.id(), self.run, self.attempt_number, self.checkpoint, &nonces);
             let id = Digest::of("gridlock v1 attempt", &bound);
-            self.stage = Stage::Computing(Attempt::new(id, nonces));
+            self.stage = RunStage::Computing(Attempt::new(id, nonces));
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_rules::run::{Servers, Stage, Vote};
+use gridlock_rules::run::{RunStage, Servers, Vote};
 use gridlock_sharing::ServerId;
 
 use crate::context::Context;
@@ -24,19 +24,19 @@ const NOTABLE: Duration = Duration::from_millis(1);
 const USUAL_RANK: usize = 2;
 
 pub(crate) fn run(cx: &Context) {
-    let mut surveyed = None;
+    let mut probed = None;
     while cx.pause() {
         let Some(state) = cx.host.state() else { continue };
-        let Some(active) = state.active().filter(|active| surveyed != Some(active.run)) else { continue };
+        let Some(active) = state.active().filter(|active| probed != Some(active.run)) else { continue };
         let Some((usual, far)) = judge(round_trips(cx)) else {
             thread::sleep(CALL_TIME);
             continue;
         };
         tracing::info!(?usual, ?far, "measured the round trips");
         *cx.round_trip.lock() = usual;
-        surveyed = Some(active.run);
+        probed = Some(active.run);
         // If the log drops this, the run only begins with a slower committee.
-        if !far.is_empty() && matches!(active.stage, Stage::RollCall(_)) {
+        if !far.is_empty() && matches!(active.stage, RunStage::Selecting(_)) {
             cx.host.submit(active.entry(Vote::Far(far)));
         }
     }

@@ -9,32 +9,32 @@ use std::{
 };
 
 use gridlock_protocol::Digest;
-use gridlock_rules::run::Holding;
+use gridlock_rules::run::Artifact;
 
 use crate::{
     artifact::{OnDisk, has},
     context::Context,
     links::Wanted,
     repair::Fetcher,
-    store::Store,
+    store::RunStore,
 };
 
 /// How often it looks for missing files when the log has not moved, or after a failure to get one.
-const PATROL: Duration = Duration::from_secs(1);
+const RESCAN: Duration = Duration::from_secs(1);
 
 pub(crate) fn run(cx: &Context) {
     let mut fetcher = Fetcher::default();
     let (mut seen, mut seen_at) = (Vec::new(), Instant::now());
     while cx.pause() {
-        let Some(due) = holdings_now(cx) else { continue };
-        if due == seen && seen_at.elapsed() < PATROL {
+        let Some(due) = artifacts_now(cx) else { continue };
+        if due == seen && seen_at.elapsed() < RESCAN {
             continue;
         }
         // Erasing comes first, because a full disk is one reason for a file to be missing.
         sweep(cx);
-        for holding in &due {
-            fetch(holding, cx, &mut fetcher);
-            if holdings_now(cx).as_ref() != Some(&due) {
+        for artifact in &due {
+            fetch(artifact, cx, &mut fetcher);
+            if artifacts_now(cx).as_ref() != Some(&due) {
                 break;
             }
         }
@@ -44,11 +44,11 @@ pub(crate) fn run(cx: &Context) {
 
 /// Whether all that the log refers to is on disk.
 pub(crate) fn holds_all(cx: &Context) -> bool {
-    holdings_now(cx).is_some_and(|due| due.iter().all(|holding| holding.is_complete(&cx.store)))
+    artifacts_now(cx).is_some_and(|due| due.iter().all(|artifact| artifact.is_complete(&cx.store)))
 }
 
-fn holdings_now(cx: &Context) -> Option<Vec<Holding>> {
-    Some(cx.host.state()?.holdings())
+fn artifacts_now(cx: &Context) -> Option<Vec<Artifact>> {
+    Some(cx.host.state()?.artifacts())
 }
 
 fn sweep(cx: &Context) {
@@ -58,27 +58,27 @@ fn sweep(cx: &Context) {
 }
 
 /// The names of all files that are needed, unless a missing manifest leaves that unknown.
-fn names(store: &Store, holdings: &[Holding]) -> Option<BTreeSet<Digest>> {
+fn names(store: &RunStore, artifacts: &[Artifact]) -> Option<BTreeSet<Digest>> {
     let mut names = BTreeSet::new();
-    for holding in holdings {
-        names.extend(holding.names(store).ok()?);
+    for artifact in artifacts {
+        names.extend(artifact.names(store).ok()?);
     }
     Some(names)
 }
 
-fn fetch(holding: &Holding, cx: &Context, fetcher: &mut Fetcher) {
-    if !cx.store.has_blob(holding.manifest()) {
-        if !fetcher.fetch(cx, &Wanted::Blob(holding.manifest())) {
+fn fetch(artifact: &Artifact, cx: &Context, fetcher: &mut Fetcher) {
+    if !cx.store.has_blob(artifact.manifest()) {
+        if !fetcher.fetch(cx, &Wanted::Blob(artifact.manifest())) {
             return;
         }
         // Nothing could be erased without it. A stand-by that is kept behind the committee has no
         // other moment at which it holds the newest manifest.
         sweep(cx);
-        if !holdings_now(cx).is_some_and(|due| due.contains(holding)) {
+        if !artifacts_now(cx).is_some_and(|due| due.contains(artifact)) {
             return;
         }
     }
-    for file in holding.files(&cx.store).unwrap_or_default() {
+    for file in artifact.files(&cx.store).unwrap_or_default() {
         // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
         if !has(&cx.store, &file) && !fetcher.fetch(cx, &file) {
             return;

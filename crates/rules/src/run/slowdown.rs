@@ -2,38 +2,38 @@
 //!
 //! Who slows a committee down cannot always be told: a liar may delay what it sends to one member, who
 //! is then late for the others. That it *is* slow, all five can see. So with each checkpoint they say
-//! how long the segment took, and how long it would have taken at *par*, on the links that operators
+//! how long the interval took, and how long it would have taken at *par*, on the links that operators
 //! are asked to have. The middle figure of five lies between two honest ones.
 
 use serde::{Deserialize, Serialize};
 
 use super::Timing;
 
-/// A committee is relieved when it has lost about what a change costs at full scale. Then changing in
+/// A committee is replaced when it has lost about what a change costs at full scale. Then changing in
 /// vain at most doubles the loss.
 const TOLERATED_LAG_MS: u64 = 15_000;
-/// The first segment to lose more than this counts for only this much. Setting up routes is slower than
-/// par for any committee, and to relieve one for that would only make the next do the same.
+/// The first interval to lose more than this counts for only this much. Setting up routes is slower than
+/// par for any committee, and to replace one for that would only make the next do the same.
 const LAG_OF_A_SET_UP_MS: u64 = 10_000;
 /// A pace is taken over about this much time, since the steps of the circuit differ.
 const MEMORY_MS: u64 = 60_000;
 
 /// Time taken, in thousandths of par. Less is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Pace(u32);
+pub(super) struct Slowdown(u32);
 
 /// How one committee has fared.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stopwatch {
+pub(super) struct SlowdownMeter {
     took_ms: u64,
-    par_ms: u64,
+    expected_ms: u64,
     /// How far it has fallen behind since it last kept up. Being ahead earns nothing.
     lag_ms: u64,
     was_excused: bool,
 }
 
-impl Pace {
-    pub const PAR: Self = Self(1000);
+impl Slowdown {
+    pub const NONE: Self = Self(1000);
 
     pub fn doubled(self) -> Self {
         Self(self.0.saturating_mul(2))
@@ -41,7 +41,7 @@ impl Pace {
 
     /// What to expect of a committee when some committee has kept this pace.
     pub fn with_leeway(self) -> Self {
-        Self(self.0.saturating_add(self.0 / 2)).min(Self::PAR)
+        Self(self.0.saturating_add(self.0 / 2)).min(Self::NONE)
     }
 
     pub fn clearly_beats(self, other: Self) -> bool {
@@ -49,32 +49,36 @@ impl Pace {
     }
 }
 
-impl Stopwatch {
-    pub fn record(&mut self, segment: Timing, expected: Pace) {
-        let (took_ms, par_ms) = (u64::from(segment.took_ms), u64::from(segment.par_ms));
+impl SlowdownMeter {
+    pub fn record(&mut self, interval: Timing, expected: Slowdown) {
+        let (took_ms, expected_ms) = (u64::from(interval.took_ms), u64::from(interval.expected_ms));
         if self.took_ms > MEMORY_MS {
-            (self.took_ms, self.par_ms) = (self.took_ms / 2, self.par_ms / 2);
+            (self.took_ms, self.expected_ms) = (self.took_ms / 2, self.expected_ms / 2);
         }
         self.took_ms += took_ms;
-        self.par_ms += par_ms;
-        let expected_ms = par_ms * u64::from(expected.0) / u64::from(Pace::PAR.0);
-        let excusable_ms = expected_ms + LAG_OF_A_SET_UP_MS;
+        self.expected_ms += expected_ms;
+        let allowed_ms = expected_ms * u64::from(expected.0) / u64::from(Slowdown::NONE.0);
+        let excusable_ms = allowed_ms + LAG_OF_A_SET_UP_MS;
         let counted_ms = if self.was_excused { took_ms } else { took_ms.min(excusable_ms) };
         self.was_excused |= took_ms > excusable_ms;
-        self.lag_ms = (self.lag_ms + counted_ms).saturating_sub(expected_ms).min(2 * TOLERATED_LAG_MS);
+        self.lag_ms = (self.lag_ms + counted_ms).saturating_sub(allowed_ms).min(2 * TOLERATED_LAG_MS);
     }
 
     /// Its pace, if it has sat long enough for that to mean something.
-    pub fn settled_pace(&self) -> Option<Pace> {
-        (self.took_ms > MEMORY_MS / 2).then(|| self.pace())
+    pub fn settled_slowdown(&self) -> Option<Slowdown> {
+        (self.took_ms > MEMORY_MS / 2).then(|| self.slowdown())
     }
 
     /// Its pace, if it has fallen too far behind.
-    pub fn lagging_at(&self) -> Option<Pace> {
-        (self.lag_ms > TOLERATED_LAG_MS).then(|| self.pace())
+    pub fn lagging_at(&self) -> Option<Slowdown> {
+        (self.lag_ms > TOLERATED_LAG_MS).then(|| self.slowdown())
     }
 
-    fn pace(&self) -> Pace {
-        Pace((self.took_ms * u64::from(Pace::PAR.0) / self.par_ms.max(1)).try_into().unwrap_or(u32::MAX))
+    fn slowdown(&self) -> Slowdown {
+        Slowdown(
+            (self.took_ms * u64::from(Slowdown::NONE.0) / self.expected_ms.max(1))
+                .try_into()
+                .unwrap_or(u32::MAX),
+        )
     }
 }
