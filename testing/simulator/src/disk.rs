@@ -36,7 +36,7 @@ impl Platter {
     }
 }
 
-/// A disk, as one life of a server sees it. What is still queued when that life ends is lost.
+/// A disk, as one incarnation of a server sees it. What is still queued when that incarnation ends is lost.
 pub struct Mounted {
     disk: Disk,
     failure: Failure,

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use gridlock_protocol::{Charter, Schedule, ServerId, encode};
 
 use super::simulate;
-use gridlock_consensus::log::entry::{Cursor, Entry, Life};
+use gridlock_consensus::log::entry::{Cursor, Entry, Incarnation};
 use gridlock_consensus::log::leaders::Leaders;
-use gridlock_consensus::log::patience::Patience;
+use gridlock_consensus::log::timeouts::Timeouts;
 use gridlock_consensus::log::{Gossip, Log};
 use gridlock_fixtures::{self as fixtures, operator_key};
 
@@ -15,28 +15,32 @@ const BLOCKS_A_TRIAL: u64 = 14;
 
 /// The entry that the log expects next from `author`, under `signer`'s signature.
 fn next_entry(log: &Log, author: ServerId, signer: ServerId) -> Entry {
-    let Cursor { life, next } = log.position.read().cursors.of(author);
-    Entry::new(&log.charter, &operator_key(signer), author, life, next, Bytes::from_static(b"words"))
+    let Cursor { incarnation, next } = log.position.read().cursors.of(author);
+    Entry::new(&log.charter, &operator_key(signer), author, incarnation, next, Bytes::from_static(b"words"))
 }
 
 /// Entries that would be applied as `victim`'s, but for their signatures. Most reuse one that it did make.
 fn forgeries(log: &Log, victim: ServerId) -> Vec<(&'static str, Entry)> {
-    let Entry { life, index, payload, .. } = next_entry(log, victim, victim);
-    let next_life = Life { number: life.number + 1, ..life };
+    let Entry { incarnation, index, payload, .. } = next_entry(log, victim, victim);
+    let next_incarnation = Incarnation { number: incarnation.number + 1, ..incarnation };
     let other_charter = fixtures::charter(Schedule::on_request(), *log.charter.limits());
-    let moved = |charter: &Charter, signed_life, signed_index, signed_payload: &Bytes| {
+    let moved = |charter: &Charter, signed_incarnation, signed_index, signed_payload: &Bytes| {
         let key = operator_key(victim);
-        let mut entry = Entry::new(charter, &key, victim, signed_life, signed_index, signed_payload.clone());
-        (entry.life, entry.index, entry.payload) = (life, index, payload.clone());
+        let mut entry =
+            Entry::new(charter, &key, victim, signed_incarnation, signed_index, signed_payload.clone());
+        (entry.incarnation, entry.index, entry.payload) = (incarnation, index, payload.clone());
         entry
     };
     vec![
         ("the leader's own key", next_entry(log, victim, log.me)),
-        ("a restart", Entry::new(&log.charter, &operator_key(log.me), victim, next_life, 0, Bytes::new())),
-        ("other words", moved(&log.charter, life, index, &Bytes::new())),
-        ("another index", moved(&log.charter, life, index + 1, &payload)),
-        ("another life", moved(&log.charter, next_life, index, &payload)),
-        ("another cooperative", moved(&other_charter, life, index, &payload)),
+        (
+            "a restart",
+            Entry::new(&log.charter, &operator_key(log.me), victim, next_incarnation, 0, Bytes::new()),
+        ),
+        ("other words", moved(&log.charter, incarnation, index, &Bytes::new())),
+        ("another index", moved(&log.charter, incarnation, index + 1, &payload)),
+        ("another incarnation", moved(&log.charter, next_incarnation, index, &payload)),
+        ("another cooperative", moved(&other_charter, incarnation, index, &payload)),
     ]
 }
 
@@ -69,7 +73,7 @@ fn a_leader_cannot_speak_for_another_server() {
         let propose = |entries: [Entry; 2]| {
             // Its last forgery has cost it its turns, and each one must be put to the vote.
             for server in honest.into_iter().chain([liar]) {
-                *log(server).leaders.lock() = Leaders::new(server, Patience::LEAST);
+                *log(server).leaders.lock() = Leaders::new(server, Timeouts::SHORTEST);
             }
             leader.mempool.update(|mempool| {
                 *mempool = Default::default();

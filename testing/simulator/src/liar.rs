@@ -21,7 +21,7 @@ pub fn maybe_garble(dice: &Dice, message: Bytes) -> Bytes {
 /// The accomplice of an old disk: it has never seen a stamp.
 pub fn hide_stamp(query: &[u8], answer: Bytes) -> Bytes {
     let Ok(Query::Log(log::Query::Report)) = decode(query) else { return answer };
-    encode(&log::Report { your_stamp: None, ..decode(&answer).unwrap() }).into()
+    encode(&log::Report { your_counter: None, ..decode(&answer).unwrap() }).into()
 }
 
 /// The saboteur, who now and then vouches for a wrong checkpoint or result.

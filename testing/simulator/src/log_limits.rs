@@ -9,8 +9,8 @@ use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
 use super::{World, clients, simulate};
 use gridlock_consensus::log::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
-use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Life};
-use gridlock_consensus::log::queue::Mempool;
+use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Incarnation};
+use gridlock_consensus::log::mempool::Mempool;
 use gridlock_consensus::log::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
 use gridlock_consensus::peers;
 use gridlock_fixtures as fixtures;
@@ -38,9 +38,9 @@ async fn slowest_save(world: &World, log: &Log, sequences: std::ops::Range<u64>)
     slowest
 }
 
-fn entry(log: &Log, author: ServerId, life: u64, index: u64, payload: &Bytes) -> Entry {
-    let life = Life { number: life, nonce: [0; 16] };
-    Entry::new(&log.charter, &fixtures::operator_key(author), author, life, index, payload.clone())
+fn entry(log: &Log, author: ServerId, incarnation: u64, index: u64, payload: &Bytes) -> Entry {
+    let incarnation = Incarnation { number: incarnation, nonce: [0; 16] };
+    Entry::new(&log.charter, &fixtures::operator_key(author), author, incarnation, index, payload.clone())
 }
 
 /// Pushes a block for a view of the liar's, and asks whether it gets a vote within a second.
@@ -57,7 +57,7 @@ fn most_within(rate: Rate, time: Duration) -> usize {
 
 /// Each copy of an old enrolment takes one signature to approve and several to apply.
 #[test]
-fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance() {
+fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allowance() {
     simulate(1, 0, async |world| {
         let log = start(world).await;
         world.crash(LIAR);
@@ -68,14 +68,15 @@ fn an_author_that_replays_enrolments_in_ever_new_lives_gets_only_its_allowance()
         let (began, mut applied) = (log.platform.now(), 0);
         let flood = async {
             loop {
-                let life = cursor().life.number + 1;
+                let incarnation = cursor().incarnation.number + 1;
                 for index in 0..200 {
-                    let gossip = Gossip::Entry(entry(&log, LIAR, life, index, &payload));
+                    let gossip = Gossip::Entry(entry(&log, LIAR, incarnation, index, &payload));
                     let logs = ServerId::ALL.into_iter().filter_map(|server| world.api(server));
                     logs.for_each(|api| api.node.hear(LIAR, &encode(&gossip)));
                 }
-                let is_in =
-                    |it: gridlock_consensus::log::entry::Cursor| it.life.number == life && it.next == 200;
+                let is_in = |it: gridlock_consensus::log::entry::Cursor| {
+                    it.incarnation.number == incarnation && it.next == 200
+                };
                 log.position.when(|position| is_in(position.cursors.of(LIAR))).await;
                 applied += 200;
             }
@@ -115,9 +116,10 @@ fn an_author_whose_entries_are_not_yet_applied_gets_no_more_in() {
     simulate(7, 0, async |world| {
         let log = start(world).await;
         log.platform.sleep(2 * SECOND).await;
-        let (mut parent, life) = (log.position.read().tip, log.position.read().cursors.of(LIAR).life.number);
+        let (mut parent, incarnation) =
+            (log.position.read().tip, log.position.read().cursors.of(LIAR).incarnation.number);
         (0..40).for_each(|index| {
-            log.hear(LIAR, Gossip::Entry(entry(&log, LIAR, life + 1, index, &Bytes::new())))
+            log.hear(LIAR, Gossip::Entry(entry(&log, LIAR, incarnation + 1, index, &Bytes::new())))
         });
         // We keep to ourselves, so nothing more is applied.
         ServerId::ALL[1..].iter().for_each(|&server| world.crash(server));
@@ -202,7 +204,7 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
             1 << 40,
             gridlock_consensus::log::leaders::Leaders::new(
                 log.me,
-                gridlock_consensus::log::patience::Patience::LEAST,
+                gridlock_consensus::log::timeouts::Timeouts::SHORTEST,
             ),
         );
         for (turn, at) in [(0, 0), (1, 0), (2, 1), (3, 1)] {

@@ -34,7 +34,7 @@ struct Model {
     world: Arc<World>,
     node: Node,
     files: Arc<Mounted>,
-    /// The files that it has written for its votes. `None` while votes of an earlier life may still count.
+    /// The files that it has written for its votes. `None` while votes of an earlier incarnation may still count.
     pinned: Mutex<Option<Vec<BlobRef>>>,
 }
 

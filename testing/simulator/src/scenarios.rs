@@ -125,7 +125,7 @@ fn a_server_with_an_empty_or_old_disk_neither_votes_nor_answers() {
     }
 }
 
-/// The log is stalled throughout, and the peers restart too, so no vote of the forgotten life is on record.
+/// The log is stalled throughout, and the peers restart too, so no vote of the forgotten incarnation is on record.
 #[test]
 fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved() {
     simulate(9, 0, async |world| {
@@ -163,7 +163,7 @@ async fn roll_back_a_moment(world: &Arc<World>, victim: ServerId, part: Part) {
 
 /// Three faults, which is more than the log itself bears. The checker sees every vote that leaves a server.
 #[test]
-fn a_server_rolled_back_in_mid_life_never_votes_twice_although_two_liars_cover_for_it() {
+fn a_server_rolled_back_in_mid_incarnation_never_votes_twice_although_two_liars_cover_for_it() {
     for (seed, part) in (0..8).zip([Part::All, Part::Journal, Part::Log, Part::All].into_iter().cycle()) {
         simulate(seed * 5, 2, async |world| {
             let honest: Vec<_> = world.honest().collect();

@@ -55,7 +55,7 @@ struct Machine {
     server: ServerId,
     skew_s: Arc<AtomicI64>,
     disks: [Disk; 3],
-    lives: u32,
+    incarnations: u32,
     process: Option<Handle<()>>,
     api: Option<Api>,
 }
@@ -105,7 +105,14 @@ impl World {
             let disks: [Disk; 3] = Default::default();
             log::found(&*Mounted::new(&disks[0], &dice.0)).await.unwrap();
             let skew_s = Arc::new(AtomicI64::new(dice.below(21) as i64 - 10));
-            machines.push(Mutex::new(Machine { server, skew_s, disks, lives: 0, process: None, api: None }));
+            machines.push(Mutex::new(Machine {
+                server,
+                skew_s,
+                disks,
+                incarnations: 0,
+                process: None,
+                api: None,
+            }));
         }
         let (checker, weather) = Default::default();
         Arc::new(Self { context, dice, charter: Arc::new(charter), liars, checker, weather, machines })
@@ -151,14 +158,16 @@ impl World {
         if machine.process.is_some() {
             return;
         }
-        machine.lives += 1;
+        machine.incarnations += 1;
         let (world, me, disks, skew_s) =
             (self.clone(), machine.server, machine.disks.clone(), machine.skew_s.clone());
         for mut platter in disks.iter().map(|disk| disk.lock()) {
             (platter.is_full, platter.has_refused) = (false, false);
         }
-        let context =
-            self.context.child("server").with_attribute("life", format!("{place}_{}", machine.lives));
+        let context = self
+            .context
+            .child("server")
+            .with_attribute("incarnation", format!("{place}_{}", machine.incarnations));
         machine.process = Some(context.spawn(move |context| async move {
             let platform = Platform::new(context.child("node")).with_skew(skew_s);
             let open = || {

@@ -1,7 +1,7 @@
 //! Entries, and the rule that applies each exactly once and in its author's order.
 //!
-//! Every start of a server begins a new *life*, named by a fresh nonce. Entry 0 of a life readmits the
-//! server, and voids whatever its earlier lives still had under way.
+//! Every start of a server begins a new *incarnation*, named by a fresh nonce. Entry 0 of an incarnation readmits the
+//! server, and voids whatever its earlier incarnations still had under way.
 
 use bytes::Bytes;
 use gridlock_protocol::{Charter, Digest, SERVERS, SecretKey, ServerId, Signable, Signature};
@@ -15,10 +15,10 @@ pub const ENTRY_COST: usize = 16 << 10;
 /// A readmission makes the replicated state look at every firm.
 const READMISSION_COST: usize = 256 << 10;
 
-/// Names one life of one server.
+/// Names one incarnation of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life {
-    /// One more than the life before, so that an old readmission cannot be replayed.
+pub struct Incarnation {
+    /// One more than the incarnation before, so that an old readmission cannot be replayed.
     pub number: u64,
     /// Drawn at the start, so that a readmission proves the log to have moved since.
     pub nonce: [u8; 16],
@@ -29,9 +29,9 @@ pub struct Life {
 pub struct Entry {
     /// Who signed.
     pub author: ServerId,
-    /// In which life.
-    pub life: Life,
-    /// Its place in that life.
+    /// In which incarnation.
+    pub incarnation: Incarnation,
+    /// Its place in that incarnation.
     pub index: u64,
     /// What it says, which the log does not read.
     pub payload: Bytes,
@@ -39,7 +39,7 @@ pub struct Entry {
 }
 
 #[derive(Serialize)]
-struct Authored(ServerId, Life, u64, Digest);
+struct Authored(ServerId, Incarnation, u64, Digest);
 
 impl Signable for Authored {
     const NAMESPACE: &'static str = "gridlock v1 log entry";
@@ -51,22 +51,23 @@ impl Entry {
         charter: &Charter,
         key: &SecretKey,
         author: ServerId,
-        life: Life,
+        incarnation: Incarnation,
         index: u64,
         payload: Bytes,
     ) -> Self {
-        let signature = key.sign(charter.id(), &Authored(author, life, index, Digest::of_bytes(&payload)));
-        Self { author, life, index, payload, signature }
+        let signature =
+            key.sign(charter.id(), &Authored(author, incarnation, index, Digest::of_bytes(&payload)));
+        Self { author, incarnation, index, payload, signature }
     }
 
     /// Whether it is within the limit, and its author signed it.
     pub fn is_genuine(&self, charter: &Charter) -> bool {
-        let authored = Authored(self.author, self.life, self.index, Digest::of_bytes(&self.payload));
+        let authored = Authored(self.author, self.incarnation, self.index, Digest::of_bytes(&self.payload));
         self.payload.len() <= MAX_PAYLOAD_BYTES
             && charter.operator(self.author).key.verify(charter.id(), &authored, &self.signature).is_ok()
     }
 
-    /// Whether it begins a life.
+    /// Whether it begins an incarnation.
     pub fn is_readmission(&self) -> bool {
         self.index == 0
     }
@@ -81,8 +82,8 @@ impl Entry {
 /// How far the log has come with one author.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// Its current life.
-    pub life: Life,
+    /// Its current incarnation.
+    pub incarnation: Incarnation,
     /// The index of its next entry.
     pub next: u64,
 }
@@ -101,12 +102,12 @@ impl Cursors {
     pub fn advance(&mut self, entry: &Entry) -> bool {
         let cursor = &mut self.0[entry.author.index()];
         let is_next = if entry.is_readmission() {
-            entry.life.number == cursor.life.number + 1
+            entry.incarnation.number == cursor.incarnation.number + 1
         } else {
-            entry.life == cursor.life && entry.index == cursor.next
+            entry.incarnation == cursor.incarnation && entry.index == cursor.next
         };
         if is_next {
-            *cursor = Cursor { life: entry.life, next: entry.index + 1 };
+            *cursor = Cursor { incarnation: entry.incarnation, next: entry.index + 1 };
         }
         is_next
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use gridlock_protocol::{SERVERS, ServerId, WITNESSES};
 
-use super::patience::Patience;
+use super::timeouts::Timeouts;
 
 /// For how long a leader's turns are skipped.
 const SUSPENSION: Duration = Duration::from_secs(600);
@@ -56,11 +56,11 @@ struct View {
 
 impl Leaders {
     /// With nobody suspended.
-    pub fn new(me: ServerId, patience: Patience) -> Self {
+    pub fn new(me: ServerId, timeouts: Timeouts) -> Self {
         Self {
             me,
-            margin: patience.with_slow_view(),
-            timeout: patience.with_leader(),
+            margin: timeouts.slow_view_margin(),
+            timeout: timeouts.leader(),
             current: None,
             durations: VecDeque::new(),
             suspended: Vec::new(),
@@ -144,7 +144,7 @@ mod tests {
     /// Runs `views`, each as long as its leader likes unless it is skipped. Gives who led the last seven.
     fn run(views: u64, ms_of: impl Fn(u64, u8) -> u64) -> Vec<u8> {
         let (mut leaders, mut now) =
-            (Leaders::new(ServerId::ALL[0], Patience::LEAST), SystemTime::UNIX_EPOCH);
+            (Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST), SystemTime::UNIX_EPOCH);
         let mut led = Vec::new();
         for view in 0..views {
             let leader = ServerId::ALL[view as usize % SERVERS];
@@ -176,7 +176,7 @@ mod tests {
 
     /// With server 2 suspended for view 1. Gives whether the first of its views after `views` is skipped.
     fn is_still_skipped(views: u64, ms_of: impl Fn(u64) -> i64) -> bool {
-        let (mut leaders, mut now_ms) = (Leaders::new(ServerId::ALL[0], Patience::LEAST), 1 << 40);
+        let (mut leaders, mut now_ms) = (Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST), 1 << 40);
         let last = views.next_multiple_of(7) + 1;
         for view in 0..=last {
             let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms as u64);

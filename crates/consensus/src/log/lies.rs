@@ -10,9 +10,9 @@ use commonware_cryptography::blake3::Digest as Payload;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use parking_lot::Mutex;
 
-use super::amnesia::Report;
 use super::blocks::BlockId;
-use super::entry::{Entry, Life};
+use super::entry::{Entry, Incarnation};
+use super::rollback::Report;
 use super::simplex::{Channel, Finalization, Vote};
 use super::snapshot::Manifest;
 use super::{Gossip, Log, Query};
@@ -37,7 +37,7 @@ impl Twins {
     fn block(&self, log: &Log, bytes: &[u8]) -> Option<Gossip> {
         let (view, parent, mut entries): (u64, BlockId, Vec<Entry>) = decode(bytes).ok()?;
         entries.reverse();
-        entries.push(Entry::new(&log.charter, &log.key, log.me, Life::default(), 1, Bytes::new()));
+        entries.push(Entry::new(&log.charter, &log.key, log.me, Incarnation::default(), 1, Bytes::new()));
         let twin = encode(&(view, parent, entries));
         let mut twins = self.0.lock();
         twins.retain(|&earlier, _| earlier + VIEWS_AHEAD > view);
@@ -67,13 +67,14 @@ impl Log {
 
     /// The number of this server's incarnation, as far as the log has been applied.
     pub fn incarnation(&self) -> u64 {
-        self.position.read().cursors.of(self.me).life.number
+        self.position.read().cursors.of(self.me).incarnation.number
     }
 
     /// The entries of an incarnation that says all of `payloads` at once, whatever the window.
     pub fn whole_incarnation(&self, number: u64, payloads: impl Iterator<Item = Bytes>) -> Vec<Gossip> {
-        let life = Life { number, nonce: [0; 16] };
-        let entry = |(index, payload)| Entry::new(&self.charter, &self.key, self.me, life, index, payload);
+        let incarnation = Incarnation { number, nonce: [0; 16] };
+        let entry =
+            |(index, payload)| Entry::new(&self.charter, &self.key, self.me, incarnation, index, payload);
         (0..).zip([Bytes::new()].into_iter().chain(payloads)).map(entry).map(Gossip::Entry).collect()
     }
 
@@ -85,7 +86,7 @@ impl Log {
         ))
     }
 
-    /// That certificate, somebody else's stamp, and two snapshots of nothing. Both liars list the same.
+    /// That certificate, somebody else's counter, and two snapshots of nothing. Both liars list the same.
     pub fn false_report(&self, peer: ServerId) -> Vec<u8> {
         let mut position = *self.position.read();
         let snapshot = |view| {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::Log;
 use super::blocks::BlockId;
 use super::entry::{ENTRY_COST, Entry};
+use super::rollback::counters::{Counter, SignedCounter};
 use super::simplex::Channel;
-use super::stamps::{SignedStamp, Stamp};
 
 /// What servers tell each other unasked.
 #[derive(Serialize, Deserialize)]
@@ -19,10 +19,10 @@ pub enum Gossip {
     Entry(Entry),
     /// The sender's proposal.
     Block(Bytes),
-    /// The sender's newest stamp, to be synced.
-    Stamp(SignedStamp),
-    /// The receiver's stamp is on the sender's disk.
-    Witnessed(Stamp),
+    /// The sender's newest counter, to be synced.
+    Counter(SignedCounter),
+    /// The receiver's counter is on the sender's disk.
+    Witnessed(Counter),
 }
 
 impl Gossip {
@@ -63,8 +63,8 @@ impl Log {
     pub fn hear(&self, from: ServerId, gossip: Gossip) {
         match gossip {
             Gossip::Consensus(channel, message) => self.deliver(from, channel, message),
-            Gossip::Stamp(signed) => self.hear_stamp(from, signed),
-            Gossip::Witnessed(stamp) => self.hear_witness(from, stamp),
+            Gossip::Counter(signed) => self.hear_counter(from, signed),
+            Gossip::Witnessed(counter) => self.hear_witness(from, counter),
             Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
                 self.mempool.update(|mempool| mempool.insert(entry));
             }
@@ -90,9 +90,9 @@ impl Gossip {
         Some((super::simplex::ballot_of(&vote)?.0, vote))
     }
 
-    /// What a peer answers once it has synced this, if it is a stamp.
+    /// What a peer answers once it has synced this, if it is a counter.
     pub fn acknowledgement(&self) -> Option<Self> {
-        let Self::Stamp(signed) = self else { return None };
-        Some(Self::Witnessed(signed.stamp))
+        let Self::Counter(signed) = self else { return None };
+        Some(Self::Witnessed(signed.counter))
     }
 }

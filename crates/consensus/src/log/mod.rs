@@ -2,24 +2,22 @@
 //!
 //! An entry goes through `queue` (to every leader), `blocks` (proposed, checked, stored), `simplex`
 //! (agreed) and `follow` (applied to the [`Machine`]). `snapshot` bounds the history, `record`,
-//! `stamps` and `amnesia` keep a server from contradicting its votes, whatever happens to its disk, and
-//! `patience` and `leaders` say how long it waits for a leader. Nothing here knows what entries mean.
+//! `counters` and `amnesia` keep a server from contradicting its votes, whatever happens to its disk, and
+//! `timeouts` and `leaders` say how long it waits for a leader. Nothing here knows what entries mean.
 //! `docs/resources/log.md` lists what a peer can make the log spend.
 
-mod amnesia;
 pub mod blocks;
 pub mod entry;
 mod follow;
 pub mod leaders;
 #[cfg(feature = "liar")]
 pub mod lies;
+pub mod mempool;
 mod messages;
-pub mod patience;
-pub mod queue;
-mod record;
+pub mod rollback;
 pub mod simplex;
 pub mod snapshot;
-pub mod stamps;
+pub mod timeouts;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -31,15 +29,15 @@ use gridlock_protocol::{Charter, DecodeError, Digest, SERVERS, SecretKey, Server
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::amnesia::Report;
-pub use self::amnesia::waive_readmission;
 pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::BlockId;
 use self::entry::Cursors;
 pub use self::entry::MAX_PAYLOAD_BYTES;
+pub use self::mempool::Ticket;
 pub use self::messages::{Gossip, Query};
-pub use self::queue::Ticket;
-pub use self::record::found;
+pub use self::rollback::Report;
+pub use self::rollback::vote_log::found;
+pub use self::rollback::waive_readmission;
 use crate::allowance::Allowances;
 use crate::halt::Halt;
 use crate::peers::Peers;
@@ -164,9 +162,9 @@ pub struct Log {
     pub position: Watched<Position>,
     moved_at: Mutex<SystemTime>,
     finality: Watched<Option<Finality>>,
-    outbox: Mutex<queue::Outbox>,
+    outbox: Mutex<mempool::Outbox>,
     /// The entries that this server would propose.
-    pub mempool: Watched<queue::Mempool>,
+    pub mempool: Watched<mempool::Mempool>,
     recent: Watched<blocks::Recent>,
     /// What is left to each server, for its entries in our blocks.
     as_author: Allowances,
@@ -177,13 +175,13 @@ pub struct Log {
     inboxes: simplex::Inboxes,
     snapshots: Mutex<Vec<snapshot::Manifest>>,
     storing_snapshot: tokio::sync::Mutex<()>,
-    reports: Watched<amnesia::Reports>,
+    reports: Watched<rollback::Reports>,
     /// The record that was on the disk, until voting begins.
-    record_at_start: Mutex<Option<record::Record>>,
-    draft: Watched<record::Draft>,
-    witnesses: Watched<stamps::Witnesses>,
-    /// Each peer's newest stamp that waits to be synced here.
-    to_witness: [Watched<Option<stamps::SignedStamp>>; SERVERS],
+    record_at_start: Mutex<Option<rollback::vote_log::Version>>,
+    draft: Watched<rollback::vote_log::Draft>,
+    witnesses: Watched<rollback::counters::Witnesses>,
+    /// Each peer's newest counter that waits to be synced here.
+    to_witness: [Watched<Option<rollback::counters::SignedCounter>>; SERVERS],
     /// Whether all checks at the start are over.
     may_vote: Watched<bool>,
 }
@@ -195,7 +193,7 @@ impl Log {
             parts;
         // Damage is best found now, while the store can still be swapped for an empty one.
         store.keys(&[])?.iter().try_for_each(|key| store.get(key).map(drop))?;
-        let record = record::Record::read(&*store)?;
+        let record = rollback::vote_log::Version::read(&*store)?;
         let floor = record.as_ref().and_then(|record| record.floor.clone());
         let log = Self {
             keys: simplex::Keys::new(&charter, &key),
@@ -213,7 +211,7 @@ impl Log {
             recent: Watched::default(),
             as_author: Allowances::new(blocks::AUTHOR_RATE, &platform),
             as_leader: Allowances::new(blocks::LEADER_RATE, &platform),
-            leaders: Mutex::new(leaders::Leaders::new(me, patience::Patience::LEAST)),
+            leaders: Mutex::new(leaders::Leaders::new(me, timeouts::Timeouts::SHORTEST)),
             inboxes: simplex::Inboxes::default(),
             snapshots: Mutex::default(),
             storing_snapshot: tokio::sync::Mutex::default(),
@@ -249,14 +247,14 @@ impl Log {
         };
         let send = async move {
             author.standing.when(|standing| *standing != Standing::Checking).await;
-            let life = author.be_readmitted().await;
+            let incarnation = author.be_readmitted().await;
             tracing::info!(
-                life = life.number,
+                incarnation = incarnation.number,
                 height = author.height(),
                 "the log has readmitted this server"
             );
             author.standing.update(|standing| *standing = Standing::Readmitted);
-            author.keep_sending(life).await;
+            author.keep_sending(incarnation).await;
         };
         vec![
             ("probe", probe.boxed()),

@@ -102,9 +102,9 @@ impl Log {
         let reports = self.reports.read();
         let lists = || reports.iter().flatten().map(|report| &report.snapshots);
         let ahead = lists().flatten().filter(|manifest| manifest.view() > view);
-        let vouched =
+        let attested =
             ahead.filter(|manifest| lists().filter(|list| list.contains(manifest)).count() >= WITNESSES);
-        vouched
+        attested
             .map(|manifest| (manifest.view(), manifest.clone()))
             .collect::<BTreeMap<_, _>>()
             .into_values()

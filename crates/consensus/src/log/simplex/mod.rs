@@ -36,8 +36,8 @@ pub use self::messages::Inboxes;
 use self::messages::{Incoming, Outgoing};
 use super::blocks::BlockId;
 use super::leaders::Leaders;
-use super::patience::Patience;
-use super::record::Ballot;
+use super::rollback::vote_log::Ballot;
+use super::timeouts::Timeouts;
 use super::{Finality, Gossip, Log};
 use crate::platform::{Platform, Runtime};
 use crate::store::StoreError;
@@ -142,13 +142,13 @@ pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), S
 pub async fn vote<T>(
     log: &Arc<Log>,
     runtime: &impl Runtime,
-    patience: Patience,
+    timeouts: Timeouts,
     stop: impl Future<Output = T>,
 ) -> Option<T> {
     let newest = log.finality.read().clone();
     newest.iter().for_each(|newest| log.close_views(newest));
     log.reopen_record();
-    *log.leaders.lock() = Leaders::new(log.me, patience);
+    *log.leaders.lock() = Leaders::new(log.me, timeouts);
     let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
@@ -170,11 +170,11 @@ pub async fn vote<T>(
         replay_buffer: NZUsize!(1 << 16),
         write_buffer: NZUsize!(1 << 16),
         page_cache: CacheRef::new(NZU16!(1024), NZUsize!(64)),
-        leader_timeout: patience.with_leader(),
-        certification_timeout: patience.with_view(),
+        leader_timeout: timeouts.leader(),
+        certification_timeout: timeouts.view(),
         timeout_retry: Duration::from_secs(1),
         view_retention: ViewDelta::new(16),
-        skip: SkipPolicy::Enabled { timeout: patience.with_silence(), budget: SkipBudget::Participants },
+        skip: SkipPolicy::Enabled { timeout: timeouts.silence(), budget: SkipBudget::Participants },
         fetch_timeout: NZDuration!(Duration::from_secs(1)),
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,

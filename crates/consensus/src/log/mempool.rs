@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridlock_protocol::{SERVERS, ServerId};
 
-use super::entry::{Cursor, Cursors, Entry, Life};
+use super::entry::{Cursor, Cursors, Entry, Incarnation};
 use super::{Gossip, Log};
 use crate::halt::Halted;
 
@@ -26,7 +26,7 @@ pub struct Mempool([Waiting; SERVERS]);
 
 #[derive(Default)]
 struct Waiting {
-    life: Life,
+    incarnation: Incarnation,
     entries: BTreeMap<u64, Entry>,
     cost: usize,
 }
@@ -35,8 +35,8 @@ impl Mempool {
     /// Adds a genuine entry that came from its author.
     pub fn insert(&mut self, entry: Entry) {
         let waiting = &mut self.0[entry.author.index()];
-        if waiting.life != entry.life {
-            *waiting = Waiting { life: entry.life, ..Waiting::default() };
+        if waiting.incarnation != entry.incarnation {
+            *waiting = Waiting { incarnation: entry.incarnation, ..Waiting::default() };
         }
         waiting.cost += entry.cost();
         if let Some(twin) = waiting.entries.insert(entry.index, entry) {
@@ -52,9 +52,9 @@ impl Mempool {
     /// Forgets what has been applied.
     pub fn trim(&mut self, cursors: &Cursors) {
         for (author, waiting) in ServerId::ALL.into_iter().zip(&mut self.0) {
-            let Cursor { life, next } = cursors.of(author);
+            let Cursor { incarnation, next } = cursors.of(author);
             while let Some(first) = waiting.entries.first_entry()
-                && waiting.life == life
+                && waiting.incarnation == incarnation
                 && *first.key() < next
             {
                 waiting.cost -= first.remove().cost();
@@ -69,7 +69,7 @@ impl Mempool {
 
     fn next(&self, cursors: &Cursors, author: ServerId) -> Option<&Entry> {
         let (waiting, cursor) = (&self.0[author.index()], cursors.of(author));
-        let index = if waiting.life == cursor.life { cursor.next } else { 0 };
+        let index = if waiting.incarnation == cursor.incarnation { cursor.next } else { 0 };
         waiting.entries.get(&index).filter(|entry| { *cursors }.advance(entry))
     }
 
@@ -105,7 +105,7 @@ impl Mempool {
 #[derive(Default)]
 pub struct Outbox {
     /// `None` until the log has readmitted this server.
-    life: Option<Life>,
+    incarnation: Option<Incarnation>,
     next: u64,
     entries: VecDeque<Entry>,
     /// How many of `entries` have been sent.
@@ -135,7 +135,7 @@ impl Log {
     /// it. Gives `None` before this server is readmitted, and when too much is waiting.
     pub fn submit(&self, payload: Bytes) -> Option<Ticket> {
         let mut outbox = self.outbox.lock();
-        let life = outbox.life?;
+        let incarnation = outbox.incarnation?;
         if let Some(twin) = outbox.entries.iter().find(|entry| entry.payload == payload) {
             return Some(Ticket(twin.index));
         }
@@ -145,7 +145,7 @@ impl Log {
         }
         let index = outbox.next;
         outbox.next += 1;
-        outbox.entries.push_back(Entry::new(&self.charter, &self.key, self.me, life, index, payload));
+        outbox.entries.push_back(Entry::new(&self.charter, &self.key, self.me, incarnation, index, payload));
         self.publish(outbox.take_unsent());
         Some(Ticket(index))
     }
@@ -155,26 +155,26 @@ impl Log {
         self.position.when(|position| position.cursors.of(self.me).next > ticket.0).await;
     }
 
-    /// Begins a new life, and returns once this server has applied its readmission. By then it has
+    /// Begins a new incarnation, and returns once this server has applied its readmission. By then it has
     /// applied everything that was committed before it started.
-    pub(super) async fn be_readmitted(&self) -> Life {
+    pub(super) async fn be_readmitted(&self) -> Incarnation {
         let nonce = self.platform.random();
         loop {
-            let current = self.position.read().cursors.of(self.me).life;
+            let current = self.position.read().cursors.of(self.me).incarnation;
             if current.nonce == nonce {
-                *self.outbox.lock() = Outbox { life: Some(current), next: 1, ..Outbox::default() };
+                *self.outbox.lock() = Outbox { incarnation: Some(current), next: 1, ..Outbox::default() };
                 return current;
             }
-            let life = Life { number: current.number + 1, nonce };
-            self.publish(vec![Entry::new(&self.charter, &self.key, self.me, life, 0, Bytes::new())]);
-            let moved = self.position.when(|position| position.cursors.of(self.me).life != current);
+            let incarnation = Incarnation { number: current.number + 1, nonce };
+            self.publish(vec![Entry::new(&self.charter, &self.key, self.me, incarnation, 0, Bytes::new())]);
+            let moved = self.position.when(|position| position.cursors.of(self.me).incarnation != current);
             self.platform.within(RESEND_AFTER / 2, moved).await;
         }
     }
 
     /// Slides the window as entries are applied, and sends it again when they are not.
-    pub(super) async fn keep_sending(&self, life: Life) {
-        let (mut seen, mut resends) = (Cursor { life, next: 1 }, 0);
+    pub(super) async fn keep_sending(&self, incarnation: Incarnation) {
+        let (mut seen, mut resends) = (Cursor { incarnation, next: 1 }, 0);
         loop {
             let was_waiting = !self.outbox.lock().entries.is_empty();
             let moved =
@@ -186,7 +186,7 @@ impl Log {
             }
             let mut outbox = self.outbox.lock();
             match moved {
-                Some(now) if now.life != life => return self.halt.because(Halted::Superseded),
+                Some(now) if now.incarnation != incarnation => return self.halt.because(Halted::Superseded),
                 Some(now) => seen = now,
                 None if was_waiting => outbox.sent = 0,
                 None => {}

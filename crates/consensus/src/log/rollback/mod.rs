@@ -1,14 +1,17 @@
 //! Whether this server may vote.
 //!
 //! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the log.
-//! So its votes are in its `record` before they leave it, and the record's `stamps` are on its peers'
+//! So its votes are in its `record` before they leave it, and the record's `counters` are on its peers'
 //! disks. At every start it asks for those. If it has no record, or one is beyond its own, its disk is
 //! empty or old, and it only follows the log until that has readmitted it.
 //!
 //! That is enough. The readmission holds a fresh nonce, so the view that commits it had not ended when
 //! the server went down. All forgotten votes are for that view or earlier ones, and the server votes
-//! only in later ones. By the same argument, a peer that has lost a stamp and recovered shows a final
+//! only in later ones. By the same argument, a peer that has lost a counter and recovered shows a final
 //! block instead, which closes the view of that vote.
+
+pub mod counters;
+pub mod vote_log;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +21,10 @@ use futures::future::BoxFuture;
 use gridlock_protocol::{QUORUM, SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::patience::Patience;
-use super::record::Record;
+use self::counters::{Counter, SignedCounter};
+use self::vote_log::Version;
 use super::snapshot::{self, Manifest};
-use super::stamps::{SignedStamp, Stamp};
+use super::timeouts::Timeouts;
 use super::{Finality, Log, Query, Standing, simplex};
 use crate::halt::Halted;
 use crate::peers;
@@ -49,8 +52,8 @@ pub type Reports = [Option<Report>; SERVERS];
 pub struct Report {
     /// The certificate of the newest final block that it knows.
     pub certificate: Option<Bytes>,
-    /// The asker's newest stamp that is on its disk.
-    pub your_stamp: Option<SignedStamp>,
+    /// The asker's newest counter that is on its disk.
+    pub your_counter: Option<SignedCounter>,
     /// The snapshots that it can serve.
     pub snapshots: Vec<Manifest>,
 }
@@ -63,7 +66,7 @@ pub fn waive_readmission(store: &dyn Store) -> BoxFuture<'static, Result<(), Sto
 
 impl Log {
     /// Asks `peer` for its report, for ever.
-    pub(super) async fn probe(&self, peer: ServerId) {
+    pub(crate) async fn probe(&self, peer: ServerId) {
         loop {
             let query = peers::Query::Log(Query::Report);
             if let Some(mut report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
@@ -79,19 +82,23 @@ impl Log {
     }
 
     /// Answers [`Query::Report`].
-    pub(super) fn report_to(&self, peer: ServerId) -> Report {
+    pub(crate) fn report_to(&self, peer: ServerId) -> Report {
         let certificate = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
-        Report { certificate, your_stamp: self.stored_stamp(peer), snapshots: self.snapshots.lock().clone() }
+        Report {
+            certificate,
+            your_counter: self.stored_counter(peer),
+            snapshots: self.snapshots.lock().clone(),
+        }
     }
 
     /// Votes, from the moment that it is safe. `on_disk` is the record that this start found.
-    pub(super) async fn vote(self: Arc<Self>, on_disk: Option<Record>, runtime: impl Runtime) {
+    pub(crate) async fn vote(self: Arc<Self>, on_disk: Option<Version>, runtime: impl Runtime) {
         let reported = |count| self.reports.when(move |reports| reports.iter().flatten().count() >= count);
         reported(QUORUM - 1).await;
         if self.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
             self.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
         }
-        let record = match on_disk.filter(|record| !self.shows_beyond(&self.reports.read(), record.stamp)) {
+        let record = match on_disk.filter(|record| !self.shows_beyond(&self.reports.read(), record.counter)) {
             Some(record) => {
                 self.standing.update(|standing| *standing = Standing::Voting);
                 record
@@ -104,47 +111,47 @@ impl Log {
         tokio::select! {
             biased;
             () = async {
-                self.have_witnessed(record.stamp).await;
+                self.have_witnessed(record.counter).await;
                 futures::join!(self.keep_record(record), self.drive_library(&runtime));
             } => {}
             // A peer that was not heard in time knows better, or this process was itself rolled back.
-            () = self.reports.when(|reports| self.shows_beyond(reports, self.newest_stamp().next())) => {}
+            () = self.reports.when(|reports| self.shows_beyond(reports, self.newest_counter().next())) => {}
         }
         self.erase_record().await;
         self.halt.because(Halted::RolledBack);
     }
 
-    fn shows_beyond(&self, reports: &Reports, known: Stamp) -> bool {
-        self.stamps_beyond(reports, known).next().is_some()
+    fn shows_beyond(&self, reports: &Reports, known: Counter) -> bool {
+        self.counters_beyond(reports, known).next().is_some()
     }
 
-    fn stamps_beyond(&self, reports: &Reports, known: Stamp) -> impl Iterator<Item = Stamp> {
-        let shown = reports.iter().flatten().filter_map(|report| report.your_stamp);
-        shown.filter(move |signed| self.is_ours_and_beyond(signed, known)).map(|signed| signed.stamp)
+    fn counters_beyond(&self, reports: &Reports, known: Counter) -> impl Iterator<Item = Counter> {
+        let shown = reports.iter().flatten().filter_map(|report| report.your_counter);
+        shown.filter(move |signed| self.is_ours_and_beyond(signed, known)).map(|signed| signed.counter)
     }
 
     /// Sits out until all views that this server can have voted in are over, and begins a new record.
-    async fn recover(&self, runtime: &impl Runtime) -> Record {
+    async fn recover(&self, runtime: &impl Runtime) -> Version {
         tracing::warn!("this disk is empty or old: following the log until it readmits this server");
         self.erase_record().await;
         self.standing.update(|standing| *standing = Standing::Following);
         self.standing.when(|standing| *standing == Standing::Readmitted).await;
         self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
-        let mut record = Record::default();
-        record.stamp.recovered_in_view = self.position.read().tip.view;
-        self.final_through(record.stamp.recovered_in_view).await;
+        let mut record = Version::default();
+        record.counter.recovered_in_view = self.position.read().tip.view;
+        self.final_through(record.counter.recovered_in_view).await;
         record.floor = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
         record
     }
 
     /// Begins a new record beyond all that the peers know, once.
-    async fn use_waiver(&self) -> Record {
+    async fn use_waiver(&self) -> Version {
         tracing::warn!("voting without a record, on the operator's word");
         self.sync(Batch::remove([WAIVER_KEY.into()])).await;
         self.standing.update(|standing| *standing = Standing::Voting);
-        let mut record = Record::default();
-        let newest = self.stamps_beyond(&self.reports.read(), record.stamp).max();
-        record.stamp = newest.unwrap_or_default().next();
+        let mut record = Version::default();
+        let newest = self.counters_beyond(&self.reports.read(), record.counter).max();
+        record.counter = newest.unwrap_or_default().next();
         record
     }
 
@@ -152,7 +159,7 @@ impl Log {
     /// disk that failed, the server stops.
     async fn drive_library(self: &Arc<Self>, runtime: &impl Runtime) {
         self.may_vote.when(|may_vote| *may_vote).await;
-        let mut patience = Patience::LEAST;
+        let mut timeouts = Timeouts::SHORTEST;
         loop {
             let last = self.last_open_view();
             // The library's journal matters only in views that are still open. If the others can finish
@@ -163,8 +170,8 @@ impl Log {
             if self.platform.within(JOURNAL_GRACE, self.final_through(last)).await.is_some() {
                 self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
             }
-            match simplex::vote(self, runtime, patience, self.better_patience(patience)).await {
-                Some(better) => patience = better,
+            match simplex::vote(self, runtime, timeouts, self.better_timeouts(timeouts)).await {
+                Some(better) => timeouts = better,
                 None => {
                     self.halt.unless(simplex::check_journal_disk(runtime, &self.journal).await).await;
                     tracing::error!(
@@ -177,7 +184,7 @@ impl Log {
     }
 
     /// Waits until a block of `view` or a later one is known to be final.
-    pub(super) async fn final_through(&self, view: u64) {
+    pub(crate) async fn final_through(&self, view: u64) {
         self.finality.when(|newest| Finality::view(newest) >= view).await;
     }
 }
