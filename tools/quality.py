@@ -26,10 +26,10 @@ COLUMNS = ["economy", "invoices", "share of optimum", "lost", "ANDs an invoice",
 def generate(options, economy, firms, seed):
     path = options.cache / f"{economy}-{firms}-{seed}.csv"
     if not path.exists():
-        kind, *twists = economy.split("+")
+        kind, *variations = economy.split("+")
         partial = path.with_suffix(".partial")
         command = [options.binary, "generate", f"--economy={kind}", f"--firms={firms}", f"--seed={seed}"]
-        command += [f"--invoices={30 * firms}", f"--out={partial}", *(f"--{twist}" for twist in twists)]
+        command += [f"--invoices={30 * firms}", f"--out={partial}", *(f"--{variation}" for variation in variations)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         partial.rename(path)
     return path

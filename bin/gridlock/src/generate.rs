@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use gridlock_economies::generate::{Kind, Recipe, Twists};
+use gridlock_economies::generate::{Kind, Recipe, Variations};
 use serde_json::json;
 
 /// What to generate.
@@ -24,12 +24,12 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
-    twists: Twists,
+    variations: Variations,
 }
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
-    let Args { economy: kind, firms, invoices, seed, out, twists } = args;
-    let economy = Recipe { kind, firms, invoices: invoices as usize, seed, twists }.generate();
+    let Args { economy: kind, firms, invoices, seed, out, variations } = args;
+    let economy = Recipe { kind, firms, invoices: invoices as usize, seed, variations }.generate();
     economy.write(&out)?;
     let (firms, invoices) = (economy.firms().len(), economy.rows().len());
     if json {

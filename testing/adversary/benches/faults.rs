@@ -12,7 +12,7 @@ use clap::{Parser, ValueEnum};
 use gridlock_adversary::PLOT_FILE;
 use gridlock_client::{Client, Options};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
-use gridlock_cluster::{Crowd, Watch};
+use gridlock_cluster::{SimulatedFirms, Watch};
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_economies::{Books, check};
 use gridlock_protocol::{RunId, RunStatus, ScheduleMode, ServerId};
@@ -133,13 +133,13 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
         fs::write(cluster.server_dir(culprit).join(PLOT_FILE), plot)?;
     }
     cluster.start_all()?;
-    let (operators, crowd) = (cluster.operators(), Crowd::everyone(books));
+    let (operators, simulated) = (cluster.operators(), SimulatedFirms::everyone(books));
     let client =
         Client::with_options(operators.charter().clone(), Options { timeout: PATIENCE, connections: 4 });
     let mut watch = Watch::start(&client);
     ensure!(watch.until_serving(PATIENCE).await.is_ok(), "the servers did not start");
-    operators.enrol(&client, &crowd.members(client.charter())?).await?;
-    crowd.send(&client, |_| {}).await?;
+    operators.enrol(&client, &simulated.members(client.charter())?).await?;
+    simulated.send(&client, |_| {}).await?;
     client.linger(Duration::from_secs(5)).await;
 
     let began = Instant::now();
@@ -160,7 +160,7 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
 
     ServerId::ALL.into_iter().filter(|&it| cluster.is_running(it)).for_each(|it| cluster.resume(it));
     let mut visits = Vec::new();
-    crowd.fetch(&client, RUN, |visit| visits.push(visit)).await?;
+    simulated.fetch(&client, RUN, |visit| visits.push(visit)).await?;
     visits.sort_by_key(|visit| visit.firm);
     let told = visits.into_iter().map(|visit| Ok(visit.outcome?.context("a firm was left out")?.setoffs));
     let setoffs = books.reconcile(&told.collect::<anyhow::Result<Vec<_>>>()?)?;

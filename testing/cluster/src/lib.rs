@@ -1,13 +1,14 @@
-//! Plays a whole cooperative: a [`Cluster`] of server processes, their [`Operators`], a [`Crowd`] of
-//! firms, and a [`Watch`] on the run.
+//! A test harness that runs a whole cooperative on one machine: a [`Cluster`] of real server processes,
+//! their [`Operators`], [`SimulatedFirms`] that send books and fetch statements, and a [`Watch`] that polls
+//! the servers' status. It holds every key, so it is for tests and demonstrations only.
 
 mod cluster;
-mod crowd;
+mod firms;
 mod operators;
 mod watch;
 
 pub use cluster::*;
-pub use crowd::{Crowd, Edition, Pace, Told, Visit};
+pub use firms::{Arrivals, BookVersion, Fetched, FirmOutcome, SimulatedFirms};
 pub use gridlock_server::allow_many_connections;
 pub use operators::Operators;
 pub use watch::{RunCosts, Watch};

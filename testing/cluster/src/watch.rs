@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// How often each server is asked. Times are measured to about this.
 const INTERVAL: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the last two servers are waited for, once the rest are ready.
 const GRACE: Duration = Duration::from_secs(5);
 
@@ -54,7 +54,7 @@ impl Watch {
         let ask = |server| {
             let (client, tell) = (client.clone(), tell.clone());
             async move {
-                while tell.send((server, client.status(server, PATIENCE).await.ok())).await.is_ok() {
+                while tell.send((server, client.status(server, STATUS_TIMEOUT).await.ok())).await.is_ok() {
                     sleep(INTERVAL).await;
                 }
             }
@@ -63,9 +63,9 @@ impl Watch {
     }
 
     /// Waits until all seven serve, or five have for a while. Fails with how many do.
-    pub async fn until_serving(&mut self, patience: Duration) -> Result<(), usize> {
+    pub async fn until_serving(&mut self, time_limit: Duration) -> Result<(), usize> {
         let is_serving = |status: &Status| status.health == Health::Serving;
-        if !self.until(QUORUM, is_serving, patience).await {
+        if !self.until(QUORUM, is_serving, time_limit).await {
             return Err(self.count(is_serving));
         }
         self.until(SERVERS, is_serving, GRACE).await;
@@ -77,9 +77,9 @@ impl Watch {
         &mut self,
         servers: usize,
         test: impl Fn(&Status) -> bool,
-        patience: Duration,
+        time_limit: Duration,
     ) -> bool {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + time_limit;
         self.latest = Default::default();
         while self.count(&test) < servers {
             if timeout_at(deadline, self.hear()).await.is_err() {
@@ -105,7 +105,7 @@ impl Watch {
         report(1.0, "published");
 
         // Those who have not said so yet may not have given their final figures either.
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + STATUS_TIMEOUT;
         while self.count(is_published) < self.count(|status| status.health == Health::Serving)
             && let Ok(server) = timeout_at(deadline, self.hear()).await
         {

@@ -2,7 +2,8 @@
 //!
 //! An [`Economy`] is read from a file or [made up](generate). [`Books`] splits it into what each
 //! firm would send, and puts the firms' statements together again. [`check()`] judges the result
-//! without the circuit's help, and [`optimum`] solves the minimum-cost circulation exactly.
+//! without the circuit's help. [`optimum`] solves multilateral netting exactly, as a minimum-cost
+//! circulation with cost -1 on every arc (Ahuja, Magnanti and Orlin, *Network Flows*, 1993).
 
 mod books;
 mod check;

@@ -176,7 +176,7 @@ pub struct Statement {
     pub firm: Firm,
     /// Of which book.
     pub sequence: u64,
-    /// For each item of that book, what was open and what was set off.
+    /// For each item of that book, what was outstanding and what was set off.
     pub lines: Vec<(u64, u64)>,
     /// Whether a padding slot shows anything but zeros.
     pub dirty_padding: bool,

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use gridlock_client::Client;
 use gridlock_cluster::{Cluster, Founding, Lifetime};
-use gridlock_cluster::{Crowd, RunCosts, Told, Visit};
-use gridlock_economies::generate::{Kind, Recipe, Twists};
+use gridlock_cluster::{Fetched, FirmOutcome, RunCosts, SimulatedFirms};
+use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::{Books, Economy, check, optimum};
 use gridlock_protocol::{Limits, RunId, ScheduleMode, ServerId};
 use serde::Serialize;
@@ -91,8 +91,8 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
 
 /// Small enough for two cores, and untidy enough to show that unconfirmed invoices are left out.
 fn small_economy() -> Economy {
-    let twists = Twists { no_shows: 0.03, disagree: 0.01, ..Twists::default() };
-    Recipe { twists, ..Recipe::plain(Kind::Market, 100, 1_500, 1) }.generate()
+    let variations = Variations { no_shows: 0.03, disagree: 0.01, ..Variations::default() };
+    Recipe { variations, ..Recipe::plain(Kind::Market, 100, 1_500, 1) }.generate()
 }
 
 fn clear_earlier_demo(dir: &Path) -> anyhow::Result<()> {
@@ -129,14 +129,15 @@ impl Night<'_> {
         let (economy, operators) = (self.books.economy(), self.cluster.operators());
         let options = gridlock_client::Options { timeout: TIMEOUT, connections: 4 };
         let client = Client::with_options(operators.charter().clone(), options);
-        let crowd = Crowd::everyone(self.books);
-        let (firms, invoices) = (grouped(crowd.firms.len() as u128), grouped(economy.rows().len() as u128));
+        let simulated = SimulatedFirms::everyone(self.books);
+        let (firms, invoices) =
+            (grouped(simulated.firms.len() as u128), grouped(economy.rows().len() as u128));
 
         crate::local::start(self.cluster).await?;
         self.say("Started 7 servers, each with its own keys, disk and sockets.");
-        self.enrol(&client, &crowd).await?;
+        self.enrol(&client, &simulated).await?;
         let began = Instant::now();
-        self.send(&client, &crowd).await?;
+        self.send(&client, &simulated).await?;
         let send_seconds = began.elapsed().as_secs_f64();
         self.say(&format!(
             "{firms} firms split their books of {invoices} invoices and sent them: {send_seconds:.1} s."
@@ -148,7 +149,7 @@ impl Night<'_> {
         self.say(&format!("The servers cleared them on shares and published the run: {run_seconds:.1} s."));
 
         let began = Instant::now();
-        let told = self.fetch(&client, &crowd).await?;
+        let told = self.fetch(&client, &simulated).await?;
         let fetch_seconds = began.elapsed().as_secs_f64();
         self.say(&format!("Each firm fetched its own statement: {fetch_seconds:.1} s."));
 
@@ -180,18 +181,19 @@ impl Night<'_> {
         Ok((setoffs, report))
     }
 
-    async fn enrol(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
+    async fn enrol(&self, client: &Client, simulated: &SimulatedFirms<'_>) -> anyhow::Result<()> {
         let _progress = Progress::start("Enrolling firms");
-        let turned_down = self.cluster.operators().enrol(client, &crowd.members(client.charter())?).await?;
+        let turned_down =
+            self.cluster.operators().enrol(client, &simulated.members(client.charter())?).await?;
         match turned_down.first() {
             Some(member) => bail!("the servers would not enrol firm {}", member.id),
             None => Ok(()),
         }
     }
 
-    async fn send(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
-        let mut gathering = Gathering::new("Sending books", crowd);
-        crowd.send(client, |visit| gathering.note(visit.map(|saved| saved.admission.run))).await?;
+    async fn send(&self, client: &Client, simulated: &SimulatedFirms<'_>) -> anyhow::Result<()> {
+        let mut gathering = Gathering::new("Sending books", simulated);
+        simulated.send(client, |visit| gathering.note(visit.map(|saved| saved.admission.run))).await?;
         ensure!(gathering.finish()?.iter().all(|&run| run == RUN), "a receipt names the wrong run");
         client.linger(Duration::from_secs(5)).await;
         Ok(())
@@ -210,9 +212,9 @@ impl Night<'_> {
         Ok(tokio::try_join!(self.cluster.operators().close(client, RUN, mode), published)?.1)
     }
 
-    async fn fetch(&self, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<Vec<Told>> {
-        let mut gathering = Gathering::new("Fetching statements", crowd);
-        crowd.fetch(client, RUN, |visit| gathering.note(visit)).await?;
+    async fn fetch(&self, client: &Client, simulated: &SimulatedFirms<'_>) -> anyhow::Result<Vec<Fetched>> {
+        let mut gathering = Gathering::new("Fetching statements", simulated);
+        simulated.fetch(client, RUN, |visit| gathering.note(visit)).await?;
         gathering.finish()?.into_iter().collect::<Option<_>>().context("a saved book was left out of the run")
     }
 
@@ -226,16 +228,20 @@ impl Night<'_> {
 /// Collects one outcome from every firm, and shows how many are in.
 struct Gathering<'a, T> {
     firms: &'a [String],
-    visits: Vec<Visit<T>>,
+    visits: Vec<FirmOutcome<T>>,
     progress: Progress,
 }
 
 impl<'a, T> Gathering<'a, T> {
-    fn new(stage: &'static str, crowd: &Crowd<'a>) -> Self {
-        Self { firms: crowd.books.economy().firms(), visits: Vec::new(), progress: Progress::start(stage) }
+    fn new(stage: &'static str, simulated: &SimulatedFirms<'a>) -> Self {
+        Self {
+            firms: simulated.books.economy().firms(),
+            visits: Vec::new(),
+            progress: Progress::start(stage),
+        }
     }
 
-    fn note(&mut self, visit: Visit<T>) {
+    fn note(&mut self, visit: FirmOutcome<T>) {
         self.visits.push(visit);
         self.progress.set(self.visits.len() as f64 / self.firms.len() as f64);
     }
@@ -244,7 +250,7 @@ impl<'a, T> Gathering<'a, T> {
     fn finish(mut self) -> anyhow::Result<Vec<T>> {
         self.visits.sort_by_key(|visit| visit.firm);
         let outcome =
-            |visit: Visit<T>| visit.outcome.with_context(|| format!("firm {}", self.firms[visit.firm]));
+            |visit: FirmOutcome<T>| visit.outcome.with_context(|| format!("firm {}", self.firms[visit.firm]));
         self.visits.into_iter().map(outcome).collect()
     }
 }

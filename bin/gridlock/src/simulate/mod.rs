@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use gridlock_book::Side;
 use gridlock_client::Client;
 use gridlock_cluster::read_operators;
-use gridlock_cluster::{Crowd, Edition, Operators, Pace, RunCosts, Visit, Watch};
+use gridlock_cluster::{Arrivals, BookVersion, FirmOutcome, Operators, RunCosts, SimulatedFirms, Watch};
 use gridlock_economies::{Books, Economy};
 use gridlock_protocol::{Charter, QUORUM, RunId, ScheduleMode, SecretKey, Status};
 use serde::Serialize;
@@ -162,13 +162,13 @@ async fn play(
         None if steps == [Step::Fetch] => RunId((open_run(&client, timeout).await?.0 - 1).max(1)),
         None => open_run(&client, timeout).await?,
     };
-    let crowd = crowd(args, books, run);
+    let simulated = simulated(args, books, run);
     let operators_for = |step| operators.as_ref().filter(|_| steps.contains(&step));
-    let mut report = Report { firms: crowd.firms.len(), ..Report::default() };
+    let mut report = Report { firms: simulated.firms.len(), ..Report::default() };
 
     if let Some(operators) = operators_for(Step::Enrol) {
         let _progress = Progress::start("Enrolling firms");
-        let turned_down = operators.enrol(&client, &crowd.members(client.charter())?).await?;
+        let turned_down = operators.enrol(&client, &simulated.members(client.charter())?).await?;
         ensure!(
             turned_down.is_empty(),
             "firm {} is enrolled with another key: see --key-phrase",
@@ -176,8 +176,8 @@ async fn play(
         );
     }
     if steps.contains(&Step::Send) {
-        let mut tally = Tally::start(Step::Send, &crowd, history);
-        crowd
+        let mut tally = Tally::start(Step::Send, &simulated, history);
+        simulated
             .send(&client, |visit| drop(tally.note(visit, |saved| serde_json::json!(saved.admission))))
             .await?;
         report.send = Some(tally.finish());
@@ -193,25 +193,25 @@ async fn play(
         let costs = follow_run(&client, run, |_| {}).await;
         report.run_seconds = closed_at.map(|closed_at| (costs.published_at - closed_at).as_secs_f64());
         report.costs = Some(costs);
-        report.fetch = Some(fetch(&client, &crowd, run, args.out.as_deref(), history).await?);
+        report.fetch = Some(fetch(&client, &simulated, run, args.out.as_deref(), history).await?);
     }
     Ok(report)
 }
 
-fn crowd<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> Crowd<'a> {
+fn simulated<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> SimulatedFirms<'a> {
     let (i, n) = args.part;
-    Crowd {
+    SimulatedFirms {
         books,
         firms: ((i + n - 1) % n..books.member_ids().len()).step_by(n).collect(),
         master_key: SecretKey::from_bytes(
             &gridlock_protocol::Digest::of("simulated firms", &args.key_phrase).0,
         ),
-        edition: Edition {
+        version: BookVersion {
             sequence: run.0,
             accounts_for: args.after_run.map(RunId),
             with_backup: !args.no_backup,
         },
-        pace: Pace {
+        arrivals: Arrivals {
             at_once: args.at_once.get(),
             rate: args.rate,
             own_connections: args.own_connections,
@@ -232,15 +232,16 @@ async fn open_run(client: &Client, timeout: Duration) -> anyhow::Result<RunId> {
 
 async fn fetch(
     client: &Client,
-    crowd: &Crowd<'_>,
+    simulated: &SimulatedFirms<'_>,
     run: RunId,
     out: Option<&Path>,
     history: &mut History,
 ) -> anyhow::Result<Summary> {
-    let (mut tally, mut setoffs) = (Tally::start(Step::Fetch, crowd, history), Vec::new());
-    let on_visit = |visit: Visit<_>| {
-        let rows = crowd.books.rows_of(visit.firm);
-        let told: Option<Option<gridlock_cluster::Told>> = tally.note(visit, |told| serde_json::json!(told));
+    let (mut tally, mut setoffs) = (Tally::start(Step::Fetch, simulated, history), Vec::new());
+    let on_outcome = |visit: FirmOutcome<_>| {
+        let rows = simulated.books.rows_of(visit.firm);
+        let told: Option<Option<gridlock_cluster::Fetched>> =
+            tally.note(visit, |told| serde_json::json!(told));
         // A firm that had no book in the run had nothing set off.
         if let Some(told) = told {
             let cents = told.into_iter().flat_map(|told| told.setoffs).chain(std::iter::repeat(0));
@@ -248,12 +249,12 @@ async fn fetch(
             setoffs.extend(payables.map(|((row, _), cents)| (row, cents)));
         }
     };
-    crowd.fetch(client, run, on_visit).await?;
+    simulated.fetch(client, run, on_outcome).await?;
     let summary = tally.finish();
 
     if let Some(path) = out {
-        let economy = crowd.books.economy();
-        let is_played = |firm: u32| crowd.firms.binary_search(&(firm as usize)).is_ok();
+        let economy = simulated.books.economy();
+        let is_played = |firm: u32| simulated.firms.binary_search(&(firm as usize)).is_ok();
         let left_out =
             economy.rows().iter().zip(0..).filter(|(row, _)| !row.debtor_confirms && is_played(row.debtor));
         setoffs.extend(left_out.map(|(_, place)| (place, 0)));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, io};
 
 use anyhow::Context;
-use gridlock_cluster::{Crowd, Visit};
+use gridlock_cluster::{FirmOutcome, SimulatedFirms};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -52,7 +52,7 @@ impl fmt::Display for Summary {
 /// One step under way.
 pub struct Tally<'a> {
     step: Step,
-    crowd: &'a Crowd<'a>,
+    simulated: &'a SimulatedFirms<'a>,
     history: &'a mut History,
     began: (Instant, SystemTime),
     latencies: Vec<Duration>,
@@ -61,16 +61,16 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    pub(super) fn start(step: Step, crowd: &'a Crowd<'a>, history: &'a mut History) -> Self {
+    pub(super) fn start(step: Step, simulated: &'a SimulatedFirms<'a>, history: &'a mut History) -> Self {
         let progress =
             Progress::start(if step == Step::Send { "Sending books" } else { "Fetching statements" });
         let began = (Instant::now(), SystemTime::now());
-        Self { step, crowd, history, began, latencies: Vec::new(), failures: Vec::new(), progress }
+        Self { step, simulated, history, began, latencies: Vec::new(), failures: Vec::new(), progress }
     }
 
     /// Records a visit, and hands back what the firm got.
-    pub fn note<T>(&mut self, visit: Visit<T>, describe: impl FnOnce(&T) -> Value) -> Option<T> {
-        let firm = &self.crowd.books.economy().firms()[visit.firm];
+    pub fn note<T>(&mut self, visit: FirmOutcome<T>, describe: impl FnOnce(&T) -> Value) -> Option<T> {
+        let firm = &self.simulated.books.economy().firms()[visit.firm];
         self.history.record(|| {
             let start = (self.began.1 + visit.due).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
             json!({
@@ -84,7 +84,7 @@ impl<'a> Tally<'a> {
             Err(error) => self.failures.push(format!("firm {firm}: {error}")),
         }
         self.progress
-            .set((self.latencies.len() + self.failures.len()) as f64 / self.crowd.firms.len() as f64);
+            .set((self.latencies.len() + self.failures.len()) as f64 / self.simulated.firms.len() as f64);
         visit.outcome.ok()
     }
 

@@ -1,8 +1,8 @@
 //! Operators give up a run.
 
 use gridlock_client::Error;
-use gridlock_cluster::Crowd;
 use gridlock_cluster::Founding;
+use gridlock_cluster::SimulatedFirms;
 use gridlock_economies::Books;
 use gridlock_protocol::{Refusal, RunId, ScheduleMode, ServerId};
 
@@ -14,8 +14,8 @@ async fn an_abandoned_run_says_so_and_the_next_clears_its_books() {
     let cooperative = Cooperative::start(&Founding::default()).await;
     let (Cooperative { cluster, client, dir }, economy) = (&cooperative, triangle());
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
-    cooperative.enrol_and_save(&crowd).await;
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
     let key = |&server: &ServerId| format!(" --key {}", cooperative.server_dir(server).key_path().display());
     let keys: String = ServerId::ALL[..5].iter().map(key).collect();
     let abandon = |run| format!("charter abandon --charter charter.toml --run {run}{keys}");
@@ -34,11 +34,11 @@ async fn an_abandoned_run_says_so_and_the_next_clears_its_books() {
     cooperative.clear(RunId(2)).await;
     let too_late = command(dir.path(), &abandon(2)).output().unwrap();
     assert!(String::from_utf8_lossy(&too_late.stderr).contains("only until its result is fixed"));
-    let refused = crowd.fetch(client, RunId::FIRST, |visit| {
+    let refused = simulated.fetch(client, RunId::FIRST, |visit| {
         assert!(matches!(visit.outcome, Err(Error::Refused(Refusal::Abandoned))));
     });
     refused.await.unwrap();
-    let cleared =
-        crowd.fetch(client, RunId(2), |visit| assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]));
+    let cleared = simulated
+        .fetch(client, RunId(2), |visit| assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]));
     cleared.await.unwrap();
 }

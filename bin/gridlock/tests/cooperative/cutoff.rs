@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridlock_cluster::Crowd;
 use gridlock_cluster::Founding;
+use gridlock_cluster::SimulatedFirms;
 use gridlock_economies::{Books, Economy, Row};
 use gridlock_protocol::{CutoffRule, RunId, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
@@ -29,18 +29,26 @@ async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_
     let triangle = [Row::new(0, 1, 50), Row::new(1, 2, 60), Row::new(2, 0, 70)];
     let economy = Economy::numbered([&triangle[..], &[Row::new(0, 3, 9), Row::new(3, 0, 9)]].concat());
     let books = Books::of(&economy);
-    let mut crowd = Crowd::everyone(&books);
-    cooperative.cluster.operators().enrol(client, &crowd.members(client.charter()).unwrap()).await.unwrap();
-    crowd.firms = vec![0, 1, 2];
-    crowd.send(client, |visit| assert_eq!(visit.outcome.unwrap().admission.run, RunId::FIRST)).await.unwrap();
+    let mut simulated = SimulatedFirms::everyone(&books);
+    cooperative
+        .cluster
+        .operators()
+        .enrol(client, &simulated.members(client.charter()).unwrap())
+        .await
+        .unwrap();
+    simulated.firms = vec![0, 1, 2];
+    simulated
+        .send(client, |visit| assert_eq!(visit.outcome.unwrap().admission.run, RunId::FIRST))
+        .await
+        .unwrap();
 
     // Firm 0 sends book after book, right across the cutoff.
-    crowd.firms = vec![0];
+    simulated.firms = vec![0];
     let mut last_in_time = None;
     loop {
-        crowd.edition.sequence += 1;
+        simulated.version.sequence += 1;
         let mut admission = None;
-        crowd.send(client, |visit| admission = Some(visit.outcome.unwrap().admission)).await.unwrap();
+        simulated.send(client, |visit| admission = Some(visit.outcome.unwrap().admission)).await.unwrap();
         match admission.unwrap() {
             admission if admission.run == RunId::FIRST => last_in_time = Some(admission.book),
             admission => break assert_eq!(admission.run, RunId(2)),
@@ -52,12 +60,12 @@ async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_
     assert!(Timestamp::now() >= cutoff, "the run closed early");
 
     cooperative.until_published(RunId::FIRST).await;
-    let statement = client.statement(&crowd.owner(0), RunId::FIRST).await.unwrap().unwrap();
+    let statement = client.statement(&simulated.owner(0), RunId::FIRST).await.unwrap().unwrap();
     assert_eq!(Some(statement.slice.book), last_in_time);
     assert_eq!(statement.certificate.message.certified, Some(true));
-    crowd.firms = vec![0, 1, 2, 3];
+    simulated.firms = vec![0, 1, 2, 3];
     let expected = [Some(vec![50, 50, 0, 0]), Some(vec![50, 50]), Some(vec![50, 50]), None];
-    let fetch = crowd.fetch(client, RunId::FIRST, |visit| {
+    let fetch = simulated.fetch(client, RunId::FIRST, |visit| {
         assert_eq!(visit.outcome.unwrap().map(|told| told.setoffs), expected[visit.firm]);
     });
     fetch.await.unwrap();

@@ -5,8 +5,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use gridlock_cluster::Crowd;
 use gridlock_cluster::Founding;
+use gridlock_cluster::SimulatedFirms;
 use gridlock_economies::{Books, Economy, Row};
 use gridlock_protocol::{RunId, ScheduleMode, ServerId};
 use gridlock_server::Settings;
@@ -23,10 +23,10 @@ impl Cooperative {
         self.until_all_seven_serve().await;
     }
 
-    pub async fn enrol_and_save(&self, crowd: &Crowd<'_>) {
-        let members = crowd.members(self.client.charter()).unwrap();
+    pub async fn enrol_and_save(&self, simulated: &SimulatedFirms<'_>) {
+        let members = simulated.members(self.client.charter()).unwrap();
         self.cluster.operators().enrol(&self.client, &members).await.unwrap();
-        crowd.send(&self.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+        simulated.send(&self.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
     }
 
     pub async fn clear(&self, run: RunId) {
@@ -57,8 +57,8 @@ async fn all_seven_disks_fail_in_turn_and_books_and_statements_survive() {
     cooperative.restart_the_dead().await;
 
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
-    cooperative.enrol_and_save(&crowd).await;
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
     cooperative.clear(RunId::FIRST).await;
 
     for pair in [[s1, s2], [s3, s4], [s5, s6], [s7, s1]] {
@@ -82,7 +82,7 @@ async fn all_seven_disks_fail_in_turn_and_books_and_statements_survive() {
     // The second run needs every book and the first run's statements, and finds nothing left to clear.
     cooperative.clear(RunId(2)).await;
     for (run, setoff) in [(RunId::FIRST, 50), (RunId(2), 0)] {
-        let fetch = crowd.fetch(&cooperative.client, run, |visit| {
+        let fetch = simulated.fetch(&cooperative.client, run, |visit| {
             assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [setoff; 2]);
         });
         fetch.await.unwrap();
@@ -106,8 +106,8 @@ async fn a_snapshot_from_mid_life_is_noticed_and_any_part_of_one_is_mended() {
     }
 
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
-    cooperative.enrol_and_save(&crowd).await;
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
     cooperative.clear(RunId::FIRST).await;
     for pair in restored.chunks(2) {
         cluster.kill(&ServerId::ALL);
@@ -121,9 +121,9 @@ async fn a_snapshot_from_mid_life_is_noticed_and_any_part_of_one_is_mended() {
     assert_eq!(last_words.matches("this disk is empty or old").count(), 2, "{last_words}");
 
     cluster.kill(&[s6, s7]);
-    crowd.send(&cooperative.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
+    simulated.send(&cooperative.client, |visit| _ = visit.outcome.unwrap()).await.unwrap();
     cluster.kill(&[s1, s2, s3, s4]);
-    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+    let fetch = simulated.fetch(&cooperative.client, RunId::FIRST, |visit| {
         assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
     });
     fetch.await.unwrap();
@@ -134,8 +134,8 @@ async fn after_three_disks_are_lost_at_once_the_guide_brings_all_back() {
     let cooperative = Cooperative::start(&Founding::default()).await;
     let (cluster, economy, lost) = (&cooperative.cluster, triangle(), &ServerId::ALL[..3]);
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
-    cooperative.enrol_and_save(&crowd).await;
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
     // A server that has started anew serves only with every book on its disk.
     cluster.kill(&ServerId::ALL);
     cooperative.restart_the_dead().await;
@@ -145,7 +145,7 @@ async fn after_three_disks_are_lost_at_once_the_guide_brings_all_back() {
     crate::gridlock(&cluster.server_dir(lost[0]), "server recover --dir . --vote-at-once");
     cooperative.restart_the_dead().await;
     cooperative.clear(RunId::FIRST).await;
-    let fetch = crowd.fetch(&cooperative.client, RunId::FIRST, |visit| {
+    let fetch = simulated.fetch(&cooperative.client, RunId::FIRST, |visit| {
         assert_eq!(visit.outcome.unwrap().unwrap().setoffs, [50; 2]);
     });
     fetch.await.unwrap();
@@ -173,10 +173,13 @@ async fn a_server_that_cannot_write_gives_no_receipt_and_stops_with_a_reason() {
     prlimit(Some(Pid::from_child(&server)), Resource::Fsize, no_room).unwrap();
 
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
-    cooperative.enrol_and_save(&crowd).await;
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
     let unsigned_by_it = |saved: gridlock_protocol::Saved| saved.receipts.iter().all(|it| it.server != full);
-    crowd.send(&cooperative.client, |visit| assert!(unsigned_by_it(visit.outcome.unwrap()))).await.unwrap();
+    simulated
+        .send(&cooperative.client, |visit| assert!(unsigned_by_it(visit.outcome.unwrap())))
+        .await
+        .unwrap();
 
     let _held_open = server.stdin.take();
     let ended = server.wait_with_output().unwrap();

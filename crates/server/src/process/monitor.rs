@@ -1,25 +1,30 @@
 //! For the operator on call: a status page, Prometheus metrics and a health check. They are made from
 //! the public [`Status`] alone, so they can hold nothing secret.
 
-use std::fmt::Write;
-
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
 use gridlock_protocol::{Health, RunStatus, ServerId, Status};
 use jiff::Timestamp;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::api::Api;
 
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
 /// Serves `/`, `/metrics` and `/health`.
 pub async fn serve(socket: TcpListener, api: Api) {
     let page = async |State(api): State<Api>| Html(page(api.node.core.me, &api.status(), Timestamp::now()));
+    let metrics = async |State(api): State<Api>| ([(CONTENT_TYPE, OPEN_METRICS)], metrics(&api.status()));
     let routes = Router::new()
         .route("/", get(page))
-        .route("/metrics", get(async |State(api): State<Api>| metrics(&api.status())))
+        .route("/metrics", get(metrics))
         .route("/health", get(async |State(api): State<Api>| health(&api.status())));
     if let Err(error) = axum::serve(socket, routes.with_state(api)).await {
         tracing::error!(%error, "the status page has stopped");
@@ -35,32 +40,33 @@ fn health(status: &Status) -> (StatusCode, String) {
 }
 
 fn metrics(status: &Status) -> String {
-    let of_run = |figure: fn(&RunStatus) -> f64| status.run.as_ref().map_or(0.0, figure);
-    let gauges = [
-        ("serving", "1 while this server votes and answers", f64::from(status.health == Health::Serving)),
-        ("peers", "Other servers that answered lately", status.peers.len() as f64),
-        ("log_height", "Blocks applied", status.log_height as f64),
-        ("firms", "Firms enrolled", status.firms as f64),
-        ("books", "Books for the open run", status.books as f64),
-        ("books_missing", "Admitted books still to be fetched from peers", status.books_missing as f64),
-        ("open_run", "The run for which books are taken", status.open_run.map_or(0.0, |run| run.0 as f64)),
-        ("published_run", "The latest published run", status.published.map_or(0.0, |run| run.0 as f64)),
-        ("run_progress", "The latest run's progress, from 0 to 1", of_run(|run| run.progress)),
+    let of_run = |figure: fn(&RunStatus) -> u64| status.run.as_ref().map_or(0, figure);
+    let counts = [
+        ("serving", "1 while this server votes and answers", u64::from(status.health == Health::Serving)),
+        ("peers", "Other servers that answered lately", status.peers.len() as u64),
+        ("log_height", "Blocks applied", status.log_height),
+        ("firms", "Firms enrolled", status.firms),
+        ("books", "Books for the open run", status.books),
+        ("books_missing", "Admitted books still to be fetched from peers", status.books_missing),
+        ("open_run", "The run for which books are taken", status.open_run.map_or(0, |run| run.0)),
+        ("published_run", "The latest published run", status.published.map_or(0, |run| run.0)),
         (
             "run_segments_redone",
-            "Segments that the latest run dropped",
-            of_run(|run| run.segments_redone as f64),
+            "Checkpoint intervals that the latest run repeated",
+            of_run(|run| run.segments_redone),
         ),
-        ("run_sent_bytes", "What this server sent for the latest run", of_run(|run| run.bytes_sent as f64)),
-        ("peak_rss_bytes", "The most memory that this process has used", status.peak_rss_bytes as f64),
+        ("run_sent_bytes", "What this server sent for the latest run", of_run(|run| run.bytes_sent)),
+        ("peak_rss_bytes", "The most memory that this process has used", status.peak_rss_bytes),
     ];
-    gauges.iter().fold(String::new(), |mut text, (name, help, value)| {
-        let _ = writeln!(
-            text,
-            "# HELP gridlock_{name} {help}\n# TYPE gridlock_{name} gauge\ngridlock_{name} {value}"
-        );
-        text
-    })
+    let mut registry = Registry::with_prefix("gridlock");
+    for (name, help, value) in counts {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let progress = status.run.as_ref().map_or(0.0, |run| run.progress);
+    registry.register("run_progress", "The latest run's progress, from 0 to 1", ConstGauge::new(progress));
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
 }
 
 fn page(me: ServerId, status: &Status, now: Timestamp) -> String {

@@ -20,8 +20,8 @@ use clap::Parser;
 use futures::future::{join_all, try_join_all};
 use gridlock_adversary::PLOT_FILE;
 use gridlock_client::{Client, Options};
+use gridlock_cluster::{Arrivals, FirmOutcome, SimulatedFirms, Watch};
 use gridlock_cluster::{Cluster, Founding, Lifetime, read_operators};
-use gridlock_cluster::{Crowd, Pace, Visit, Watch};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_protocol::{Health, Limits, Member, RunId, SERVERS, ScheduleMode, ServerId};
@@ -151,15 +151,15 @@ async fn test(load: &Load) -> anyhow::Result<()> {
     let economy =
         Recipe::plain(Kind::Market, load.firms, INVOICES_A_FIRM * load.firms as usize, 1).generate();
     let books = Books::of(&economy);
-    let pace = Pace {
+    let arrivals = Arrivals {
         at_once: 2000,
         rate: Some(load.rate),
         own_connections: true,
         own_addresses: load.own_addresses,
     };
-    let crowd = Crowd { pace, ..Crowd::everyone(&books) };
+    let simulated = SimulatedFirms { arrivals, ..SimulatedFirms::everyone(&books) };
 
-    let members = crowd.members(client.charter())?;
+    let members = simulated.members(client.charter())?;
     let prepared = timeout(5 * OPERATOR_PATIENCE, prepare(load, &cluster, &client, &members)).await;
     prepared.context("the preparation took too long")?.with_context(|| cluster.last_words(8))?;
     let attackers = (0..HOSTILE_PROCESSES).map(|process| start_attacker(dir.path(), process));
@@ -167,7 +167,7 @@ async fn test(load: &Load) -> anyhow::Result<()> {
 
     let mut peaks = Peaks::default();
     let outcome = tokio::select! {
-        outcome = night(load, &cluster, &client, &crowd) => outcome,
+        outcome = night(load, &cluster, &client, &simulated) => outcome,
         failure = peaks.follow(load, &cluster) => Err(failure),
     };
     println!("honest servers' peak memory: {:?} MiB", peaks.memory_mib);
@@ -230,11 +230,16 @@ fn start_attacker(dir: &Path, process: u8) -> io::Result<Child> {
     command.stdin(Stdio::piped()).kill_on_drop(true).spawn()
 }
 
-async fn night(load: &Load, cluster: &Cluster, client: &Client, crowd: &Crowd<'_>) -> anyhow::Result<()> {
+async fn night(
+    load: &Load,
+    cluster: &Cluster,
+    client: &Client,
+    simulated: &SimulatedFirms<'_>,
+) -> anyhow::Result<()> {
     let (run, firms) = (RunId(load.kept_runs + 1), client.with_timeout(FIRM_PATIENCE));
     sleep(HEAD_START).await;
     let mut saves = Vec::new();
-    crowd.send(&firms, |visit| saves.push(visit.map(|_| true))).await?;
+    simulated.send(&firms, |visit| saves.push(visit.map(|_| true))).await?;
     let saved = report("saved within 2 s", saves, SAVE_TIME);
     if load.saves_only {
         ensure!(saved >= PASS_MARK, "under 99% of the honest firms saved in time");
@@ -262,7 +267,7 @@ async fn night(load: &Load, cluster: &Cluster, client: &Client, crowd: &Crowd<'_
     );
 
     let mut fetches = Vec::new();
-    crowd.fetch(&firms, run, |visit| fetches.push(visit.map(|told| told.is_some()))).await?;
+    simulated.fetch(&firms, run, |visit| fetches.push(visit.map(|told| told.is_some()))).await?;
     let fetched = report("fetched", fetches, Duration::MAX);
     ensure!(saved >= PASS_MARK && fetched >= PASS_MARK, "under 99% of the honest firms were served");
     println!("passed");
@@ -270,7 +275,7 @@ async fn night(load: &Load, cluster: &Cluster, client: &Client, crowd: &Crowd<'_
 }
 
 /// Gives the share of firms that got what they came for in time, and prints why the others did not.
-fn report(what: &str, visits: Vec<Visit<bool>>, limit: Duration) -> f64 {
+fn report(what: &str, visits: Vec<FirmOutcome<bool>>, limit: Duration) -> f64 {
     let mut latencies: Vec<_> = visits.iter().map(|visit| visit.latency).collect();
     latencies.sort();
     let mut failures = BTreeMap::<String, usize>::new();

@@ -1,4 +1,4 @@
-//! A cooperative of seven real server processes on this machine, and ways to hurt them.
+//! A cooperative of seven real server processes on this machine, and ways to make them fail.
 
 mod ports;
 mod process;

@@ -1,12 +1,12 @@
 //! Made-up economies. `docs/economies.md` describes them.
 
 mod trade;
-mod twists;
+mod variations;
 
 use rand::{Rng, SeedableRng};
 
 use crate::{Economy, Row, optimum};
-pub use twists::Twists;
+pub use variations::Variations;
 
 /// A generator whose output is fixed by its specification, so that a seed names one economy.
 type Random = rand_pcg::Pcg64Mcg;
@@ -27,7 +27,7 @@ pub enum Kind {
     /// The same towns without the distant links.
     Circle,
     /// An ordinary night: what earlier nights' clearing left of a market, and one day's invoices.
-    /// About 70% of the invoices asked for are still open.
+    /// About 70% of the invoices asked for are still outstanding.
     Nightly,
 }
 
@@ -38,18 +38,18 @@ pub struct Recipe {
     pub kind: Kind,
     /// The number of firms, at least 2. Some may end up without an invoice.
     pub firms: u32,
-    /// The number of invoices, before [`Twists`] add to it.
+    /// The number of invoices, before [`Variations`] add to it.
     pub invoices: usize,
     /// Names one economy among all of this kind and size.
     pub seed: u64,
     /// What to spoil or add afterwards.
-    pub twists: Twists,
+    pub variations: Variations,
 }
 
 impl Recipe {
-    /// A recipe without twists.
+    /// A recipe without variations.
     pub fn plain(kind: Kind, firms: u32, invoices: usize, seed: u64) -> Self {
-        Self { kind, firms, invoices, seed, twists: Twists::default() }
+        Self { kind, firms, invoices, seed, variations: Variations::default() }
     }
 
     /// Makes the economy.
@@ -63,12 +63,12 @@ impl Recipe {
             Kind::Nightly => nightly(self.firms, self.invoices, random),
             kind => trade::invoices(kind, self.firms, self.invoices, random),
         };
-        self.twists.apply(&mut rows, self.firms, random);
+        self.variations.apply(&mut rows, self.firms, random);
         Economy::numbered(rows)
     }
 }
 
-/// Starts from a month's invoices. Each night clears them exactly, then each day pays one open
+/// Starts from a month's invoices. Each night clears them exactly, then each day pays one outstanding
 /// invoice in 45 and issues a thirtieth of a month's.
 fn nightly(firms: u32, month: usize, random: &mut Random) -> Vec<Row> {
     let nights = match firms {
@@ -77,15 +77,15 @@ fn nightly(firms: u32, month: usize, random: &mut Random) -> Vec<Row> {
         _ => 8,
     };
     let day = month.div_ceil(30);
-    let mut open = trade::invoices(Kind::Market, firms, month + nights * day, random);
-    let later = open.split_off(month);
+    let mut outstanding = trade::invoices(Kind::Market, firms, month + nights * day, random);
+    let later = outstanding.split_off(month);
     for issued in later.chunks(day.max(1)) {
         let left = |(row, setoff): (&Row, u64)| Row::new(row.debtor, row.creditor, row.amount_cents - setoff);
-        open = open.iter().zip(optimum::setoffs(&open)).map(left).collect();
-        open.retain(|row| row.amount_cents > 0 && !random.random_ratio(1, 45));
-        open.extend(issued);
+        outstanding = outstanding.iter().zip(optimum::setoffs(&outstanding)).map(left).collect();
+        outstanding.retain(|row| row.amount_cents > 0 && !random.random_ratio(1, 45));
+        outstanding.extend(issued);
     }
-    open
+    outstanding
 }
 
 #[cfg(test)]
@@ -125,16 +125,18 @@ mod tests {
 
     #[test]
     fn twists_do_what_they_say() {
-        let twisted = |twists| Recipe { twists, ..Recipe::plain(Kind::Market, 300, 10_000, 1) }.generate();
+        let varied =
+            |variations| Recipe { variations, ..Recipe::plain(Kind::Market, 300, 10_000, 1) }.generate();
         let share = |economy: &Economy, test: fn(&Row) -> bool| {
             economy.rows().iter().filter(|row| test(row)).count() as f64 / economy.rows().len() as f64
         };
-        let spoilt = twisted(Twists { no_shows: 0.1, disagree: 0.2, hub: 0.3, ..Twists::default() });
+        let spoilt = varied(Variations { no_shows: 0.1, disagree: 0.2, hub: 0.3, ..Variations::default() });
         assert!((0.08..0.12).contains(&share(&spoilt, |row| !row.debtor_confirms || !row.creditor_confirms)));
         assert!((0.18..0.22).contains(&share(&spoilt, |row| row.amount_cents != row.creditor_amount_cents)));
         assert!((0.28..0.4).contains(&share(&spoilt, |row| row.debtor == 0 || row.creditor == 0)));
 
-        let grafted = twisted(Twists { chain: vec![20], ring: vec![30], giants: 3, ..Twists::default() });
+        let grafted =
+            varied(Variations { chain: vec![20], ring: vec![30], outliers: 3, ..Variations::default() });
         assert_eq!((grafted.firms().len(), grafted.rows().len()), (350, 10_000 + 21 + 30 + 3));
         assert!(optimum::setoffs(grafted.rows())[10_003..].iter().all(|&setoff| setoff > 0));
     }

@@ -10,7 +10,7 @@ use gridlock_protocol::ScheduleMode;
 use super::{Facts, Promise, Verdict};
 use crate::history::{Answer, Firm, Invoice, Item, Run, Statement, What};
 
-/// What one firm's statement says of one invoice: what was open, and the setoff.
+/// What one firm's statement says of one invoice: what was outstanding, and the setoff.
 type Lines = BTreeMap<(Invoice, Firm), (u64, u64)>;
 
 pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
@@ -56,9 +56,9 @@ fn one_result(facts: &Facts, verdict: &mut Verdict) {
 fn bounded_and_balanced(facts: &Facts, statement: &Statement, verdict: &mut Verdict) {
     let &Statement { run, firm, .. } = statement;
     let mut change_cents = 0;
-    for (item, (open, setoff)) in items(facts, statement) {
-        verdict.require(setoff <= open.min(item.cents), Promise::WithinInvoice, || {
-            format!("run {run} set off {setoff} of {open} on {item:?}")
+    for (item, (outstanding, setoff)) in items(facts, statement) {
+        verdict.require(setoff <= outstanding.min(item.cents), Promise::WithinInvoice, || {
+            format!("run {run} set off {setoff} of {outstanding} on {item:?}")
         });
         change_cents += if item.invoice.debtor == firm { i128::from(setoff) } else { -i128::from(setoff) };
     }
@@ -67,7 +67,7 @@ fn bounded_and_balanced(facts: &Facts, statement: &Statement, verdict: &mut Verd
     });
 }
 
-/// What is open is what the book lists, less the setoffs of the runs that it does not account for.
+/// What is outstanding is what the book lists, less the setoffs of the runs that it does not account for.
 fn carried_forward(
     facts: &Facts,
     statement: &Statement,
@@ -75,23 +75,23 @@ fn carried_forward(
     verdict: &mut Verdict,
 ) {
     let &Statement { run, firm, .. } = statement;
-    for (item, (open, setoff)) in items(facts, statement) {
+    for (item, (outstanding, setoff)) in items(facts, statement) {
         let set_off_after = |after: Run| -> u64 {
             let lines = nights.range(after + 1..).filter_map(|(_, lines)| lines.get(&(item.invoice, firm)));
             lines.fold(0, |sum, &(_, setoff)| sum.saturating_add(setoff))
         };
         let due = item.cents.saturating_sub(set_off_after(facts.book_of(statement).book.accounts_for));
         let in_all = set_off_after(0).saturating_add(setoff);
-        verdict.require(open == due && in_all <= item.face_cents, Promise::NoCentTwice, || {
-            format!("run {run}, firm {firm}: {open} open, not {due}, or {in_all} set off in all on {item:?}")
+        verdict.require(outstanding == due && in_all <= item.face_cents, Promise::NoCentTwice, || {
+            format!("run {run}, firm {firm}: {outstanding} outstanding, not {due}, or {in_all} set off in all on {item:?}")
         });
     }
 }
 
-/// What the other side's statement says of an invoice, if its book agrees on the open amount.
+/// What the other side's statement says of an invoice, if its book agrees on the outstanding amount.
 fn mate(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
     let other = if firm == invoice.debtor { invoice.creditor } else { invoice.debtor };
-    lines.get(&(invoice, other)).copied().filter(|&(open, _)| open == lines[&(invoice, firm)].0)
+    lines.get(&(invoice, other)).copied().filter(|&(outstanding, _)| outstanding == lines[&(invoice, firm)].0)
 }
 
 fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
@@ -107,7 +107,9 @@ fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, ve
     let payables = || lines.iter().filter(|&(&(invoice, firm), _)| firm == invoice.debtor);
     let rows: Vec<_> = payables()
         .filter(|&(&(invoice, firm), _)| mate(lines, invoice, firm).is_some())
-        .map(|(&(invoice, _), &(open, _))| Row::new(invoice.debtor as u32, invoice.creditor as u32, open))
+        .map(|(&(invoice, _), &(outstanding, _))| {
+            Row::new(invoice.debtor as u32, invoice.creditor as u32, outstanding)
+        })
         .collect();
     let best: u128 = optimum::setoffs(&rows).into_iter().map(u128::from).sum();
     let cleared: u128 = payables().map(|(_, &(_, setoff))| u128::from(setoff)).sum();
@@ -142,7 +144,8 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
     let rehearsal = || -> anyhow::Result<bool> {
         let (mut firms, mut layouts) = (Vec::new(), Vec::new());
         for &statement in &statements {
-            let entry = |(item, (open, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, open);
+            let entry =
+                |(item, (outstanding, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, outstanding);
             let layout =
                 Layout::lay_out(&items(facts, statement).map(entry).collect::<Vec<_>>(), Padding::default())?;
             firms.push(Participant::up_to_date(FirmTag::of(&ids[statement.firm]), layout.shape));

@@ -26,7 +26,7 @@ pub enum Promise {
     OnTime,
     /// An invoice is set off only if both books agree on it, and then equally in both.
     BothSides,
-    /// No setoff exceeds what is open.
+    /// No setoff exceeds what is outstanding.
     WithinInvoice,
     /// Each firm's net position is unchanged.
     Balanced,
@@ -56,7 +56,7 @@ pub enum Promise {
     HonestAnswers,
     /// A firm that books all that it is shown has booked every setoff, once.
     AllShown,
-    /// A statement's open amounts and remainders are true.
+    /// A statement's outstanding amounts and remainders are true.
     TrueStatement,
     /// A statement bears the date of its run, whoever reads it and whenever.
     TrueDate,

@@ -30,7 +30,7 @@ pub(super) struct Cooperative {
     pub dir: PathBuf,
     pub clock: Clock,
     binary: PathBuf,
-    patience: Duration,
+    time_limit: Duration,
     processes: [Mutex<Option<Child>>; 7],
     history: Mutex<File>,
 }
@@ -45,7 +45,7 @@ impl Cooperative {
         let this = Self {
             clock: Clock::new(&dir)?,
             binary: dir.join("gridlock"),
-            patience: Duration::from_secs(plan.patience_s),
+            time_limit: Duration::from_secs(plan.patience_s),
             processes: Default::default(),
             history: Mutex::new(File::create(dir.join("history.jsonl"))?),
             dir,
@@ -120,7 +120,7 @@ impl Cooperative {
             if statuses.len() >= count {
                 return Ok(statuses);
             }
-            ensure!(began.elapsed() < self.patience, "waited {:?} until {count} {what}", self.patience);
+            ensure!(began.elapsed() < self.time_limit, "waited {:?} until {count} {what}", self.time_limit);
             sleep(POLL);
         }
     }

@@ -86,7 +86,7 @@ pub enum What {
     Traded { invoice: Invoice, change: Change, cents: i64 },
     /// A firm entered these setoffs as payments, and has now booked all that it was shown up to a run.
     Booked { firm: FirmIndex, through: u32, payments: Vec<(Invoice, i64)> },
-    /// A firm wrote these open amounts to the file that it sends from now on.
+    /// A firm wrote these outstanding amounts to the file that it sends from now on.
     Exported { firm: FirmIndex, booked_through: u32, rows: Vec<(Invoice, i64)> },
     /// `firm send` succeeded, with receipts for a run from these servers.
     Saved { firm: FirmIndex, said_booked_through: u32, run: u32, servers: Vec<u8> },

@@ -35,7 +35,7 @@ use crate::history::{Run, Setting, What};
 const POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
 /// Short, so that outages leave firms with books of which they do not know whether they count.
-const FIRMS_PATIENCE: Duration = Duration::from_secs(10);
+const FIRMS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How far a good clock may be ahead of ours.
 const CLOCK_ERROR_MS: u64 = 500;
 /// In the end each server is asked for everything, with one question under way for so many firms.
@@ -103,11 +103,11 @@ impl<'a> Recording<'a> {
     ) -> anyhow::Result<Self> {
         ensure!(load.firms >= 2, "it takes two firms to trade");
         let charter = operators.charter();
-        let options = Options { timeout: FIRMS_PATIENCE, ..Options::default() };
+        let options = Options { timeout: FIRMS_TIMEOUT, ..Options::default() };
         let client = Client::with_options(charter.clone(), options);
-        let patience = Duration::from_secs(load.patience_s);
+        let time_limit = Duration::from_secs(load.patience_s);
         let before =
-            timeout(patience, first_status(&client, liars)).await.context("no servers are serving")?;
+            timeout(time_limit, first_status(&client, liars)).await.context("no servers are serving")?;
         let first_run = before.open_run.map_or(1, |run| run.0);
         let ids: Vec<_> = (0..load.firms).map(|firm| format!("P{}N{firm}", before.firms)).collect();
         let owner = |id: &String| Owner { tag: FirmTag::of(id), key: SecretKey::generate() };
@@ -294,7 +294,7 @@ impl<'a> Recording<'a> {
         self.within(what, wait).await
     }
 
-    /// Runs `work`, and records it as stuck if it outlasts the patience.
+    /// Runs `work`, and records it as stuck if it outlasts the time limit.
     pub async fn within<T>(&self, what: &str, work: impl Future<Output = T>) -> anyhow::Result<T> {
         let from_ms = self.recorder().now_ms();
         tokio::select! {
@@ -310,7 +310,7 @@ impl<'a> Recording<'a> {
         }
     }
 
-    /// Ends when no run has got further than ever before for the whole patience. A slow machine is thus
+    /// Ends when no run has got further than ever before for the whole time limit. A slow machine is thus
     /// no failure, but a run that keeps redoing the same work is.
     async fn standstill(&self) {
         let (mut furthest, mut since) = (None, Instant::now());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use gridlock_client::{Client, Options};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
-use gridlock_cluster::{Crowd, Watch};
+use gridlock_cluster::{SimulatedFirms, Watch};
 use gridlock_economies::Books;
 use gridlock_protocol::{Digest, Health, QUORUM, RunId, ScheduleMode, ServerId, Status};
 use tempfile::TempDir;
@@ -69,8 +69,8 @@ impl Cooperative {
     }
 
     /// Every firm's statement must be right, and of one publication.
-    async fn check_statements(&self, crowd: &Crowd<'_>, publications: &mut BTreeSet<Digest>) {
-        let fetch = crowd.fetch(&self.client, RunId::FIRST, |visit| {
+    async fn check_statements(&self, simulated: &SimulatedFirms<'_>, publications: &mut BTreeSet<Digest>) {
+        let fetch = simulated.fetch(&self.client, RunId::FIRST, |visit| {
             let told = visit.outcome.unwrap().expect("a saved book is in the run");
             assert_eq!(told.setoffs, [50; 2]);
             publications.insert(told.publication);
@@ -87,19 +87,19 @@ async fn saved_books_survive_a_power_cut_and_two_lost_disks() {
     let (five, wiped) = (&ServerId::ALL[..QUORUM], &ServerId::ALL[..2]);
     let economy = triangle();
     let books = Books::of(&economy);
-    let crowd = Crowd::everyone(&books);
+    let simulated = SimulatedFirms::everyone(&books);
     let Cooperative { cluster, client, .. } = &cooperative;
 
     cooperative.power_on(five, &[]).await;
-    cluster.operators().enrol(client, &crowd.members(client.charter()).unwrap()).await.unwrap();
+    cluster.operators().enrol(client, &simulated.members(client.charter()).unwrap()).await.unwrap();
     let mut saved = Vec::new();
-    crowd.send(client, |visit| saved.push((visit.firm, visit.outcome.unwrap().admission))).await.unwrap();
+    simulated.send(client, |visit| saved.push((visit.firm, visit.outcome.unwrap().admission))).await.unwrap();
     cooperative.cut_power();
 
     wiped.iter().for_each(|&server| cluster.wipe(server).unwrap());
     cooperative.power_on(&ServerId::ALL, wiped).await;
     for (firm, admission) in saved {
-        let owner = crowd.owner(firm);
+        let owner = simulated.owner(firm);
         client.book(&owner, admission.book).await.expect("the book is there, with all its seeds");
         let newest = client.account(&owner).await.unwrap().book;
         assert_eq!(newest.map(|header| header.id()), Some(admission.book));
@@ -114,11 +114,11 @@ async fn once_one_firm_has_its_statement_all_get_theirs_after_a_power_cut() {
     let cooperative = Cooperative::with_recorded_syncs(&founding);
     let economy = triangle();
     let books = Books::of(&economy);
-    let mut crowd = Crowd::everyone(&books);
+    let mut simulated = SimulatedFirms::everyone(&books);
     let Cooperative { cluster, client, .. } = &cooperative;
 
     cooperative.power_on(&ServerId::ALL, &[]).await;
-    cooperative.enrol_and_save(&crowd).await;
+    cooperative.enrol_and_save(&simulated).await;
     cluster.operators().close(client, RunId::FIRST, ScheduleMode::Fixed).await.unwrap();
     let has_progressed = |status: &Status| status.run.as_ref().is_some_and(|run| run.progress > 0.3);
     assert!(Watch::start(client).until(1, has_progressed, PATIENCE).await);
@@ -126,12 +126,12 @@ async fn once_one_firm_has_its_statement_all_get_theirs_after_a_power_cut() {
 
     cooperative.power_on(&ServerId::ALL, &[]).await;
     cooperative.until_published(RunId::FIRST).await;
-    let (everyone, mut publications) = (std::mem::replace(&mut crowd.firms, vec![0]), BTreeSet::new());
-    cooperative.check_statements(&crowd, &mut publications).await;
+    let (everyone, mut publications) = (std::mem::replace(&mut simulated.firms, vec![0]), BTreeSet::new());
+    cooperative.check_statements(&simulated, &mut publications).await;
     cooperative.cut_power();
 
     // Two that computed the result never come back.
     cooperative.power_on(&ServerId::ALL[2..], &[]).await;
-    crowd.firms = everyone;
-    cooperative.check_statements(&crowd, &mut publications).await;
+    simulated.firms = everyone;
+    cooperative.check_statements(&simulated, &mut publications).await;
 }

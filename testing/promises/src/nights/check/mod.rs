@@ -1,4 +1,4 @@
-//! Judges a long history. The truth is computed from the trade and the setoffs alone: what is open of an
+//! Judges a long history. The truth is computed from the trade and the setoffs alone: what is outstanding of an
 //! invoice is the sum of its changes, less every setoff so far.
 
 #[cfg(test)]
@@ -220,11 +220,11 @@ impl Checker {
             });
         }
         for (&invoice, traded) in &book.traded {
-            let open = (traded - amount(&self.set_off, invoice)).max(0);
+            let outstanding = (traded - amount(&self.set_off, invoice)).max(0);
             let stated: i64 =
                 lines.iter().filter(|line| line.invoice == invoice).map(|line| line.open_cents).sum();
-            self.require(stated == open, Promise::TrueStatement, (firm, invoice), || {
-                format!("run {run} says that {stated} is open, and {open} is ({sent})")
+            self.require(stated == outstanding, Promise::TrueStatement, (firm, invoice), || {
+                format!("run {run} says that {stated} is outstanding, and {outstanding} is ({sent})")
             });
         }
         self.verdict.require(net_cents == 0, Promise::Balanced, || {

@@ -27,12 +27,12 @@ fn statement(run: u32, lines: &[(Invoice, i64, i64)]) -> Statement {
     Statement { run, summed_from: None, date, lines: lines.iter().map(line).collect() }
 }
 
-/// Both firms send what the lines call open, get those lines as their statement, and book it.
+/// Both firms send what the lines call outstanding, get those lines as their statement, and book it.
 fn night(run: u32, issued: &[(Invoice, i64)], lines: &[(Invoice, i64, i64)]) -> Vec<Event> {
     let issue = |&(invoice, cents)| at(run, -9, What::Traded { invoice, change: Change::Issued, cents });
     let mut events: Vec<_> = issued.iter().map(issue).collect();
     for firm in 0..2 {
-        let rows = lines.iter().map(|&(invoice, open, _)| (invoice, open)).collect();
+        let rows = lines.iter().map(|&(invoice, outstanding, _)| (invoice, outstanding)).collect();
         let servers = vec![1, 2, 3, 4, 5];
         events.push(at(run, -9, What::Exported { firm, booked_through: run - 1, rows }));
         events.push(at(run, -9, What::Saved { firm, said_booked_through: run - 1, run, servers }));

@@ -10,8 +10,8 @@ const MAX_CENTS: u64 = 1_000_000_000_000;
 
 /// What to spoil or add. The default changes nothing.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Twists")]
-pub struct Twists {
+#[command(next_help_heading = "Variations")]
+pub struct Variations {
     /// The share of invoices that one side leaves out of its book.
     #[arg(long, value_name = "SHARE", default_value_t, value_parser = share)]
     pub no_shows: f64,
@@ -31,8 +31,8 @@ pub struct Twists {
     #[arg(long, value_name = "FIRMS")]
     pub ring: Vec<u32>,
     /// Add this many invoices of about 100,000 times the median. Each three form a triangle.
-    #[arg(long, value_name = "INVOICES", default_value_t)]
-    pub giants: usize,
+    #[arg(long = "giants", value_name = "INVOICES", default_value_t)]
+    pub outliers: usize,
     /// Multiply all amounts by this, within 1 cent and 10^12 cents.
     #[arg(long, value_name = "FACTOR")]
     pub scale: Option<f64>,
@@ -42,7 +42,7 @@ fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
 }
 
-impl Twists {
+impl Variations {
     /// Added rows come last, and are never spoilt: one missing link would undo a whole graft.
     pub(super) fn apply(&self, rows: &mut Vec<Row>, firms: u32, random: &mut Random) {
         let ordinary = rows.len();
@@ -51,7 +51,7 @@ impl Twists {
                 *(if random.random() { &mut row.debtor } else { &mut row.creditor }) = 0;
             }
         }
-        self.add_giants(rows, firms, random);
+        self.add_outliers(rows, firms, random);
         self.graft(rows, firms, random);
         if let Some(factor) = self.scale {
             for row in rows.iter_mut() {
@@ -61,16 +61,16 @@ impl Twists {
         self.spoil(&mut rows[..ordinary], firms, random);
     }
 
-    fn add_giants(&self, rows: &mut Vec<Row>, firms: u32, random: &mut Random) {
-        if self.giants == 0 || rows.is_empty() {
+    fn add_outliers(&self, rows: &mut Vec<Row>, firms: u32, random: &mut Random) {
+        if self.outliers == 0 || rows.is_empty() {
             return;
         }
         let mut amounts: Vec<u64> = rows.iter().map(|row| row.amount_cents).collect();
-        let giant = 100_000.0 * *amounts.select_nth_unstable(rows.len() / 2).1 as f64;
-        let end = rows.len() + self.giants;
+        let outlier = 100_000.0 * *amounts.select_nth_unstable(rows.len() / 2).1 as f64;
+        let end = rows.len() + self.outliers;
         while rows.len() < end {
             let corners = rand::seq::index::sample(random, firms as usize, firms.min(3) as usize);
-            add_path(rows, corners.iter().chain([corners.index(0)]).map(|firm| firm as u32), giant, random);
+            add_path(rows, corners.iter().chain([corners.index(0)]).map(|firm| firm as u32), outlier, random);
         }
         rows.truncate(end);
     }

@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep_until};
 
 use gridlock_economies::{Books, FirmSetoffs};
 
-/// See [`Pace::own_addresses`].
+/// See [`Arrivals::own_addresses`].
 const FIRST_OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
 
 /// Some or all of an economy's firms.
-pub struct Crowd<'a> {
+pub struct SimulatedFirms<'a> {
     /// The whole economy.
     pub books: &'a Books<'a>,
     /// The firms to play, as places in the economy.
@@ -24,14 +24,14 @@ pub struct Crowd<'a> {
     /// All their keys derive from this, so that any machine can play any firm.
     pub master_key: SecretKey,
     /// What their books say of themselves.
-    pub edition: Edition,
+    pub version: BookVersion,
     /// How they arrive.
-    pub pace: Pace,
+    pub arrivals: Arrivals,
 }
 
 /// What a firm's own client would work out from its files.
 #[derive(Clone, Copy, Debug)]
-pub struct Edition {
+pub struct BookVersion {
     /// Higher than that of the firms' earlier books.
     pub sequence: u64,
     /// The last run whose setoffs the economy's amounts show.
@@ -42,7 +42,7 @@ pub struct Edition {
 
 /// How firms arrive.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub struct Arrivals {
     /// At most so many are under way.
     pub at_once: usize,
     /// So many start each second, however slowly the servers answer. Without it, as many as may.
@@ -53,14 +53,14 @@ pub struct Pace {
     pub own_addresses: bool,
 }
 
-impl Default for Pace {
+impl Default for Arrivals {
     fn default() -> Self {
         Self { at_once: 2048, rate: None, own_connections: false, own_addresses: false }
     }
 }
 
 /// What happened to one firm.
-pub struct Visit<T> {
+pub struct FirmOutcome<T> {
     /// Its place in the economy.
     pub firm: usize,
     /// When it was due to start, counted from the first firm's start.
@@ -71,16 +71,16 @@ pub struct Visit<T> {
     pub outcome: Result<T, Error>,
 }
 
-impl<T> Visit<T> {
+impl<T> FirmOutcome<T> {
     /// Keeps only part of what the firm got.
-    pub fn map<U>(self, part: impl FnOnce(T) -> U) -> Visit<U> {
-        Visit { firm: self.firm, due: self.due, latency: self.latency, outcome: self.outcome.map(part) }
+    pub fn map<U>(self, part: impl FnOnce(T) -> U) -> FirmOutcome<U> {
+        FirmOutcome { firm: self.firm, due: self.due, latency: self.latency, outcome: self.outcome.map(part) }
     }
 }
 
 /// A statement, verified and read.
 #[derive(serde::Serialize)]
-pub struct Told {
+pub struct Fetched {
     /// The run's one result, as five servers certified it.
     pub publication: gridlock_protocol::Digest,
     /// How many blocks the run took beyond the fixed schedule.
@@ -91,15 +91,15 @@ pub struct Told {
     pub setoffs: FirmSetoffs,
 }
 
-impl<'a> Crowd<'a> {
+impl<'a> SimulatedFirms<'a> {
     /// Every firm, with fresh keys, for a new cooperative's first run.
     pub fn everyone(books: &'a Books<'a>) -> Self {
         Self {
             books,
             firms: (0..books.member_ids().len()).collect(),
             master_key: SecretKey::generate(),
-            edition: Edition { sequence: 1, accounts_for: None, with_backup: false },
-            pace: Pace::default(),
+            version: BookVersion { sequence: 1, accounts_for: None, with_backup: false },
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -118,12 +118,16 @@ impl<'a> Crowd<'a> {
         self.firms.par_iter().map(member).collect()
     }
 
-    /// Has each firm send its book. `on_visit` hears of each as it ends.
-    pub async fn send(&self, client: &Client, on_visit: impl FnMut(Visit<Saved>)) -> Result<(), BookError> {
+    /// Has each firm send its book. `on_outcome` hears of each as it ends.
+    pub async fn send(
+        &self,
+        client: &Client,
+        on_outcome: impl FnMut(FirmOutcome<Saved>),
+    ) -> Result<(), BookError> {
         let send = |client: Client, actor: Actor, book: Book| async move {
             client.save(&actor.seal(client.charter().id(), &actor.owner(), &book)).await
         };
-        self.play(client, send, on_visit).await
+        self.play(client, send, on_outcome).await
     }
 
     /// Has each firm fetch, verify and read its statement. It gets `None` if it had no book in the run.
@@ -131,7 +135,7 @@ impl<'a> Crowd<'a> {
         &self,
         client: &Client,
         run: RunId,
-        on_visit: impl FnMut(Visit<Option<Told>>),
+        on_outcome: impl FnMut(FirmOutcome<Option<Fetched>>),
     ) -> Result<(), BookError> {
         let fetch = move |client: Client, actor: Actor, book: Book| async move {
             let owner = actor.owner();
@@ -146,43 +150,44 @@ impl<'a> Crowd<'a> {
             }
             let lines = sealed.read(&bundle)?;
             let message @ Publication { blocks, certified, .. } = &bundle.certificate.message;
-            Ok(Some(Told {
+            Ok(Some(Fetched {
                 publication: gridlock_protocol::Signable::digest(message, client.charter().id()),
                 blocks: *blocks,
                 certified: *certified,
                 setoffs: book.slot_of.iter().map(|&slot| lines[slot as usize].setoff_cents).collect(),
             }))
         };
-        self.play(client, fetch, on_visit).await
+        self.play(client, fetch, on_outcome).await
     }
 
     async fn play<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
         client: &Client,
         act: impl Fn(Client, Actor, Book) -> F,
-        mut on_visit: impl FnMut(Visit<T>),
+        mut on_outcome: impl FnMut(FirmOutcome<T>),
     ) -> Result<(), BookError> {
         let (began, mut visits) = (Instant::now(), JoinSet::new());
         let mut report = |ended: Result<_, tokio::task::JoinError>| match ended {
-            Ok(visit) => on_visit(visit),
+            Ok(visit) => on_outcome(visit),
             Err(error) => std::panic::resume_unwind(error.into_panic()),
         };
         for (turn, &firm) in self.firms.iter().enumerate() {
             let book = self.books.book(firm)?;
-            let scheduled = self.pace.rate.map(|rate| began + Duration::from_secs_f64(turn as f64 / rate));
+            let scheduled =
+                self.arrivals.rate.map(|rate| began + Duration::from_secs_f64(turn as f64 / rate));
             if let Some(due) = scheduled.filter(|&due| due > Instant::now()) {
                 sleep_until(due).await;
             }
-            if visits.len() >= self.pace.at_once {
+            if visits.len() >= self.arrivals.at_once {
                 visits.join_next().await.map(&mut report);
             }
             std::iter::from_fn(|| visits.try_join_next()).for_each(&mut report);
 
             let due = scheduled.unwrap_or_else(Instant::now);
-            let client = if self.pace.own_addresses {
+            let client = if self.arrivals.own_addresses {
                 let address = Ipv4Addr::from_bits(FIRST_OWN_ADDRESS.to_bits() + firm as u32);
                 client.on_new_connections_from(address.into())
-            } else if self.pace.own_connections {
+            } else if self.arrivals.own_connections {
                 client.on_new_connections()
             } else {
                 client.clone()
@@ -190,7 +195,7 @@ impl<'a> Crowd<'a> {
             let action = act(client, self.actor(firm), book);
             visits.spawn(async move {
                 let outcome = action.await;
-                Visit { firm, due: due - began, latency: due.elapsed(), outcome }
+                FirmOutcome { firm, due: due - began, latency: due.elapsed(), outcome }
             });
         }
         while let Some(ended) = visits.join_next().await {
@@ -202,7 +207,7 @@ impl<'a> Crowd<'a> {
     fn actor(&self, firm: usize) -> Actor {
         let id = &self.books.member_ids()[firm];
         let secret = *self.master_key.derive("gridlock v1 simulated firm", id.as_bytes());
-        Actor { tag: gridlock_book::FirmTag::of(id), secret, edition: self.edition }
+        Actor { tag: gridlock_book::FirmTag::of(id), secret, version: self.version }
     }
 }
 
@@ -210,7 +215,7 @@ impl<'a> Crowd<'a> {
 struct Actor {
     tag: gridlock_book::FirmTag,
     secret: [u8; 32],
-    edition: Edition,
+    version: BookVersion,
 }
 
 impl Actor {
@@ -219,7 +224,7 @@ impl Actor {
     }
 
     fn seal(&self, charter: CharterId, owner: &Owner, book: &Book) -> SealedBook {
-        let Edition { sequence, accounts_for, with_backup } = self.edition;
+        let BookVersion { sequence, accounts_for, with_backup } = self.version;
         let backup = vec![0; if with_backup { usual_backup_bytes(book.shape) } else { 0 }];
         let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
         SealedBook::seal(charter, owner, draft)
