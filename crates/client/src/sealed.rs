@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn only_the_very_same_draft_gets_the_same_seeds() {
-        let seed = |sequence, cents| *book(sequence, cents).0.seeds.get(Pair::all().next().unwrap()).expose();
+        let seed = |sequence, cents| *book(sequence, cents).0.seeds.expose(Pair::all().next().unwrap());
         assert_eq!(book(1, 100).0.id(), book(1, 100).0.id());
         assert!(seed(1, 100) != seed(1, 101) && seed(1, 100) != seed(2, 100));
     }

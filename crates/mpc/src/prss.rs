@@ -107,7 +107,7 @@ fn contribute(wire: &mut Wire, groups: &[Holders]) -> Result<Vec<Contributions>,
     let me = wire.lagrange().me();
     let mut contributions = vec![Contributions::default(); groups.len()];
     for parts in &mut contributions {
-        parts[me.index()] = bytemuck::cast(*Seed::random().expose());
+        parts[me.index()] = bytemuck::cast(gridlock_sharing::random_bytes());
     }
     for peer in me.others() {
         for group in shared_with(peer, groups) {
@@ -142,7 +142,7 @@ fn confirm(wire: &mut Wire, groups: &[Holders], seeds: &[Seed]) -> Result<(), Fa
         let label = Label::new("key confirmation", &[&[lagrange.server(sender).get()]]);
         let mut hasher = blake3::Hasher::new();
         for group in shared_with(peer, groups) {
-            hasher.update(seeds[group].derive(&label).expose());
+            seeds[group].derive(&label).hash_into(&mut hasher);
         }
         bytemuck::cast(*hasher.finalize().as_bytes())
     };

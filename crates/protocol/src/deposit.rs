@@ -135,7 +135,7 @@ impl BookBody {
 fn mask_backup(seeds: &Seeds, backup: &mut [u8]) {
     let mut key = blake3::Hasher::new_derive_key("gridlock v1 annex key");
     for pair in Pair::all() {
-        key.update(seeds.get(pair).expose());
+        seeds.get(pair).hash_into(&mut key);
     }
     Seed::from_bytes(key.finalize().into()).prg(&Label::new("annex", &[])).mask_bytes(backup);
 }
@@ -151,6 +151,7 @@ pub struct Deposit {
     /// The body.
     pub body: Arc<BookBody>,
     /// This server's 15 seeds.
+    #[serde(serialize_with = "gridlock_sharing::outgoing::for_owner")]
     pub seeds: HeldSeeds,
 }
 

@@ -171,6 +171,7 @@ pub struct AuditShare {
     /// The sealed audit.
     pub audit: SealedAudit,
     /// The server's 15 audit seeds.
+    #[serde(serialize_with = "gridlock_sharing::outgoing::for_auditor")]
     pub seeds: HeldSeeds,
 }
 

@@ -57,6 +57,6 @@ impl OnDisk for Artifact {
 pub(crate) fn has(store: &RunStore, file: &Wanted) -> bool {
     match file {
         Wanted::Blob(blob) => store.has_blob(*blob),
-        Wanted::Seeds(keys) => store.read_seeds(keys).is_ok(),
+        Wanted::Seeds(keys) => store.seeds.read(keys).is_ok(),
     }
 }

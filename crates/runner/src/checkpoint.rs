@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
+use gridlock_custody::{SealingSeeds, SeedsRef};
 use gridlock_protocol::encode;
 use gridlock_rules::run::BlobRef;
 use gridlock_sharing::{HeldSeeds, Label};
@@ -15,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     links::Wanted,
-    sealing_seeds::{SealingSeeds, SeedsRef},
     shares,
     store::{Pin, RunStore},
 };
@@ -120,7 +120,7 @@ impl CheckpointManifest {
 
 impl SealedPart {
     fn unseal(&self, store: &RunStore) -> io::Result<Column> {
-        let (seeds, blob) = (store.read_seeds(&self.keys)?, store.read_blob(self.blob)?);
+        let (seeds, blob) = (store.seeds.read(&self.keys)?, store.read_blob(self.blob)?);
         if blob.len() < self.bits.div_ceil(8) {
             return Err(io::Error::new(ErrorKind::InvalidData, "a part is shorter than its manifest says"));
         }

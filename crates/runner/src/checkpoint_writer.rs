@@ -5,6 +5,7 @@
 
 use std::{io, sync::mpsc::Receiver, time::Instant};
 
+use gridlock_custody::SealingSeeds;
 use gridlock_protocol::encode;
 use gridlock_rules::run::{Checkpoint, Complaint, Timing, Vote};
 
@@ -13,7 +14,6 @@ use crate::{
     checkpoint::{self, SealedPart},
     member::{MemberContext, computing},
     results,
-    sealing_seeds::SealingSeeds,
     store::Pin,
 };
 

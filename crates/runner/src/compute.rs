@@ -8,6 +8,7 @@ use std::{
 };
 
 use gridlock_clearing::{Job, PartId, Run, lanes_for};
+use gridlock_custody::{Purpose, SealingSeeds, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
 use gridlock_protocol::WITNESSES;
@@ -16,12 +17,10 @@ use gridlock_rules::run::{Complaint, RunFault, Servers};
 use crate::{
     checkpoint::{self, Start},
     checkpoint_writer::Work,
-    dealing,
     intervals::{self, IntervalStart},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
     results,
-    sealing_seeds::{Purpose, SealingSeeds},
 };
 
 /// From this round trip on, a committee sends more to wait less.
@@ -52,7 +51,7 @@ pub(crate) fn compute(
 ) -> Result<(), Complaint> {
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
-    let keys = dealing::deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
+    let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
     let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
     let transport = Arc::new(lanes);
@@ -156,8 +155,8 @@ impl Evaluator<'_> {
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
         let output = run.finish();
-        let release_seeds = dealing::deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
-        let audit_seeds = dealing::deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
+        let release_seeds = deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
+        let audit_seeds = deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
         let mut seal = |secret, mask| self.member.seal(secret, mask).map_err(|fault| complaint_of(&fault));
         let masks = results::statement_masks(&books.roster, &books.seeds, &release_seeds.seeds, attempt.id);
         Ok(results::Sealed {

@@ -34,7 +34,6 @@ mod results;
 mod round_trip_probe;
 #[cfg(test)]
 mod scale;
-mod sealing_seeds;
 #[cfg(test)]
 mod seed_requests;
 mod shares;

@@ -12,17 +12,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_custody::{Repair, SeedsRef};
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_protocol::Digest;
 use gridlock_rules::run::{BlobRef, Servers};
-use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId};
+use gridlock_sharing::{ServerId, outgoing::ForPeer};
 use parking_lot::Mutex;
 
 use crate::{
     artifact::OnDisk,
     context::Context,
     links::{Hello, TlsConnection, Wanted},
-    sealing_seeds::SeedsRef,
 };
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -82,9 +82,7 @@ impl Source {
             Wanted::Seeds(keys) => {
                 #[cfg(feature = "testing")]
                 let peer = if crate::tap::has(crate::tap::Leak::RunSeeds) { cx.me } else { peer };
-                let held = cx.store.read_seeds(&keys)?;
-                let theirs: Vec<_> = held.iter().filter(|(pair, _)| !pair.contains(peer)).collect();
-                wire.send(&theirs, deadline())
+                wire.send(&cx.store.seeds.for_peer(&keys, peer)?, deadline())
             }
             Wanted::Blob(blob) => {
                 let (mut file, mut piece) = (cx.store.open_blob(blob)?, vec![0; PIECE_BYTES]);
@@ -149,7 +147,7 @@ impl Fetcher {
             |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| at.elapsed() < DEMOTION);
         peers.sort_by_cached_key(|peer| (is_demoted(peer), self.waited[peer.index()]));
 
-        let (mut seeds, mut too_slow) = (BTreeMap::new(), false);
+        let (mut seeds, mut too_slow) = (Repair::new(cx.me), false);
         for peer in peers.into_iter().take_while(|_| !cx.is_stopping()) {
             let began = Instant::now();
             let outcome = self.ask(cx, peer, wanted, &mut seeds);
@@ -175,13 +173,7 @@ impl Fetcher {
     }
 
     /// Says whether the file is now on disk. Seeds take several peers, and gather in `seeds`.
-    fn ask(
-        &self,
-        cx: &Context,
-        peer: ServerId,
-        wanted: &Wanted,
-        seeds: &mut BTreeMap<Pair, Seed>,
-    ) -> io::Result<bool> {
+    fn ask(&self, cx: &Context, peer: ServerId, wanted: &Wanted, seeds: &mut Repair) -> io::Result<bool> {
         let deadline = Instant::now() + ANSWER_TIME * (1 + self.stretch.min(MAX_STRETCH_OF_AN_ANSWER));
         let mut wire = cx.port.dial(peer, deadline)?;
         wire.send(&Hello::Fetch(wanted.clone()), deadline)?;
@@ -221,12 +213,12 @@ impl Fetcher {
 fn collect_seeds(
     cx: &Context,
     keys: &SeedsRef,
-    offered: Vec<(Pair, Seed)>,
-    seeds: &mut BTreeMap<Pair, Seed>,
+    offered: Vec<ForPeer>,
+    seeds: &mut Repair,
 ) -> io::Result<bool> {
-    seeds.extend(offered.into_iter().filter(|(pair, seed)| keys.admits(*pair, seed)));
-    match HeldSeeds::collect(cx.me, |pair| seeds.get(&pair).cloned()) {
-        Some(held) => cx.store.write_seeds(keys, &held).map(|()| true),
+    seeds.add(offered, |pair, seed| keys.admits(pair, seed));
+    match seeds.complete() {
+        Some(held) => cx.store.seeds.write(keys, &held).map(|()| true),
         None => Ok(false),
     }
 }

@@ -13,6 +13,7 @@ use std::io;
 use gridlock_book::FirmTag;
 use gridlock_circuit::Column;
 use gridlock_clearing::Audit;
+use gridlock_custody::{Purpose, SealingSeeds, SeedsRef};
 use gridlock_protocol::{
     AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
     encode,
@@ -25,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use self::index::{Index, Row};
 use crate::{
     links::Wanted,
-    sealing_seeds::{Purpose, SealingSeeds, SeedsRef},
     shares,
     store::{OpenBlob, Pin, RunStore},
 };
@@ -221,6 +221,6 @@ pub(crate) fn statement(
 
 pub(crate) fn audit_share(store: &RunStore, published: &Published) -> io::Result<AuditShare> {
     let manifest: ResultManifest = store.read_value(published.outcome.manifest)?;
-    let seeds = store.read_seeds(&manifest.audit_seeds(published.outcome.publication.run))?;
+    let seeds = store.seeds.for_auditor(published.outcome.publication.run, &manifest.audit)?;
     Ok(AuditShare { certificate: published.certificate.clone(), audit: manifest.audit, seeds })
 }

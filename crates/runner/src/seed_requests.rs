@@ -9,14 +9,14 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
+use gridlock_custody::{Purpose, SeedsRef};
 use gridlock_protocol::{BookId, Publication, RunId};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
-use gridlock_sharing::{Pair, Seed, Seeds, ServerId};
+use gridlock_sharing::{Pair, Seeds, ServerId};
 
 use crate::{
     Config, HeldBook, Host, Runner,
     links::{Hello, Port, Wanted},
-    sealing_seeds::{Purpose, SeedsRef},
     testing,
 };
 
@@ -61,18 +61,18 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
     for (purpose, (owner, object)) in purposes {
         let seeds = Seeds::deal();
         let keys = SeedsRef { purpose, commitments: seeds.commit(owner, &object) };
-        runner.cx.store.write_seeds(&keys, &seeds.held_by(holder)).unwrap();
+        runner.cx.store.seeds.write(&keys, &seeds.held_by(holder)).unwrap();
         for peer in ServerId::ALL.into_iter().filter(|&peer| peer != holder) {
             let port = Port::new(charter.clone(), &testing::key(peer), listener(peer)).unwrap();
             let deadline = Instant::now() + Duration::from_secs(60);
             let mut wire = port.dial(holder, deadline).unwrap();
             wire.send(&Hello::Fetch(Wanted::Seeds(keys.clone().into())), deadline).unwrap();
-            let given: Vec<(Pair, Seed)> = wire.recv(deadline).unwrap();
+            let given: Vec<(Pair, [u8; 32])> = wire.recv(deadline).unwrap();
 
-            let given: BTreeSet<_> = given.iter().map(|(_, seed)| *seed.expose()).collect();
+            let given: BTreeSet<_> = given.iter().map(|(_, seed)| *seed).collect();
             let of_peer = seeds.held_by(peer);
             let in_common = of_peer.iter().filter(|(pair, _)| !pair.contains(holder));
-            let in_common: BTreeSet<_> = in_common.map(|(_, seed)| *seed.expose()).collect();
+            let in_common: BTreeSet<_> = in_common.map(|(pair, _)| *seeds.expose(pair)).collect();
             assert!(given == in_common, "server {peer} was given {} seeds of {purpose:?}", given.len());
         }
     }

@@ -10,11 +10,11 @@ use std::{
 
 use gridlock_mpc::{Step, Tag};
 use gridlock_protocol::{Digest, RunId, decode, encode};
-use gridlock_sharing::{HeldSeeds, Label, Pair, Seed, ServerId};
+use gridlock_sharing::{HeldSeeds, Label, ServerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{results, sealing_seeds::Purpose};
+use crate::results;
 
 static TAP: OnceLock<(Mutex<File>, Vec<Leak>)> = OnceLock::new();
 
@@ -33,12 +33,20 @@ pub enum Sight {
     /// The circuit opened this.
     Opened(Vec<u64>),
     /// Its committee sealed this part of a checkpoint.
-    Part { name: String, label: Label, seeds: Box<HeldSeeds>, blob: Vec<u8> },
+    Part {
+        name: String,
+        label: Label,
+        #[serde(serialize_with = "as_on_disk")]
+        seeds: Box<HeldSeeds>,
+        blob: Vec<u8>,
+    },
     /// Its committee sealed a result: all statements, and the audit, each with its seeds.
     Result {
         run: RunId,
         attempt: Digest,
+        #[serde(serialize_with = "with_blob")]
         slices: (Vec<u8>, Box<HeldSeeds>),
+        #[serde(serialize_with = "with_blob")]
         audit: (Vec<u8>, Box<HeldSeeds>),
     },
 }
@@ -132,9 +140,10 @@ pub(crate) fn sealed_result(run: RunId, attempt: Digest, sealed: &results::Seale
     });
 }
 
-/// Plants [`Leak::StaleSeeds`].
-pub(crate) fn spoil(seed: &mut Seed, purpose: Purpose, pair: Pair) {
-    if has(Leak::StaleSeeds) && matches!(purpose, Purpose::Checkpoints(_)) {
-        *seed = Seed::from_bytes(Digest::of("a stale seed", &pair).0);
-    }
+fn as_on_disk<S: serde::Serializer>(seeds: &HeldSeeds, to: S) -> Result<S::Ok, S::Error> {
+    seeds.for_disk().serialize(to)
+}
+
+fn with_blob<S: serde::Serializer>(it: &(Vec<u8>, Box<HeldSeeds>), to: S) -> Result<S::Ok, S::Error> {
+    (&it.0, it.1.for_disk()).serialize(to)
 }

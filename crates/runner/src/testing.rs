@@ -15,7 +15,7 @@ use std::{
 use gridlock_mpc::{Channel, LinkError, Member, Tag, Transport, Tuning};
 use gridlock_protocol::{Charter, Digest, Operator, SecretKey, Terms};
 use gridlock_rules::run::Servers;
-use gridlock_sharing::{Pair, Seed, ServerId};
+use gridlock_sharing::{Pair, ServerId, random_bytes};
 
 use crate::{
     Runner,
@@ -86,7 +86,7 @@ pub(crate) fn serve_falsely(cx: &Context, wanted: &Wanted, wire: &mut TlsConnect
         _ if !forges => return Ok(()),
         Wanted::Blob(blob) => wire.send_bytes(&vec![0; blob.bytes as usize], deadline)?,
         Wanted::Seeds(_) => {
-            wire.send(&Pair::all().map(|pair| (pair, Seed::random())).collect::<Vec<_>>(), deadline)?;
+            wire.send(&Pair::all().map(|pair| (pair, random_bytes())).collect::<Vec<_>>(), deadline)?;
         }
     }
     Err(io::Error::other("the file was forged"))

@@ -13,7 +13,6 @@ use gridlock_protocol::RunId;
 use gridlock_rules::run::{
     ActiveRun, Artifact, Attempt, Checkpoint, MEMBERS, Nonce, Release, RunFault, RunStage, RunState, Vote,
 };
-use gridlock_sharing::Seed;
 
 use crate::{
     artifact::OnDisk,
@@ -21,7 +20,7 @@ use crate::{
     checkpoint::{CheckpointManifest, SealedPart, Start},
     context::Context,
     input::{self, Books},
-    member, results,
+    member,
 };
 
 /// How long to wait for files or books that are still being repaired, or as long as looking took.
@@ -71,7 +70,7 @@ fn take_part(
     cx.report.set_obstacle(None);
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, took = ?began.elapsed(), "ready");
     // The nonce lives in this call alone, so it selects us once at most.
-    let nonce = *Seed::random().expose();
+    let nonce = gridlock_sharing::random_bytes();
     let selected = answer_selection(cx, active, nonce, began.elapsed());
     if let Some((active, attempt)) =
         selected.filter(|(_, attempt)| attempt.nonces.get(&cx.me) == Some(&nonce))
@@ -166,8 +165,7 @@ fn release_to_log(cx: &Context, active: &ActiveRun, release: &Release) -> io::Re
         require(cx, &Artifact::Archive(archive), "old statements are still being fetched")?;
     }
     let publication = &release.outcome.publication;
-    let held = cx.store.read_seeds(&results::release_seeds(publication))?;
-    let seeds = held.iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
+    let seeds = cx.store.seeds.for_release(publication)?;
     let signature = cx.key.sign(cx.charter.id(), publication);
     let mut ballot = cx.ballot(active.entry(Vote::Release { signature, seeds }));
     while let Some(RunStage::Releasing(release)) = cx.same_attempt(active).map(|now| now.stage)

@@ -23,6 +23,7 @@
 //! ```
 
 mod gf8;
+pub mod outgoing;
 mod prg;
 mod sealed;
 mod seed;
@@ -31,7 +32,7 @@ mod server;
 pub use gf8::Gf8;
 pub use prg::Prg;
 pub use sealed::{HeldSeeds, Planes, Seeds, planes_of};
-pub use seed::{Commitment, Commitments, Label, Seed};
+pub use seed::{Commitment, Commitments, Label, Seed, random_bytes};
 pub use server::{NoSuchServer, Pair, ServerId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "words are viewed as little-endian bytes");

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::prg::{STRIDE_BYTES, xor};
 use crate::{Commitments, Label, Pair, Seed, ServerId};
@@ -20,8 +20,8 @@ pub fn planes_of(words: &mut [u64], bytes: Range<usize>) -> Planes<'_> {
 }
 
 /// All 21 seeds of one object. Whoever has them can read it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Seeds([Seed; Pair::COUNT]);
+#[derive(Clone, Deserialize)]
+pub struct Seeds(pub(crate) [Seed; Pair::COUNT]);
 
 impl Seeds {
     /// Fresh seeds from the operating system.
@@ -68,10 +68,10 @@ impl Seeds {
 }
 
 /// The 15 seeds of one object that one server holds.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct HeldSeeds {
-    server: ServerId,
-    seeds: [Seed; Self::COUNT],
+    pub(crate) server: ServerId,
+    pub(crate) seeds: [Seed; Self::COUNT],
 }
 
 impl HeldSeeds {

@@ -5,9 +5,18 @@ use zeroize::Zeroize;
 
 use crate::{Pair, Prg};
 
-/// 256 secret bits. It has no `Debug`, and is zeroed when dropped.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Seed([u8; 32]);
+/// 256 secret bits. It is zeroed when dropped, has no `Debug`, and is encoded only in the forms of
+/// [`outgoing`](crate::outgoing).
+#[derive(Clone, Deserialize)]
+pub struct Seed(pub(crate) [u8; 32]);
+
+/// Fresh bytes from the operating system, for a nonce or a contribution to a key.
+///
+/// # Panics
+/// As [`Seed::random`] does.
+pub fn random_bytes() -> [u8; 32] {
+    Seed::random().0
+}
 
 impl Seed {
     /// A fresh seed from the operating system.
@@ -25,9 +34,14 @@ impl Seed {
         Self(bytes)
     }
 
-    /// The secret itself, to store it or send it to a holder.
-    pub fn expose(&self) -> &[u8; 32] {
-        &self.0
+    /// Feeds the seed to a hash, which does not give it back.
+    pub fn hash_into(&self, hasher: &mut blake3::Hasher) {
+        hasher.update(&self.0);
+    }
+
+    /// The keystream whose key is the seed itself. It is for a seed that was derived for this use alone.
+    pub fn unlabelled_prg(&self) -> Prg {
+        Prg::new(&self.0)
     }
 
     /// An independent seed for each label.

@@ -86,7 +86,8 @@ fn the_encoding_is_pinned() {
 
     let (seeds, mut blob) = (Seeds::derive(&Seed::from_bytes([7; 32]), &label()), [0; 24]);
     seeds.seal(&label(), &mut blob);
-    let stored = (blob, seeds.commit(b"firm", b"book"), seeds.held_by(ServerId::ALL[0]));
+    let held = seeds.held_by(ServerId::ALL[0]);
+    let stored = (blob, seeds.commit(b"firm", b"book"), held.for_disk());
     assert_eq!(
         blake3::hash(&postcard::to_stdvec(&stored).unwrap()).to_hex().as_str(),
         "bda92587b15310e8ec46149ba24a784e761c7c726f364f14b608a183c36c3979"

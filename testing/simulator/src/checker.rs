@@ -74,11 +74,9 @@ impl Checker {
         let (record, windows) = (self.0.lock(), answer.windows(32).collect::<BTreeSet<_>>());
         for (_, id) in keys {
             for deposit in ServerId::ALL.map(|server| record.sent[&id].deposit(server)) {
-                let mut forbidden = deposit.seeds.iter().filter(|(pair, _)| pair.contains(asker));
-                assert!(
-                    !forbidden.any(|(_, seed)| windows.contains(&seed.expose()[..])),
-                    "{asker} got a seed"
-                );
+                let mut forbidden =
+                    deposit.seeds.for_release().into_iter().filter(|(pair, _)| pair.contains(asker));
+                assert!(!forbidden.any(|(_, seed)| windows.contains(&seed[..])), "{asker} got a seed");
             }
         }
     }

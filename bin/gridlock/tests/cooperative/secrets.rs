@@ -42,7 +42,9 @@ impl Secret {
     }
 
     fn seed(of: &str, pair: Pair, seed: &Seed) -> Self {
-        Self::key(format!("seed {:?} of {of}", pair.members()), seed.expose(), pair.holders().collect())
+        let holders: Vec<_> = pair.holders().collect();
+        let sent = seed.for_peer(pair, holders[0]).unwrap();
+        Self::key(format!("seed {:?} of {of}", pair.members()), sent.as_bytes(), holders)
     }
 
     fn number(name: &str, number: u64) -> Self {

@@ -53,7 +53,7 @@ impl Masks {
 
 /// A megabyte of keystream for each chunk of rows of each stream, none of which overlap.
 pub fn keystream(seed: &Seed, stream: usize, chunk: usize) -> Prg {
-    let mut prg = Prg::new(seed.expose());
+    let mut prg = seed.unlabelled_prg();
     prg.skip_blocks((stream as u64) << 32 | (chunk as u64) << 16);
     prg
 }

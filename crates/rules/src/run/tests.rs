@@ -124,7 +124,7 @@ impl Log {
 
     fn release_to_log(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {
         let signature = key(signer).sign(self.charter.id(), &self.outcome().publication);
-        let seeds = seeds.held_by(from).iter().map(|(pair, seed)| (pair, *seed.expose())).collect();
+        let seeds = seeds.held_by(from).for_release();
         let entry = self.active().entry(Vote::Release { signature, seeds });
         self.state.apply(&self.charter, from, &entry)
     }

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_custody::SeedsRef;
 use gridlock_net::{
     Rate, TokenBucket,
     tls::{self, Audience},
@@ -22,7 +23,6 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use super::tls_connection::{TlsConnection, wait_for_any};
-use crate::sealing_seeds::SeedsRef;
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);

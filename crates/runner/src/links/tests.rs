@@ -7,12 +7,13 @@ use std::{
     time::Duration,
 };
 
+use gridlock_custody::{Purpose, deal};
 use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
 use gridlock_net::tls;
 use gridlock_protocol::SecretKey;
 
 use super::*;
-use crate::{dealing, sealing_seeds::Purpose, testing};
+use crate::testing;
 
 const ONE: ServerId = ServerId::ALL[0];
 const TWO: ServerId = ServerId::ALL[1];
@@ -139,8 +140,7 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
 #[test]
 fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
-    let dealt =
-        committee(|me, links, _| [(); 2].map(|()| dealing::deal(&mut links.control, me, purpose).unwrap()));
+    let dealt = committee(|me, links, _| [(); 2].map(|()| deal(&mut links.control, me, purpose).unwrap()));
     for (member, [first, second]) in ServerId::ALL.into_iter().zip(&dealt) {
         assert!(first.public == dealt[0][0].public && first.public != second.public);
         assert!(first.seeds.server() == member && first.public.admits_all(&first.seeds));
@@ -152,7 +152,7 @@ fn a_two_faced_dealer_is_caught_by_all() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let outcomes = committee(|me, Links { control, .. }, _| {
         if me != ONE {
-            return dealing::deal(control, me, purpose).err();
+            return deal(control, me, purpose).err();
         }
         for (_, peer) in ONE.held_pairs().flat_map(|pair| (1..5).map(move |i| (pair, ServerId::ALL[i]))) {
             control.send(peer, ControlMessage::Deal.step(), &[peer.get(); 32]).unwrap();

@@ -5,12 +5,12 @@
 //! Any three peers have them all between them, and the asker learns nothing that the firm would not have
 //! sent it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlock_custody::Repair;
 use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
-use gridlock_sharing::{HeldSeeds, Pair, Seed};
+use gridlock_sharing::outgoing::ForPeer;
 use serde::{Deserialize, Serialize};
 
 use super::Books;
@@ -39,14 +39,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 pub struct BookCopy {
     contents: Option<(SignedHeader, Arc<BookBody>)>,
-    seeds: Vec<(Pair, Seed)>,
+    seeds: Vec<ForPeer>,
 }
 
 /// A book being pieced together. All in it has been checked.
 struct Pieces {
     key: BookKey,
     contents: Option<(SignedHeader, Arc<BookBody>)>,
-    seeds: BTreeMap<Pair, Seed>,
+    seeds: Repair,
 }
 
 impl Books {
@@ -67,8 +67,7 @@ impl Books {
             bytes += size;
             let deposit = if size > 0 { self.get(key) } else { None };
             copies.push(deposit.map(|Deposit { signed, body, seeds }| {
-                let shared = seeds.iter().filter(|(pair, _)| !pair.contains(asker));
-                let seeds = shared.map(|(pair, seed)| (pair, seed.clone())).collect();
+                let seeds = seeds.for_peer(asker);
                 BookCopy { contents: with_contents.then_some((signed, body)), seeds }
             }));
         }
@@ -91,7 +90,7 @@ impl Books {
             for peer in self.core.peers.in_turn() {
                 self.gather(peer, &mut batch, patience).await;
             }
-            let whole: Vec<_> = batch.iter().filter_map(|pieces| pieces.assemble(self.core.me)).collect();
+            let whole: Vec<_> = batch.iter().filter_map(Pieces::assemble).collect();
             let keys: Vec<_> = whole.iter().map(|(key, _)| *key).collect();
             self.store_deposits(whole).await;
             self.unpin(keys.into_iter());
@@ -116,7 +115,7 @@ impl Books {
                 && let Some(book) = firm.book(key.1)
             {
                 bytes += book.summary.bytes() as usize;
-                batch.push(Pieces { key, contents: None, seeds: BTreeMap::new() });
+                batch.push(Pieces { key, contents: None, seeds: Repair::new(self.core.me) });
             }
         }
         (batch, bytes)
@@ -124,10 +123,7 @@ impl Books {
 
     /// Asks one peer for the books that lack their contents, and for the seeds that others lack.
     async fn gather(&self, peer: ServerId, batch: &mut [Pieces], patience: Duration) {
-        let me = self.core.me;
-        let can_add = |pieces: &&mut Pieces| {
-            me.held_pairs().any(|pair| !pair.contains(peer) && !pieces.seeds.contains_key(&pair))
-        };
+        let can_add = |pieces: &&mut Pieces| pieces.seeds.needs(peer);
         let (empty, begun): (Vec<_>, Vec<_>) =
             batch.iter_mut().filter(can_add).partition(|it| it.contents.is_none());
         for (wanted, contents) in [(empty, true), (begun, false)] {
@@ -155,20 +151,15 @@ impl Books {
             pieces.contents = copy.contents.filter(is_the_book);
         }
         if let Some((signed, body)) = &pieces.contents {
-            let genuine = copy
-                .seeds
-                .into_iter()
-                .take(Pair::all().count())
-                .filter(|(pair, seed)| signed.header.admits(body, *pair, seed));
-            pieces.seeds.extend(genuine);
+            pieces.seeds.add(copy.seeds, |pair, seed| signed.header.admits(body, pair, seed));
         }
     }
 }
 
 impl Pieces {
-    fn assemble(&self, me: ServerId) -> Option<(BookKey, Deposit)> {
+    fn assemble(&self) -> Option<(BookKey, Deposit)> {
         let (signed, body) = self.contents.clone()?;
-        let seeds = HeldSeeds::collect(me, |pair| self.seeds.get(&pair).cloned())?;
+        let seeds = self.seeds.complete()?;
         Some((self.key, Deposit { signed, body, seeds }))
     }
 }

@@ -2,7 +2,6 @@
 
 mod by_size;
 mod on_fjall;
-mod tails;
 
 pub use gridlock_consensus::store::{Batch, Failure, Store, StoreError};
 

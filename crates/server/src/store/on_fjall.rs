@@ -11,10 +11,10 @@ use bytes::Bytes;
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_custody::{BookSeedFile, SEEDS_BYTES};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::tails::{TAIL_BYTES, Tails};
 use super::{Batch, Failure, Store, StoreError};
 
 /// A group stops growing at this size, so that small writes do not wait long behind large ones.
@@ -36,7 +36,7 @@ pub struct FjallStore {
 struct Files {
     database: Database,
     keyspace: Keyspace,
-    tails: Option<Arc<Tails>>,
+    seed_file: Option<Arc<BookSeedFile>>,
 }
 
 struct Joined(Option<JoinHandle<()>>);
@@ -59,14 +59,14 @@ impl FjallStore {
         Self::open_with(dir, true)
     }
 
-    fn open_with(dir: &Path, has_tails: bool) -> Result<Self, StoreError> {
+    fn open_with(dir: &Path, has_seeds: bool) -> Result<Self, StoreError> {
         check_manifests(dir)?;
         // On some kinds of damage fjall panics.
-        std::panic::catch_unwind(|| Self::try_open(dir, has_tails))
+        std::panic::catch_unwind(|| Self::try_open(dir, has_seeds))
             .unwrap_or_else(|_| Err(StoreError::Damaged("the store cannot be opened".into())))
     }
 
-    fn try_open(dir: &Path, has_tails: bool) -> Result<Self, StoreError> {
+    fn try_open(dir: &Path, has_seeds: bool) -> Result<Self, StoreError> {
         let database = Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .worker_threads(2)
@@ -79,9 +79,10 @@ impl FjallStore {
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))
             .map_err(classify)?;
         sync_directories(dir).map_err(failed)?;
-        let mut files = Files { database, keyspace, tails: None };
-        if has_tails {
-            files.tails = Some(Arc::new(Tails::open(&dir.join("seeds"), &files.keys(&[])?).map_err(failed)?));
+        let mut files = Files { database, keyspace, seed_file: None };
+        if has_seeds {
+            files.seed_file =
+                Some(Arc::new(BookSeedFile::open(&dir.join("seeds"), &files.keys(&[])?).map_err(failed)?));
         }
         let (queue, queued) = mpsc::channel();
         let failure = Failure::default();
@@ -153,15 +154,15 @@ impl Files {
 
     /// The part of a value that goes into fjall, and the rest.
     fn split<'a>(&self, value: &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
-        let parts = self.tails.as_ref().and(value.split_last_chunk::<TAIL_BYTES>());
-        parts.map_or((value, None), |(head, tail)| (head, Some(tail)))
+        let parts = self.seed_file.as_ref().and(value.split_last_chunk::<SEEDS_BYTES>());
+        parts.map_or((value, None), |(head, seeds)| (head, Some(seeds)))
     }
 
     fn commit(&self, changes: &BTreeMap<Vec<u8>, Option<Bytes>>) -> Result<(), StoreError> {
-        if let Some(tails) = &self.tails {
+        if let Some(seed_file) = &self.seed_file {
             let of_values =
                 changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
-            tails.write(of_values).map_err(failed)?;
+            seed_file.write(of_values).map_err(failed)?;
         }
         let mut group = self.database.batch().durability(Some(PersistMode::SyncData));
         for (key, value) in changes {
@@ -177,9 +178,10 @@ impl Files {
 impl Store for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let Some(head) = self.files.keyspace.get(key).map_err(classify)? else { return Ok(None) };
-        let tail = self.files.tails.as_ref().map_or(Ok(None), |tails| tails.get(key)).map_err(failed)?;
-        Ok(Some(match tail {
-            Some(tail) => [&head[..], &tail].concat().into(),
+        let seeds =
+            self.files.seed_file.as_ref().map_or(Ok(None), |seed_file| seed_file.get(key)).map_err(failed)?;
+        Ok(Some(match seeds {
+            Some(seeds) => [&head[..], &seeds].concat().into(),
             None => Bytes::from_owner(head),
         }))
     }
@@ -268,7 +270,12 @@ mod tests {
                 .for_each(|page| image.extend_from_slice(page));
         }
         let found = |deposit: &gridlock_protocol::Deposit| {
-            deposit.seeds.iter().filter(|(_, seed)| image.windows(32).any(|it| it == seed.expose())).count()
+            deposit
+                .seeds
+                .for_release()
+                .values()
+                .filter(|seed| image.windows(32).any(|it| it == *seed))
+                .count()
         };
         assert_eq!((found(&gone), found(&kept)), (0, 15));
 

@@ -67,8 +67,8 @@ async fn forgers_who_poison_recovery_and_snoop() {
     for firm in &trial.firms.honest {
         let book = firm.saved.as_ref().unwrap();
         let seeds = trial.honest.iter().map(|&server| book.deposit(server).seeds).collect::<Vec<_>>();
-        for (pair, seed) in seeds.iter().flat_map(|seeds| seeds.iter()) {
-            let hex: String = seed.expose().iter().map(|byte| format!("{byte:02x}")).collect();
+        for (pair, seed) in seeds.iter().flat_map(|seeds| seeds.for_release()) {
+            let hex: String = seed.iter().map(|byte| format!("{byte:02x}")).collect();
             let is_theirs = !trial.liars.iter().all(|&liar| pair.contains(liar));
             assert_eq!(loot.iter().any(|loot| loot.contains(&hex)), is_theirs);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gridlock_rules::run::Servers;
-use gridlock_sharing::{Pair, Seed};
+use gridlock_sharing::Pair;
 
 use crate::economy::SLOTS;
 use crate::world::{Sealed, World, mark};
@@ -55,8 +55,8 @@ impl<'a> View<'a> {
         unmask(sealed, sealed.blob.clone(), |seed| self.has(seed))
     }
 
-    fn has(&self, seed: &Seed) -> bool {
-        self.world.holders(mark(seed.expose())).iter().any(|holder| self.coalition.contains(holder))
+    fn has(&self, seed: &[u8; 32]) -> bool {
+        self.world.holders(mark(seed)).iter().any(|holder| self.coalition.contains(holder))
     }
 
     /// The residues and the openings, under names that are the same in every world. With each comes how
@@ -83,10 +83,10 @@ impl<'a> View<'a> {
     }
 }
 
-fn unmask(sealed: &Sealed, mut bytes: Vec<u8>, takes: impl Fn(&Seed) -> bool) -> Vec<u8> {
+fn unmask(sealed: &Sealed, mut bytes: Vec<u8>, takes: impl Fn(&[u8; 32]) -> bool) -> Vec<u8> {
     for (label, seeds) in &sealed.masks {
-        for seed in Pair::all().map(|pair| seeds.get(pair)).filter(|seed| takes(seed)) {
-            seed.prg(label).mask_bytes(&mut bytes);
+        for pair in Pair::all().filter(|&pair| takes(seeds.expose(pair))) {
+            seeds.get(pair).prg(label).mask_bytes(&mut bytes);
         }
     }
     bytes

@@ -147,7 +147,7 @@ impl World {
 }
 
 pub fn marks(seeds: &Seeds) -> impl Iterator<Item = Mark> {
-    Pair::all().map(|pair| mark(seeds.get(pair).expose()))
+    Pair::all().map(|pair| mark(seeds.expose(pair)))
 }
 
 fn piece_together(record: &Record, tellings: &[&Sight]) -> Option<Vec<Sealed>> {

@@ -1,0 +1,179 @@
+//! The seeds of runs: one small file for each dealing, named by the hash of its commitments.
+//!
+//! A file appears under its name only when it is whole and synced, and is checked whenever it is read.
+//! However it ends, it is overwritten before it is removed.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use gridlock_protocol::{Digest, Publication, RunId, SealedAudit, decode, encode};
+use gridlock_sharing::{HeldSeeds, Pair, ServerId, outgoing::ForPeer};
+use zeroize::Zeroizing;
+
+use crate::{Purpose, SeedsRef};
+
+const FILES: &str = "keys";
+const DRAFTS: &str = "key-drafts";
+
+/// A longer file holds no seeds, and is not worth overwriting.
+const MAX_FILE_BYTES: u64 = 4096;
+
+/// This server's seeds of checkpoints, results and audits.
+pub struct RunSeedStore {
+    dir: PathBuf,
+    drafts: AtomicU64,
+}
+
+/// A file being written. Unless it is renamed, it is erased.
+struct Draft {
+    path: PathBuf,
+    file: File,
+}
+
+impl RunSeedStore {
+    /// Opens or makes the store in `dir`, and erases the drafts that a crash has left.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        for folder in [FILES, DRAFTS] {
+            fs::create_dir_all(dir.join(folder))?;
+        }
+        for draft in fs::read_dir(dir.join(DRAFTS))? {
+            erase(&draft?.path())?;
+        }
+        File::open(dir)?.sync_all()?;
+        Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0) })
+    }
+
+    /// The seeds that `public` fixes. A file that fails the check is erased, so that it is repaired.
+    pub fn read(&self, public: &SeedsRef) -> io::Result<HeldSeeds> {
+        let path = self.path(public);
+        let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
+        if let Some(seeds) = seeds.filter(|seeds| public.admits_all(seeds)) {
+            return Ok(seeds);
+        }
+        tracing::warn!(path = %path.display(), "a file of a run is damaged, and will be fetched again");
+        erase(&path)?;
+        Err(io::Error::new(ErrorKind::InvalidData, format!("{} was damaged", path.display())))
+    }
+
+    /// Returns once `seeds` would survive a power cut.
+    pub fn write(&self, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
+        if self.read(public).is_ok() {
+            return Ok(());
+        }
+        let written = self.draft(seeds)?;
+        written.file.sync_all()?;
+        fs::rename(&written.path, self.path(public))?;
+        File::open(self.dir.join(FILES))?.sync_all()
+    }
+
+    /// The answer to a request for a repair. `peer` must be who the handshake proved the caller to be.
+    pub fn for_peer(&self, public: &SeedsRef, peer: ServerId) -> io::Result<Vec<ForPeer>> {
+        Ok(self.read(public)?.for_peer(peer))
+    }
+
+    /// The release seeds of a result that the log has fixed. No seeds of another purpose can be read this way.
+    pub fn for_release(&self, publication: &Publication) -> io::Result<BTreeMap<Pair, [u8; 32]>> {
+        let commitments = publication.release.clone();
+        Ok(self.read(&SeedsRef { purpose: Purpose::Release(publication.run), commitments })?.for_release())
+    }
+
+    /// The seeds of a published run's audit. No seeds of another purpose can be read this way.
+    pub fn for_auditor(&self, run: RunId, audit: &SealedAudit) -> io::Result<HeldSeeds> {
+        self.read(&SeedsRef { purpose: Purpose::Audit(run), commitments: audit.commitments.clone() })
+    }
+
+    /// Erases all seeds but those whose [`SeedsRef::name`] is still needed.
+    pub fn retain(&self, is_needed: impl Fn(Digest) -> bool) -> io::Result<()> {
+        for file in fs::read_dir(self.dir.join(FILES))? {
+            let path = file?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+            if name.is_some_and(|name| !is_needed(name)) {
+                erase(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn draft(&self, seeds: &HeldSeeds) -> io::Result<Draft> {
+        let path = self.dir.join(DRAFTS).join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        let mut draft = Draft { path, file };
+        draft.file.write_all(&Zeroizing::new(encode(&seeds.for_disk())))?;
+        Ok(draft)
+    }
+
+    fn path(&self, public: &SeedsRef) -> PathBuf {
+        self.dir.join(FILES).join(public.name().to_string())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // After a rename there is nothing here; after any other failure the next start cleans up.
+        erase(&self.path).ok();
+    }
+}
+
+/// Removes a file that may hold seeds, even if it cannot be overwritten.
+fn erase(path: &Path) -> io::Result<()> {
+    let overwritten = overwrite(path);
+    fs::remove_file(path).and(overwritten)
+}
+
+/// The best that a program can do. A file system that writes elsewhere keeps the old blocks for a while.
+fn overwrite(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let bytes = file.metadata()?.len();
+    if bytes > MAX_FILE_BYTES {
+        return Ok(());
+    }
+    file.write_all(&vec![0; bytes as usize])?;
+    file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_sharing::Seeds;
+
+    use super::*;
+
+    /// A second name for a file shows what its blocks hold once the store has let go of it.
+    fn is_erased_by(file: &Path, removal: impl FnOnce()) -> bool {
+        let witness = file.parent().unwrap().with_file_name("witness");
+        fs::hard_link(file, &witness).unwrap();
+        removal();
+        let left = fs::read(&witness).unwrap();
+        fs::remove_file(witness).unwrap();
+        !file.exists() && !left.is_empty() && left.iter().all(|&byte| byte == 0)
+    }
+
+    #[test]
+    fn seeds_are_overwritten_however_their_file_ends() {
+        let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let file = store.path(&public);
+
+        store.write(&public, &held).unwrap();
+        assert!(is_erased_by(&file, || store.retain(|_| false).unwrap()), "swept");
+
+        // One wrong bit leaves 14 seeds as good as ever.
+        let mut damaged = encode(&held.for_disk());
+        damaged[100] ^= 1;
+        fs::write(&file, damaged).unwrap();
+        assert!(is_erased_by(&file, || assert!(store.read(&public).is_err())), "damaged");
+
+        let given_up = store.draft(&held).unwrap();
+        assert!(is_erased_by(&given_up.path.clone(), || drop(given_up)), "given up");
+        let cut_short = store.draft(&held).unwrap();
+        let reopen = || drop(RunSeedStore::open(dir.path()).unwrap());
+        assert!(is_erased_by(&cut_short.path, reopen), "left by a crash");
+    }
+}
