@@ -44,7 +44,11 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
         ),
     };
     let modes = Modes::of(&charter);
-    let text = format!("Made the folder {dir} for {id}.\n\n{modes}\n\n{next}");
+    let check = format!(
+        "The charter's id is {}. Compare it with the one that the operators published.",
+        charter.id()
+    );
+    let text = format!("Made the folder {dir} for {id}.\n{check}\n\n{modes}\n\n{next}");
     out.print(json!({"id": id, "key": key, "modes": modes}), text)
 }
 

@@ -1,4 +1,5 @@
-//! The `gridlock` command. Each subcommand has a module with its `Args` and its `run`.
+//! The `gridlock` command. Each subcommand has a module with its `Args` and its `run`, except for
+//! `firm`, which is the library of `gridlock-firm`.
 
 mod charter;
 mod demo;

@@ -81,7 +81,7 @@ fn health(status: &Status) -> String {
     }
 }
 
-/// The cooperative as a whole, by the word of three servers: two liars can say anything, and two honest
+/// The cooperative as a whole, by the word of three servers: two malicious servers can say anything, and two honest
 /// servers can be behind.
 fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     let mut lines = Vec::new();
@@ -154,15 +154,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn two_liars_cannot_choose_the_strikes_that_operators_see() {
+    fn two_malicious_servers_cannot_choose_the_strikes_that_operators_see() {
         let saying = |strike: &str| {
             let run = RunStatus { strikes: vec![strike.into()], ..RunStatus::new(RunId::FIRST) };
             Status { run: Some(run), ..Status::default() }
         };
         let (truth, lie) = (saying("the truth"), saying("a lie"));
-        for first_liar in 0..6 {
+        for first_malicious in 0..6 {
             let mut statuses = vec![&truth; 7];
-            statuses[first_liar..][..2].fill(&lie);
+            statuses[first_malicious..][..2].fill(&lie);
             assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
         }
         assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));

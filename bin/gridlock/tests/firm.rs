@@ -11,9 +11,9 @@ use serde_json::{Value, json};
 const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
 const CHARTER: &str = "--charter coop/charter.toml";
 
-struct Office<'a>(&'a Path);
+struct Workdir<'a>(&'a Path);
 
-impl Office<'_> {
+impl Workdir<'_> {
     /// What a command printed as JSON, or its error.
     fn run(&self, line: &str) -> Result<Value, String> {
         let mut command = Command::new(BINARY);
@@ -74,53 +74,53 @@ impl Office<'_> {
 #[test]
 fn an_unbooked_setoff_is_not_made_again() {
     let dir = tempfile::tempdir().unwrap();
-    let office = Office(dir.path());
-    let _cluster = office.found(Limits::default(), &["A", "B"]);
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
 
     let first = "payable,b,INV-001,100.00\nreceivable,b,7,30.00";
-    let error = office.send("A", &format!("{first}\npayable,b,8,ten"), "").unwrap_err();
+    let error = workdir.send("A", &format!("{first}\npayable,b,8,ten"), "").unwrap_err();
     assert!(error.contains("nothing was sent"), "{error}");
-    assert_eq!(office.run("firm receipts --dir A").unwrap(), json!([]));
-    assert_eq!(office.send("A", first, "").unwrap()["saved"]["run"], 1);
-    office.send("B", "receivable,a,1,100.00\npayable,a,#7,30.00", "").unwrap();
+    assert_eq!(workdir.run("firm receipts --dir A").unwrap(), json!([]));
+    assert_eq!(workdir.send("A", first, "").unwrap()["saved"]["run"], 1);
+    workdir.send("B", "receivable,a,1,100.00\npayable,a,#7,30.00", "").unwrap();
     assert_eq!(
-        office.clear("A", 1),
+        workdir.clear("A", 1),
         json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000})
     );
 
-    let error = office.send("A", first, " --booked-through 1").unwrap_err();
+    let error = workdir.send("A", first, " --booked-through 1").unwrap_err();
     assert!(error.contains("has not been booked"), "{error}");
     let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
-    let error = office.send("A", second, "").unwrap_err();
+    let error = workdir.send("A", second, "").unwrap_err();
     assert!(error.contains("--booked-through"), "{error}");
-    let asked = office.send("A", second, " --booked-through 0").unwrap();
+    let asked = workdir.send("A", second, " --booked-through 0").unwrap();
     assert_eq!(asked["held_back"][0]["code"], "unconfirmed");
-    office.send("A", second, " --booked-through 0 --as-stated").unwrap();
-    office.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0 --as-stated").unwrap();
-    assert_eq!(office.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
+    workdir.send("A", second, " --booked-through 0 --as-stated").unwrap();
+    workdir.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0 --as-stated").unwrap();
+    assert_eq!(workdir.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
 }
 
 /// A and B stay away until every run of their books is erased. C only watches the runs go by.
 #[test]
 fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     let dir = tempfile::tempdir().unwrap();
-    let office = Office(dir.path());
+    let workdir = Workdir(dir.path());
     let limits = Limits { book_expiry_runs: 2, statement_retention_runs: 1, ..Limits::default() };
-    let cluster = office.found(limits, &["A", "B", "C"]);
+    let cluster = workdir.found(limits, &["A", "B", "C"]);
     let night = |run| {
-        office.send("C", "payable,d,1,1.00", "").unwrap();
-        office.clear("C", run);
+        workdir.send("C", "payable,d,1,1.00", "").unwrap();
+        workdir.clear("C", run);
     };
-    office.send("A", "payable,b,1,1000.00\nreceivable,b,2,600.00", "").unwrap();
-    office.send("B", "receivable,a,1,1000.00\npayable,a,2,600.00", "").unwrap();
+    workdir.send("A", "payable,b,1,1000.00\nreceivable,b,2,600.00", "").unwrap();
+    workdir.send("B", "receivable,a,1,1000.00\npayable,a,2,600.00", "").unwrap();
     (1..=3).for_each(night);
 
-    assert_eq!(office.to_book("A"), [60_000, 0]);
-    let error = office.send("A", "payable,b,1,400.00", " --booked-through 0").unwrap_err();
+    assert_eq!(workdir.to_book("A"), [60_000, 0]);
+    let error = workdir.send("A", "payable,b,1,400.00", " --booked-through 0").unwrap_err();
     assert!(error.contains("seems to have been booked"), "{error}");
-    let stale = office.send("A", "payable,b,1,1000.00", " --booked-through 2").unwrap();
+    let stale = workdir.send("A", "payable,b,1,1000.00", " --booked-through 2").unwrap();
     assert_eq!(stale["held_back"][0]["code"], "looks_unbooked");
-    let raised = office.send("A", "payable,b,1,450.00", " --booked-through 2").unwrap();
+    let raised = workdir.send("A", "payable,b,1,450.00", " --booked-through 2").unwrap();
     assert_eq!(raised["held_back"], json!([]));
 
     // The old statements survive the loss of two disks, one of which is replaced.
@@ -129,8 +129,8 @@ fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     cluster.start(rebuilt).unwrap();
     cluster.kill(&[down]);
     night(4);
-    assert_eq!(office.to_book("B"), [60_000, 0]);
-    assert_eq!(office.to_book("A"), [60_000, 0, 0]);
-    let statement = office.run("firm statement --dir A --run 4").unwrap();
+    assert_eq!(workdir.to_book("B"), [60_000, 0]);
+    assert_eq!(workdir.to_book("A"), [60_000, 0, 0]);
+    let statement = workdir.run("firm statement --dir A --run 4").unwrap();
     assert_eq!(statement["payables"]["open_cents"], 45_000);
 }

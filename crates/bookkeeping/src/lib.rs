@@ -1,5 +1,6 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
-//! the statements that it books.
+//! the statements that it books. It reads CSV exports and e-invoices in the two syntaxes of EN 16931
+//! (UBL and CII), and writes CSV, JSON and HTML. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
 //! than the file does. One review then decides, by the same rules for all formats, which records

@@ -1,5 +1,10 @@
-//! A firm's client. Books are split here, on the firm's machine, and nothing that a server says is
-//! believed unless it checks itself or enough servers say it.
+//! A firm's client: the input and output party of the multi-party computation. Part of the trusted core.
+//!
+//! The firm secret-shares its book on its own machine. It masks the book with keystreams from 21 seeds,
+//! one for each pair of servers, and gives each server all but those of its own pairs. This is replicated
+//! secret sharing of seeds, which the servers convert to Shamir shares (Cramer, Damgård and Ishai,
+//! TCC 2005). Towards the servers it is a Byzantine quorum client: it believes an answer only if it can
+//! verify the signatures on it, or if so many servers give it that two malicious ones cannot have made it up.
 //!
 //! # The nightly routine
 //!

@@ -1,4 +1,4 @@
-//! Splitting a book, and reading its statements.
+//! Secret-sharing a book, and reading its statements.
 
 use std::sync::Arc;
 

@@ -1,8 +1,8 @@
 //! `gridlock charter`: what the operators do together, and what the auditor does.
 
+mod enrolment;
 mod founding;
 mod proposal;
-mod roll;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -33,9 +33,9 @@ enum Command {
     /// Check a charter, and show its id and its terms.
     Show(CharterFile),
     /// Propose to enrol firms.
-    Enrol(roll::Enrol),
+    Enrol(enrolment::Enrol),
     /// Propose a new key, or a new quota, for a firm.
-    ReplaceKey(roll::ReplaceKey),
+    ReplaceKey(enrolment::ReplaceKey),
     /// Propose to close the open run now.
     Close(Close),
     /// Propose to give up the run in progress, for good. Its books stay for the next.
@@ -121,8 +121,8 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         match args.command {
             Command::Assemble(args) => founding::assemble(args),
             Command::Show(charter) => Ok(founding::describe(&charter.load()?)),
-            Command::Enrol(args) => roll::enrol(args).await,
-            Command::ReplaceKey(args) => roll::replace_key(args).await,
+            Command::Enrol(args) => enrolment::enrol(args).await,
+            Command::ReplaceKey(args) => enrolment::replace_key(args).await,
             Command::Close(args) => close(args).await,
             Command::Abandon(args) => abandon(args).await,
             Command::Reschedule(args) => reschedule(args).await,
@@ -165,7 +165,7 @@ async fn reschedule(Reschedule { after, signing }: Reschedule) -> anyhow::Result
     signing.begin(&charter, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
 }
 
-/// The third highest value that the servers name, which two liars cannot raise.
+/// The third highest value that the servers name, which two malicious servers cannot raise.
 async fn witnessed<T: Ord>(charter: &Charter, value: impl Fn(Status) -> Option<T>) -> Option<T> {
     let statuses = Client::new(charter.clone()).statuses(Duration::from_secs(3)).await;
     let mut values: Vec<T> = statuses.into_iter().filter_map(|(_, status)| value(status.ok()?)).collect();

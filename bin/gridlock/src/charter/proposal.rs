@@ -13,7 +13,7 @@ use gridlock_protocol::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::roll::{self, OwnList};
+use super::enrolment::{self, OwnList};
 use super::{CharterFile, Report, load_key};
 
 const BATCHES_IN_FLIGHT: usize = 8;
@@ -90,7 +90,8 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     }
     let mut replaced = String::new();
     for record in records.iter().filter(|record| record.replaces.is_some() && !args.keys.is_empty()) {
-        replaced += &roll::describe_in_force(&roll::in_force(&client, &args.keys, &record.id).await?);
+        replaced +=
+            &enrolment::describe_in_force(&enrolment::in_force(&client, &args.keys, &record.id).await?);
     }
     let out = (!args.keys.is_empty()).then_some(args.file.as_path());
     let mut report = proposal.advance(&charter, &args.keys, out).await?;
@@ -170,7 +171,7 @@ impl Proposal {
         let enrol = async |batch: &Endorsed<Enrolment>| {
             let places = client.enrol(batch).await?;
             let rejected = places.iter().filter_map(|&place| batch.message.members.get(place as usize));
-            anyhow::Ok(rejected.map(roll::name).collect::<Vec<_>>())
+            anyhow::Ok(rejected.map(enrolment::name).collect::<Vec<_>>())
         };
         let rejected: Vec<String> =
             stream::iter(batches).map(enrol).buffered(BATCHES_IN_FLIGHT).try_concat().await?;
@@ -206,7 +207,7 @@ impl Proposal {
                 // A new key opens a firm's books, so none may hide in a long list of newcomers.
                 records.sort_by_key(|record| record.replaces.is_some());
                 let line = |record: &Member| {
-                    roll::describe(
+                    enrolment::describe(
                         if record.replaces.is_some() { "REPLACE the key of" } else { "Enrol" },
                         record,
                     )

@@ -1,4 +1,5 @@
-//! Asking the seven until enough has been heard: retries, hedging, and when to give up.
+//! Sends one request to several servers until enough have answered. It retries with exponential
+//! backoff, hedges (asks another server when one is slow), and decides when to give up.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -206,8 +207,8 @@ impl<'a> Fanout<'a> {
         };
         let now = Instant::now();
         let is_hopeless = alike >= QUORUM && (self.recipients == Recipients::All || self.has_heard_all());
-        let settled = now >= *self.refusal_final_at.get_or_insert(now + REFUSAL_GRACE);
-        (settled || is_hopeless).then(|| refusal.clone())
+        let is_final = now >= *self.refusal_final_at.get_or_insert(now + REFUSAL_GRACE);
+        (is_final || is_hopeless).then(|| refusal.clone())
     }
 
     fn troubles(&self) -> Troubles {

@@ -1,4 +1,4 @@
-//! What operators, the auditor and onlookers ask.
+//! What operators, the auditor and anybody else may ask.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use crate::{Error, backup::OpenBook, client::AccountReplies};
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How many of a firm's statements to look for on hearsay, beyond those that retention keeps. Servers
+/// How many of a firm's statements to look for on one server's word, beyond those that retention keeps. Servers
 /// keep the last of each book that no later book accounts for, which is one or two.
 const MOST_BEYOND_RETENTION: usize = 16;
 

@@ -1,4 +1,4 @@
-//! Proposals that change the roll of firms.
+//! Proposals that enrol firms or replace their keys.
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -87,7 +87,7 @@ impl OwnList {
         self.firms.is_some() || self.id.is_some()
     }
 
-    /// Fails unless every record is exactly what this operator would have proposed. With two liars'
+    /// Fails unless every record is exactly what this operator would have proposed. With two malicious servers'
     /// signatures on a proposal, one honest one is all that protects the firms.
     pub async fn check(&self, client: &Client, keys: &[PathBuf], proposed: &[&Member]) -> anyhow::Result<()> {
         let own = self.newcomers()?;
@@ -176,7 +176,7 @@ pub fn describe(verb: &str, record: &Member) -> String {
     format!("{verb} {}: key {}, at most {} slots.", name(record), record.key, record.max_slots)
 }
 
-/// An id in a proposal is a stranger's text, and must not steer the terminal.
+/// An id in a proposal is untrusted text, and must not steer the terminal.
 pub fn name(record: &Member) -> String {
     record.id.as_str().escape_debug().to_string()
 }
