@@ -1,4 +1,4 @@
-//! A firm's files. Each is replaced whole and synced, and only its owner can read it.
+//! A firm's files. Each is replaced whole and synced, and on Unix only its owner can read it.
 //!
 //! ```text
 //! charter.toml               the cooperative
