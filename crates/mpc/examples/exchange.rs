@@ -15,8 +15,8 @@ use std::{env, fs, thread};
 
 use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
 use gridlock_kernels::transpose::to_planes;
-use gridlock_mpc::testing::{Exchange, Fate, Harness, Message};
 use gridlock_mpc::{Committee, Member, PLANES};
+use gridlock_mpc_harness::{Exchange, Fate, Harness, Message};
 use gridlock_sharing::ServerId;
 
 use self::cpu::cpu_seconds;

@@ -14,8 +14,8 @@ use std::{env, thread};
 
 use gridlock_circuit::{Abort, Backend, Column, Lane};
 use gridlock_kernels::simd::Level;
-use gridlock_mpc::testing::{And, Fate, Harness, Secret};
 use gridlock_mpc::{Committee, PLANES};
+use gridlock_mpc_harness::{And, Fate, Harness, Secret};
 use gridlock_sharing::Prg;
 
 use self::cpu::cpu_seconds;

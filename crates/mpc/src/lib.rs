@@ -21,8 +21,13 @@ mod mul;
 mod party;
 mod prss;
 mod shuffle;
-#[cfg(feature = "testing")]
-pub mod testing;
+// Unit tests need a harness that is built on this very copy of the crate.
+#[cfg(test)]
+extern crate self as gridlock_mpc;
+#[cfg(test)]
+#[path = "../../../testing/mpc-harness/src/lib.rs"]
+#[allow(dead_code, unused_imports, reason = "unit tests use a part of it")]
+mod testing;
 mod transport;
 mod tuning;
 mod verified;
@@ -31,6 +36,7 @@ mod verify;
 pub use committee::Committee;
 pub use fault::Fault;
 pub use member::Member;
+pub use prss::KeyUse;
 pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag, Transport};
 pub use tuning::Tuning;
 

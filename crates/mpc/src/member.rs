@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId};
 use gridlock_kernels::planes::xor;
-use gridlock_sharing::ServerId;
+use gridlock_sharing::{Seed, ServerId};
 
 use crate::committee::LagrangeConstants;
 use crate::fault::Alarm;
 use crate::mul::Lane;
 use crate::party::{Party, Wire};
-use crate::prss::PrssKeys;
+use crate::prss::{KeyUse, PrssKeys};
 use crate::shuffle::Exchanges;
 use crate::verified::Verified;
 use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
@@ -39,10 +39,33 @@ impl Member {
         tuning: Tuning,
         transport: Arc<dyn Transport>,
     ) -> Result<Self, Fault> {
-        Self::with_keys(me, committee, tuning, transport, |wire| PrssKeys::agree(wire, attempt, tuning))
+        Self::join(me, committee, tuning, transport, |wire| PrssKeys::agree(wire, attempt, tuning))
     }
 
-    pub(crate) fn with_keys(
+    /// A member with keys that the caller has agreed on by other means. `key` gives one for each use and set
+    /// of holders. Privacy rests on each being new, and known to its holders alone.
+    pub fn with_keys(
+        me: ServerId,
+        committee: Committee,
+        tuning: Tuning,
+        transport: Arc<dyn Transport>,
+        key: impl Fn(KeyUse, &[ServerId]) -> Seed,
+    ) -> Result<Self, Fault> {
+        Self::join(me, committee, tuning, transport, |wire| {
+            let lagrange = wire.lagrange();
+            Ok(PrssKeys::from_fn(lagrange.me(), |key_use, party_indices| {
+                key(
+                    key_use,
+                    &party_indices
+                        .iter()
+                        .map(|&party_index| lagrange.server(party_index))
+                        .collect::<Vec<_>>(),
+                )
+            }))
+        })
+    }
+
+    fn join(
         me: ServerId,
         committee: Committee,
         tuning: Tuning,
@@ -81,6 +104,13 @@ impl Member {
         Ok(bytemuck::cast_slice(&words)[..secret.len().div_ceil(8)].to_vec())
     }
 
+    /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
+    pub fn open_route(&mut self, destination: Vec<Column>) -> Result<(RouteId, Vec<u64>), Abort> {
+        let (half, shuffled) = self.exchanges.start_route(destination)?;
+        let opened = self.open(&shuffled)?;
+        Ok((self.exchanges.finish_route(half, &opened)?, opened))
+    }
+
     #[cfg(test)]
     pub(crate) fn exchanges(&mut self) -> &mut Exchanges {
         &mut self.exchanges
@@ -112,9 +142,7 @@ impl Backend for Member {
     }
 
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        let (half, shuffled) = self.exchanges.start_route(destination)?;
-        let opened = self.open(&shuffled)?;
-        Ok(self.exchanges.finish_route(half, &opened)?)
+        Ok(self.open_route(destination)?.0)
     }
 
     fn forget(&mut self, route: RouteId) {
@@ -122,10 +150,7 @@ impl Backend for Member {
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        let words = self.verify()?.open(column)?;
-        #[cfg(feature = "testing")]
-        crate::testing::opened(&words);
-        Ok(words)
+        Ok(self.verify()?.open(column)?)
     }
 
     fn coin(&mut self) -> Result<[u8; 32], Abort> {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_mpc::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_mpc::{PLANES, Step};
+use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};
 
 /// The steps that open a coin for a check.

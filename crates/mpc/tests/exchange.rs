@@ -3,8 +3,8 @@
 mod tables;
 
 use gridlock_circuit::{Backend, ColumnBatch};
-use gridlock_mpc::testing::{And, Exchange, Harness};
 use gridlock_mpc::{Committee, Fault};
+use gridlock_mpc_harness::{And, Exchange, Harness};
 use tables::{Table, moved, noise, open, permutation};
 
 fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths: &[usize]) {

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
-use gridlock_mpc::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_mpc::{Committee, Fault, Member, PLANES, Step, Tuning};
+use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 
 /// Small enough that short tests go through kings, chunks and many batches.

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_mpc::testing::{Fate, Harness, Message};
 use gridlock_mpc::{Fault, PLANES, Step};
+use gridlock_mpc_harness::{Fate, Harness, Message};
 
 const BLOCK_ROWS: usize = 1 << 16;
 

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column, ColumnBatch};
 use gridlock_kernels::transpose::to_rows;
-use gridlock_mpc::testing::{Exchange, Fate, Harness, Message};
 use gridlock_mpc::{Fault, Step, Tag};
+use gridlock_mpc_harness::{Exchange, Fate, Harness, Message};
 use gridlock_sharing::{Gf8, ServerId};
 use lies::{Address, Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};

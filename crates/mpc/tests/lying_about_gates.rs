@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_mpc::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_mpc::{Committee, Fault, LinkError, PLANES, Step, Tag, Tuning};
+use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 use lies::{Address, Lie, address, in_parallel};
 use proptest::prelude::*;

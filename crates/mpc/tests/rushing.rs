@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_mpc::testing::{Fate, Harness, Message, Secret};
 use gridlock_mpc::{Committee, Step};
+use gridlock_mpc_harness::{Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, ServerId};
 
 /// A share of 64 bits.

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Machine, Span};
-use gridlock_mpc::testing::{Fate, Harness, Message};
 use gridlock_mpc::{Fault, Member, PLANES, Step};
+use gridlock_mpc_harness::{Fate, Harness, Message};
 use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
 

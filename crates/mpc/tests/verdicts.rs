@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
 use gridlock_kernels::gf64::mul;
-use gridlock_mpc::testing::{And, Fate, Harness, Message, Secret};
 use gridlock_mpc::{PLANES, Step};
+use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};
 
 type Address = (usize, ServerId, ServerId, usize);

@@ -13,8 +13,8 @@ use std::{collections::BTreeMap, error::Error, thread, time::Instant};
 use clap::{Parser, ValueEnum};
 use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
 use gridlock_clearing::{Job, Participant, Run};
-use gridlock_mpc::testing::{And, Exchange};
 use gridlock_mpc::{Member, PLANES, Tuning};
+use gridlock_mpc_harness::{And, Exchange};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
 use self::common::{Seat, cpu_ns, job};

@@ -31,18 +31,22 @@ pub(crate) enum Start {
 
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CheckpointManifest {
+pub struct CheckpointManifest {
     cursor: BlobRef,
+    /// The circuit's secret state.
     pub parts: Vec<SealedPart>,
 }
 
+/// A part of the circuit's state, under a mask.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SealedPart {
+pub struct SealedPart {
+    /// Its name.
     pub id: PartId,
     bits: usize,
-    blob: BlobRef,
+    /// The masked bits.
+    pub blob: BlobRef,
     /// Those of the attempt that sealed it.
-    keys: SeedsRef,
+    pub keys: SeedsRef,
     /// Counts that attempt's checkpoints.
     sealing: u32,
 }
@@ -89,8 +93,6 @@ impl Sealed {
         let mut parts: Vec<_> = before.iter().filter(|part| self.kept.contains(&part.id)).cloned().collect();
         pin.write_seeds(&keys.public, &keys.seeds)?;
         for (id, bits, blob) in self.fresh {
-            #[cfg(feature = "testing")]
-            crate::tap::sealed_part(&id, label(&id, self.sealing), &keys.seeds, &blob);
             let blob = pin.write_blob(&blob)?;
             parts.push(SealedPart { id, bits, blob, keys: keys.public.clone(), sealing: self.sealing });
         }
@@ -109,7 +111,7 @@ impl CheckpointManifest {
     }
 
     /// The cursor, and this server's shares of the parts.
-    pub fn unseal(&self, store: &RunStore) -> io::Result<Start> {
+    pub(crate) fn unseal(&self, store: &RunStore) -> io::Result<Start> {
         let parts = self.parts.par_iter().map(|part| Ok((part.id.clone(), part.unseal(store)?)));
         Ok(Start::Checkpoint {
             cursor: store.read_blob(self.cursor)?,
@@ -119,12 +121,17 @@ impl CheckpointManifest {
 }
 
 impl SealedPart {
+    /// The label from which its seeds derive its mask.
+    pub fn label(&self) -> Label {
+        label(&self.id, self.sealing)
+    }
+
     fn unseal(&self, store: &RunStore) -> io::Result<Column> {
         let (seeds, blob) = (store.seeds.read(&self.keys)?, store.read_blob(self.blob)?);
         if blob.len() < self.bits.div_ceil(8) {
             return Err(io::Error::new(ErrorKind::InvalidData, "a part is shorter than its manifest says"));
         }
-        let label = label(&self.id, self.sealing);
+        let label = self.label();
         Ok(in_pieces(self.bits, |offset, planes| {
             seeds.add_share_at(&label, offset as u64, &blob[offset..][..planes[0].len()], planes);
         }))

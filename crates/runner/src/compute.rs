@@ -54,9 +54,7 @@ pub(crate) fn compute(
     let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
     let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
-    let transport = Arc::new(lanes);
-    #[cfg(feature = "testing")]
-    let transport = crate::testing::tampered(transport, cx.tamper.lock().clone());
+    let transport = cx.middleware.transport(Arc::new(lanes));
     let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0 };
@@ -111,7 +109,7 @@ impl Evaluator<'_> {
     fn step(&mut self, run: &mut Run) -> Result<(), Complaint> {
         let (phase, began) = (run.phase(), Instant::now());
         let _pages = run.is_iterating().then(KeepFreedPages::for_now);
-        run.step(&mut self.member).map_err(|error| self.blame(&error))?;
+        self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.context.meter.bytes_sent());
         tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, "stepped");

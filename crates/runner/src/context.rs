@@ -36,10 +36,7 @@ pub(crate) struct Context {
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
     pub stopping: AtomicBool,
-    #[cfg(feature = "testing")]
-    pub tamper: Mutex<Option<crate::testing::Tamper>>,
-    #[cfg(feature = "testing")]
-    pub false_source: Mutex<crate::testing::FalseSource>,
+    pub middleware: Arc<dyn crate::Middleware>,
 }
 
 impl Context {

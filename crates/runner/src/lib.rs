@@ -13,7 +13,8 @@
 //! | `archive` | The statements that outlive their runs |
 //! | `store`, `file sync`, `repair` | Files, and making them match the log |
 //! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
-//! | `testing`, `tap` | Lying and tapped servers. Not in the operators' binary. |
+//! | `middleware` | The layers that a caller may wrap |
+//! | `standalone` | A committee without a log, for benchmarks |
 
 mod archive;
 mod artifact;
@@ -29,6 +30,7 @@ mod input;
 mod intervals;
 mod links;
 mod member;
+mod middleware;
 mod repair;
 mod results;
 mod round_trip_probe;
@@ -37,12 +39,11 @@ mod scale;
 #[cfg(test)]
 mod seed_requests;
 mod shares;
+pub mod standalone;
 mod status;
 mod store;
-#[cfg(feature = "testing")]
-pub mod tap;
-#[cfg(feature = "testing")]
-pub mod testing;
+#[cfg(test)]
+mod testing;
 mod watchdog;
 mod worker;
 
@@ -52,15 +53,29 @@ use std::{
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, StatementBundle};
-use gridlock_rules::run::Published;
+use gridlock_protocol::{
+    AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, ServerId, StatementBundle,
+};
+use gridlock_rules::run::{Published, RunState};
 
 pub use self::host::{HeldBook, Host};
-use self::{context::Context, links::Port, repair::Source, store::RunStore};
+use self::{
+    artifact::OnDisk,
+    context::Context,
+    links::{Hello, Port},
+    repair::Source,
+};
+pub use self::{
+    checkpoint::{CheckpointManifest, SealedPart},
+    links::{Session, TlsConnection, Wanted},
+    middleware::{FileServer, Middleware},
+    results::ResultManifest,
+    store::RunStore,
+};
 pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
 
 /// How a runner is set up.
@@ -86,8 +101,17 @@ pub struct Runner {
 impl Runner {
     /// Starts following the log.
     pub fn start(config: Config, host: Arc<dyn Host>) -> io::Result<Self> {
+        Self::start_with(config, host, Arc::new(()))
+    }
+
+    /// The same, with `middleware` around its connections and its evaluation of the circuit.
+    pub fn start_with(
+        config: Config,
+        host: Arc<dyn Host>,
+        middleware: Arc<dyn Middleware>,
+    ) -> io::Result<Self> {
         let Config { charter, key, listener, dir, interval } = config;
-        let port = Port::new(charter.clone(), &key, listener)?;
+        let port = Port::new(charter.clone(), &key, listener)?.with(middleware.clone());
         let cx = Arc::new(Context {
             me: port.me,
             charter,
@@ -100,10 +124,7 @@ impl Runner {
             round_trip: Default::default(),
             bytes_sent: Default::default(),
             stopping: Default::default(),
-            #[cfg(feature = "testing")]
-            tamper: Default::default(),
-            #[cfg(feature = "testing")]
-            false_source: Default::default(),
+            middleware,
         });
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;
@@ -111,9 +132,33 @@ impl Runner {
         runner.spawn("run-probe", round_trip_probe::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();
-            cx.port.listen(|| !cx.is_stopping(), |peer, wanted, wire| source.serve(cx, peer, wanted, wire));
+            let files = |peer, wanted, wire| source.serve(cx, peer, wanted, wire);
+            cx.port.listen(
+                || !cx.is_stopping(),
+                |peer, wanted, wire| cx.middleware.serve(peer, wanted, wire, &files),
+            );
         })?;
         Ok(runner)
+    }
+
+    /// Its files.
+    pub fn store(&self) -> &RunStore {
+        &self.cx.store
+    }
+
+    /// The files that `state` refers to, as far as this server has their manifests.
+    pub fn files(&self, state: &RunState) -> Vec<Wanted> {
+        state
+            .artifacts()
+            .iter()
+            .flat_map(|artifact| artifact.files(&self.cx.store).unwrap_or_default())
+            .collect()
+    }
+
+    /// Asks `peer` for a file, and returns the connection on which the answer comes.
+    pub fn request(&self, peer: ServerId, file: Wanted, deadline: Instant) -> io::Result<TlsConnection> {
+        let mut wire = self.cx.port.dial(peer, deadline)?;
+        wire.send(&Hello::Fetch(file), deadline).map(|()| wire)
     }
 
     /// A firm's statement, with all that it takes to check it. This reads the disk.

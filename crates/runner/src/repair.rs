@@ -75,15 +75,9 @@ impl Source {
     ) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
-        #[cfg(feature = "testing")]
-        crate::testing::serve_falsely(cx, &wanted, &mut wire)?;
         let deadline = || Instant::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
-            Wanted::Seeds(keys) => {
-                #[cfg(feature = "testing")]
-                let peer = if crate::tap::has(crate::tap::Leak::RunSeeds) { cx.me } else { peer };
-                wire.send(&cx.store.seeds.for_peer(&keys, peer)?, deadline())
-            }
+            Wanted::Seeds(keys) => wire.send(&cx.store.seeds.for_peer(&keys, peer)?, deadline()),
             Wanted::Blob(blob) => {
                 let (mut file, mut piece) = (cx.store.open_blob(blob)?, vec![0; PIECE_BYTES]);
                 // The length in the request is only the peer's word.

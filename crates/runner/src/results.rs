@@ -32,14 +32,15 @@ use crate::{
 
 /// All that a result consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ResultManifest {
+pub struct ResultManifest {
     /// A [`Row`] for each firm, in order of tag.
     index: BlobRef,
     /// The [nodes](MerkleTree::nodes) of the tree over the slices.
     tree: BlobRef,
     /// The slices, end to end.
-    slices: BlobRef,
-    audit: SealedAudit,
+    pub slices: BlobRef,
+    /// What the auditor gets, under a mask.
+    pub audit: SealedAudit,
 }
 
 /// A result that the committee has sealed, on its way to the disk.
@@ -92,8 +93,6 @@ impl Sealed {
         roster: &Roster,
         pin: &mut Pin<'_>,
     ) -> io::Result<Outcome> {
-        #[cfg(feature = "testing")]
-        crate::tap::sealed_result(run, attempt, &self);
         let index = self.index(roster);
         let tree = MerkleTree::new(index.iter().map(|row| row.leaf).collect());
         for keys in [&self.release_seeds, &self.audit_seeds] {
@@ -141,13 +140,19 @@ impl Sealed {
 }
 
 impl ResultManifest {
+    /// The dealing that masks the slices until `publication` is released.
+    pub fn release_seeds(publication: &Publication) -> SeedsRef {
+        release_seeds(publication)
+    }
+
     /// The files that it refers to.
     pub fn files(&self, run: RunId) -> Vec<Wanted> {
         let blobs = [self.index, self.tree, self.slices].map(Wanted::Blob);
         [Wanted::Seeds(self.audit_seeds(run).into())].into_iter().chain(blobs).collect()
     }
 
-    fn audit_seeds(&self, run: RunId) -> SeedsRef {
+    /// The dealing that masks the audit.
+    pub fn audit_seeds(&self, run: RunId) -> SeedsRef {
         SeedsRef { purpose: Purpose::Audit(run), commitments: self.audit.commitments.clone() }
     }
 }

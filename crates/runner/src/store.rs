@@ -22,7 +22,9 @@ use serde::de::DeserializeOwned;
 const BLOBS: &str = "blobs";
 const DRAFTS: &str = "drafts";
 
-pub(crate) struct RunStore {
+/// The files of runs, in one directory.
+pub struct RunStore {
+    /// This server's seeds of each dealing.
     pub seeds: RunSeedStore,
     dir: PathBuf,
     drafts: AtomicU64,
@@ -52,7 +54,7 @@ pub(crate) struct Draft {
 }
 
 impl RunStore {
-    pub fn open(dir: &Path) -> io::Result<Self> {
+    pub(crate) fn open(dir: &Path) -> io::Result<Self> {
         for folder in [BLOBS, DRAFTS] {
             fs::create_dir_all(dir.join(folder))?;
         }
@@ -71,24 +73,26 @@ impl RunStore {
         })
     }
 
-    pub fn has_blob(&self, blob: BlobRef) -> bool {
+    pub(crate) fn has_blob(&self, blob: BlobRef) -> bool {
         fs::metadata(self.path(blob.digest)).is_ok_and(|file| file.len() == blob.bytes)
     }
 
     /// Opens a blob without checking it, for a reader who checks what it gets.
-    pub fn open_blob(&self, blob: BlobRef) -> io::Result<File> {
+    pub(crate) fn open_blob(&self, blob: BlobRef) -> io::Result<File> {
         File::open(self.path(blob.digest))
     }
 
-    pub fn open_pieces(&self, blob: BlobRef) -> io::Result<OpenBlob<'_>> {
+    pub(crate) fn open_pieces(&self, blob: BlobRef) -> io::Result<OpenBlob<'_>> {
         Ok(OpenBlob { store: self, blob, file: self.open_blob(blob)? })
     }
 
+    /// Reads a blob and checks its hash.
     pub fn read_blob(&self, blob: BlobRef) -> io::Result<Vec<u8>> {
         let bytes = fs::read(self.path(blob.digest))?;
         if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob)) }
     }
 
+    /// Reads a blob and decodes it.
     pub fn read_value<T: DeserializeOwned>(&self, blob: BlobRef) -> io::Result<T> {
         decode(&self.read_blob(blob)?).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     }
@@ -101,35 +105,35 @@ impl RunStore {
         fs::remove_file(&path).err().unwrap_or_else(damaged)
     }
 
-    pub fn draft(&self) -> io::Result<Draft> {
+    pub(crate) fn draft(&self) -> io::Result<Draft> {
         let path = self.dir.join(DRAFTS).join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         Ok(Draft { path, file })
     }
 
     /// Keeps a draft whose hash the caller has checked.
-    pub fn keep_blob(&self, blob: BlobRef, draft: Draft) -> io::Result<()> {
+    pub(crate) fn keep_blob(&self, blob: BlobRef, draft: Draft) -> io::Result<()> {
         draft.file.sync_all()?;
         fs::rename(&draft.path, self.path(blob.digest))?;
         File::open(self.dir.join(BLOBS))?.sync_all()
     }
 
-    pub fn pin(&self) -> Pin<'_> {
+    pub(crate) fn pin(&self) -> Pin<'_> {
         Pin { store: self, names: Vec::new() }
     }
 
-    pub fn is_pinned(&self, name: Digest) -> bool {
+    pub(crate) fn is_pinned(&self, name: Digest) -> bool {
         self.pinned.lock().contains_key(&name)
     }
 
     /// Says that no vote from before the start can count any more.
-    pub fn allow_sweeps(&self) {
+    pub(crate) fn allow_sweeps(&self) {
         self.may_sweep.store(true, Ordering::Release);
     }
 
     /// Erases all that is neither pinned nor `needed`. That is asked under the lock, so that no file
     /// slips through between losing its pin and being named by the log.
-    pub fn sweep(&self, needed: impl FnOnce() -> Option<BTreeSet<Digest>>) -> io::Result<()> {
+    pub(crate) fn sweep(&self, needed: impl FnOnce() -> Option<BTreeSet<Digest>>) -> io::Result<()> {
         let pinned = self.pinned.lock();
         let Some(needed) = self.may_sweep.load(Ordering::Acquire).then(needed).flatten() else {
             return Ok(());

@@ -8,8 +8,6 @@
 
 pub mod api;
 pub mod books;
-#[cfg(feature = "liar")]
-pub mod liar;
 pub mod node;
 mod process;
 pub mod rate_limit;
@@ -18,5 +16,7 @@ pub mod store;
 
 pub use gridlock_consensus::halt::Halted;
 
-pub use self::process::{ServerDir, ServerError, Settings, allow_many_connections, run};
+pub use self::process::{
+    Handler, Middleware, ServerDir, ServerError, Settings, TELL, allow_many_connections, run, run_with,
+};
 pub use self::store::StoreError;

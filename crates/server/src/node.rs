@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::select_all;
+use futures::future::{BoxFuture, select_all};
 use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
 use crate::books::Books;
@@ -15,6 +15,9 @@ use gridlock_consensus::log::{self, Engine, Log, Ticket};
 use gridlock_consensus::peers::{Peers, Query, Transport};
 use gridlock_consensus::platform::Platform;
 use gridlock_rules::state::Command;
+
+/// Named tasks that are meant to run for ever.
+pub type Tasks = Vec<(&'static str, BoxFuture<'static, ()>)>;
 
 /// What a [`Node`] is made of.
 pub struct Parts {
@@ -140,11 +143,19 @@ impl Node {
 
     /// Runs the server until it cannot go on.
     pub async fn run(&self, engine: Engine) -> Halted {
+        self.supervise(self.tasks(engine)).await
+    }
+
+    /// All that the server does unasked.
+    pub fn tasks(&self, engine: Engine) -> Tasks {
         let mut tasks = self.core.log.tasks(engine);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
-        #[cfg(feature = "liar")]
-        let tasks = crate::liar::tasks(tasks);
+        tasks
+    }
+
+    /// Runs `tasks` until one of them ends, a store fails or the server halts.
+    pub async fn supervise(&self, tasks: Tasks) -> Halted {
         let running =
             tasks.into_iter().map(|(name, task)| self.core.platform.spawn(task).map(move |()| name));
         tokio::select! {

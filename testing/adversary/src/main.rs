@@ -5,11 +5,11 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use clap::Parser;
+use gridlock_adversary::liar::{Abuse, Drag, Lie, Plot};
+use gridlock_adversary::tap::{self, Leak};
 use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_protocol::ServerId;
-use gridlock_runner::tap::{self, Leak};
 use gridlock_server::ServerDir;
-use gridlock_server::liar::{Abuse, Drag, Lie, Plot};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -94,7 +94,7 @@ fn main() -> anyhow::Result<()> {
         let folder = dir.join(TAP_FOLDER);
         fs::create_dir_all(&folder)?;
         let life = fs::read_dir(&folder)?.count();
-        let leaks = if leak { vec![Leak::BookSeeds, Leak::RunSeeds, Leak::StaleSeeds] } else { Vec::new() };
+        let leaks = if leak { vec![Leak::BookSeeds, Leak::RunSeeds] } else { Vec::new() };
         tap::install(fs::File::create(folder.join(life.to_string()))?, leaks);
     }
     let server = |number: u8| ServerId::ALL[usize::from(number) - 1];
@@ -102,6 +102,6 @@ fn main() -> anyhow::Result<()> {
         delay_ms.map(|ms| Drag { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
     let abuse =
         Abuse { costly_entries, reincarnates, block_delay: block_delay_ms.map(Duration::from_millis), pulls };
-    Plot { lies, abuse, drag, accomplice: accomplice.map(server), balks_at_checkpoint }.hatch();
-    match gridlock_server::run(&ServerDir::new(dir))? {}
+    let plot = Plot { lies, abuse, drag, accomplice: accomplice.map(server), balks_at_checkpoint };
+    match plot.run(&ServerDir::new(dir))? {}
 }

@@ -10,8 +10,6 @@ pub mod blocks;
 pub mod entry;
 mod follow;
 pub mod leaders;
-#[cfg(feature = "liar")]
-pub mod lies;
 pub mod mempool;
 mod messages;
 pub mod rollback;

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use gridlock_mpc::testing::{Fate, Message};
+use gridlock_mpc_harness::{Fate, Message};
 use gridlock_sharing::ServerId;
 
 /// Which message: channel, sender, receiver and index.

@@ -4,7 +4,7 @@ use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTa
 use gridlock_circuit::{Abort, Backend, Clear, Column};
 use gridlock_clearing::{Job, Mode, PartId, Participant, Run, rehearse};
 use gridlock_mpc::Committee;
-use gridlock_mpc::testing::{And, Harness};
+use gridlock_mpc_harness::{And, Harness};
 use gridlock_sharing::Prg;
 
 use crate::world::{Keyring, PartyIndex, Sealed, World};

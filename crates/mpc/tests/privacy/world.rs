@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Abort, Column};
-use gridlock_mpc::testing::{Harness, KeyUse};
 use gridlock_mpc::{Channel, Committee, LinkError, Member, PLANES, Tag, Transport};
+use gridlock_mpc_harness::{Harness, KeyUse};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
 /// A kind of key. Giving the coalition all keys of one kind is the same as dropping what they hide.

@@ -3,7 +3,7 @@
 use gridlock_circuit::{Abort, Backend, Column};
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use gridlock_mpc::Member;
-use gridlock_mpc::testing::Secret;
+use gridlock_mpc_harness::Secret;
 use gridlock_sharing::{Prg, ServerId};
 
 /// Sealed numbers, one column for each bit.

@@ -1,5 +1,8 @@
 //! What the benchmarks share: a committee of five processes, and a job to give it.
 
+#[path = "../../src/testing.rs"]
+mod testing;
+
 use std::{
     error::Error,
     io::{BufRead, BufReader, Write},
@@ -13,7 +16,7 @@ use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_clearing::{Job, Mode, Participant};
 use gridlock_mpc::{Member, Tuning};
 use gridlock_rules::run::MEMBERS;
-use gridlock_runner::testing;
+use gridlock_runner::standalone;
 use gridlock_sharing::ServerId;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -67,7 +70,14 @@ impl Seat {
             }
         }
         let charter = testing::charter(std::array::from_fn(|i| addresses[i % MEMBERS].clone()));
-        testing::with_member(charter, me, listener, ServerId::ALL[..MEMBERS].to_vec().into(), tuning, work)?
+        standalone::with_member(
+            charter,
+            &testing::key(me),
+            listener,
+            ServerId::ALL[..MEMBERS].to_vec().into(),
+            tuning,
+            work,
+        )?
     }
 }
 

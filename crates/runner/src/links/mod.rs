@@ -28,9 +28,12 @@ pub(crate) use self::{
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
-    port::{Hello, Port, Wanted},
-    tls_connection::TlsConnection,
+    port::{Hello, Port},
     transport::TlsTransport,
+};
+pub use self::{
+    port::Wanted,
+    tls_connection::{Session, TlsConnection},
 };
 
 /// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.

@@ -23,6 +23,7 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use super::tls_connection::{TlsConnection, wait_for_any};
+use crate::Middleware;
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
@@ -57,8 +58,10 @@ pub(crate) enum Hello {
 
 /// What a server can ask of another.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Wanted {
+pub enum Wanted {
+    /// A public file.
     Blob(BlobRef),
+    /// Those seeds of a dealing that both servers may hold.
     Seeds(Box<SeedsRef>),
 }
 
@@ -82,6 +85,7 @@ pub(crate) struct Port {
     /// Links may arrive before this server has read in the log that it is selected.
     unclaimed: Mutex<[VecDeque<(Digest, usize, TlsConnection)>; ServerId::COUNT]>,
     arrival: Condvar,
+    middleware: Arc<dyn Middleware>,
 }
 
 impl Port {
@@ -99,7 +103,12 @@ impl Port {
             calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
+            middleware: Arc::new(()),
         })
+    }
+
+    pub fn with(self, middleware: Arc<dyn Middleware>) -> Self {
+        Self { middleware, ..self }
     }
 
     /// Connects to a peer, which has proved who it is when this returns.
@@ -109,7 +118,11 @@ impl Port {
             socket = socket.or_else(|_: io::Error| connect(address, deadline));
         }
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
-        TlsConnection::establish(Arc::new(socket?), tls.map_err(io::Error::other)?.into(), deadline)
+        TlsConnection::establish(
+            Arc::new(socket?),
+            self.middleware.session(tls.map_err(io::Error::other)?.into()),
+            deadline,
+        )
     }
 
     /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
@@ -204,7 +217,8 @@ impl Port {
     fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, TlsConnection)> {
         let deadline = Instant::now() + GREETING_TIME;
         let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
-        let mut wire = TlsConnection::establish(socket.clone(), tls.into(), deadline)?;
+        let mut wire =
+            TlsConnection::establish(socket.clone(), self.middleware.session(tls.into()), deadline)?;
         let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
         // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
         if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {

@@ -38,7 +38,7 @@ fn committee_with<T: Send>(
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = testing::connect(port, members, channels.to_vec(), &meter).unwrap();
+        let mut links = crate::standalone::connect(port, members, channels.to_vec(), &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
@@ -182,7 +182,9 @@ fn strangers_get_nothing_and_keep_nobody_out() {
         call().write_all(&[0xff; 100]).unwrap();
         let config = tls::client_config(&charter, ONE, Some(&SecretKey::generate()));
         let outsider = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let outsider = TlsConnection::establish(call().into(), outsider.into(), deadline).and_then(ask);
+        let outsider =
+            TlsConnection::establish(call().into(), Box::new(rustls::Connection::from(outsider)), deadline)
+                .and_then(ask);
         let answers = [outsider.ok(), ports[1].dial(ONE, deadline).and_then(ask).ok()];
         is_open.store(false, Ordering::Relaxed);
         answers
@@ -216,7 +218,11 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
 
         let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
         let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let wire = TlsConnection::establish(honest, tls.into(), Instant::now() + Duration::from_secs(120));
+        let wire = TlsConnection::establish(
+            honest,
+            Box::new(rustls::Connection::from(tls)),
+            Instant::now() + Duration::from_secs(120),
+        );
         is_open.store(false, Ordering::Relaxed);
         assert!(wire.is_ok());
     });

@@ -16,9 +16,50 @@ pub(super) const READ_BYTES: usize = 128 << 10;
 /// The longest request or answer, other than a blob.
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
-pub(crate) struct TlsConnection {
+/// The TLS state of one connection, apart from its socket.
+pub trait Session: Send + Sync {
+    /// The state itself.
+    fn tls(&self) -> &rustls::Connection;
+
+    /// The same, for sending.
+    fn tls_mut(&mut self) -> &mut rustls::Connection;
+
+    /// Takes bytes that have arrived, and appends the plaintext that they complete to `inbox`.
+    fn decrypt(&mut self, arrived: &[u8], inbox: &mut VecDeque<u8>) -> io::Result<()>;
+}
+
+impl Session for rustls::Connection {
+    fn tls(&self) -> &Self {
+        self
+    }
+
+    fn tls_mut(&mut self) -> &mut Self {
+        self
+    }
+
+    fn decrypt(&mut self, mut arrived: &[u8], inbox: &mut VecDeque<u8>) -> io::Result<()> {
+        while !arrived.is_empty() {
+            if self.read_tls(&mut arrived)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let mut plain = self.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+            let mut reader = self.reader();
+            while plain > 0 {
+                let record = reader.fill_buf()?;
+                let count = record.len();
+                inbox.extend(record);
+                reader.consume(count);
+                plain -= count;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An authenticated connection to another server's run port, or from one.
+pub struct TlsConnection {
     socket: Arc<TcpStream>,
-    tls: rustls::Connection,
+    session: Box<dyn Session>,
     /// Decrypted, and not yet taken.
     inbox: VecDeque<u8>,
 }
@@ -27,7 +68,7 @@ impl TlsConnection {
     /// Completes the handshake, which proves to each end who the other is.
     pub(super) fn establish(
         socket: Arc<TcpStream>,
-        tls: rustls::Connection,
+        session: Box<dyn Session>,
         deadline: Instant,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
@@ -35,15 +76,15 @@ impl TlsConnection {
         // Our traffic comes in bursts, which BBR would spread out. Where this is refused, it only costs time.
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_congestion(&*socket, "cubic").ok();
-        let mut wire = Self { socket, tls, inbox: VecDeque::new() };
+        let mut wire = Self { socket, session, inbox: VecDeque::new() };
         // Our callers bound what they queue, by flushing after each message.
-        wire.tls.set_buffer_limit(None);
-        wire.drive(deadline, |wire| !wire.tls.is_handshaking())?;
+        wire.session.tls_mut().set_buffer_limit(None);
+        wire.drive(deadline, |wire| !wire.tls().is_handshaking())?;
         Ok(wire)
     }
 
     pub(super) fn tls(&self) -> &rustls::Connection {
-        &self.tls
+        self.session.tls()
     }
 
     pub(super) fn socket(&self) -> &Arc<TcpStream> {
@@ -52,13 +93,13 @@ impl TlsConnection {
 
     /// Encrypts `pieces` as one run of records. Nothing is sent until [`Self::flush`].
     pub(super) fn queue(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<()> {
-        self.tls.writer().write_vectored(pieces).map(drop)
+        self.session.tls_mut().writer().write_vectored(pieces).map(drop)
     }
 
     /// Gives the kernel as much as it takes, and says whether that was all.
     pub(super) fn flush(&mut self) -> io::Result<bool> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut &*self.socket) {
+        while self.tls().wants_write() {
+            match self.session.tls_mut().write_tls(&mut &*self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
@@ -69,7 +110,7 @@ impl TlsConnection {
 
     /// Moves what has arrived into the inbox, by way of `scratch`, and says whether there was anything.
     pub(super) fn fill(&mut self, scratch: &mut [u8]) -> io::Result<bool> {
-        let mut arrived = match (&*self.socket).read(scratch) {
+        let arrived = match (&*self.socket).read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => &scratch[..count],
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
@@ -77,23 +118,7 @@ impl TlsConnection {
             }
             Err(error) => return Err(error),
         };
-        while !arrived.is_empty() {
-            if self.tls.read_tls(&mut arrived)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let mut plain =
-                self.tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
-            let mut reader = self.tls.reader();
-            while plain > 0 {
-                let record = reader.fill_buf()?;
-                let count = record.len();
-                #[cfg(feature = "testing")]
-                crate::tap::heard_on(&self.socket, record);
-                self.inbox.extend(record);
-                reader.consume(count);
-                plain -= count;
-            }
-        }
+        self.session.decrypt(arrived, &mut self.inbox)?;
         Ok(true)
     }
 

@@ -14,12 +14,15 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
+use gridlock_mpc::Transport;
+use gridlock_mpc_harness::{Tamper, tampered};
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
-use gridlock_runner::{Config, HeldBook, Host, Runner, testing};
+use gridlock_runner::{Config, HeldBook, Host, Middleware, Runner};
 use parking_lot::Mutex;
 
 use crate::night::{Night, Shelved};
+use crate::testing;
 
 /// Only a hung test waits this long.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -42,6 +45,16 @@ struct Seat {
     charter: Arc<Charter>,
     log: Arc<Mutex<Log>>,
     is_alive: AtomicBool,
+    tamper: Mutex<Option<Tamper>>,
+}
+
+impl Middleware for Seat {
+    fn transport(&self, links: Arc<dyn Transport>) -> Arc<dyn Transport> {
+        match self.tamper.lock().clone() {
+            Some(tamper) => tampered(links, tamper, |_, _, _| {}),
+            None => links,
+        }
+    }
 }
 
 impl Host for Seat {
@@ -99,8 +112,13 @@ impl Cooperative {
     pub fn start(&mut self, me: ServerId) {
         let charter = self.charter.clone();
         let listener = TcpListener::bind(&charter.operator(me).run_address).unwrap();
-        let select =
-            Arc::new(Seat { me, charter: charter.clone(), log: self.log.clone(), is_alive: true.into() });
+        let seat = Arc::new(Seat {
+            me,
+            charter: charter.clone(),
+            log: self.log.clone(),
+            is_alive: true.into(),
+            tamper: Mutex::default(),
+        });
         let config = Config {
             charter,
             key: testing::key(me),
@@ -109,20 +127,25 @@ impl Cooperative {
             interval: Some(self.interval),
         };
         self.log.lock().up.insert(me);
-        self.running.insert(me, (select.clone(), Runner::start(config, select).unwrap()));
+        self.running.insert(me, (seat.clone(), Runner::start_with(config, seat.clone(), seat).unwrap()));
     }
 
     /// The servers get no last word in the log, and their memory is gone.
     pub fn crash(&mut self, servers: Servers) {
         let mut log = self.log.lock();
         let crashed: Vec<_> = servers.iter().filter_map(|server| self.running.remove(&server)).collect();
-        crashed.iter().for_each(|(select, _)| select.is_alive.store(false, Ordering::Relaxed));
+        crashed.iter().for_each(|(seat, _)| seat.is_alive.store(false, Ordering::Relaxed));
         log.up = self.running.keys().copied().collect();
         drop(log);
     }
 
     pub fn runner(&self, server: ServerId) -> &Runner {
         &self.running[&server].1
+    }
+
+    /// Makes `server` lie in every committee that it joins from now on.
+    pub fn tamper(&self, server: ServerId, tamper: Tamper) {
+        *self.running[&server].0.tamper.lock() = Some(tamper);
     }
 
     pub fn up(&self) -> Servers {

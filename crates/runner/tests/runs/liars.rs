@@ -30,9 +30,12 @@ fn begun_with(interval: Duration, corrupt: impl FnOnce(&Cooperative)) -> (Cooper
 fn wrong_shares_only_cost_committees() {
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
         for liar in liars().iter() {
-            cooperative.runner(liar).tamper(Arc::new(move |_, tag, message| {
-                message[0] ^= u8::from(tag.step == Step::And) << liar.get();
-            }));
+            cooperative.tamper(
+                liar,
+                Arc::new(move |_, tag, message| {
+                    message[0] ^= u8::from(tag.step == Step::And) << liar.get();
+                }),
+            );
         }
     });
     let setbacks = cooperative.check(&night, liars().others()).setbacks;
@@ -127,7 +130,7 @@ fn false_files_do_not_stop_a_rebuild() {
 fn a_member_that_drips_does_not_hold_the_run() {
     let slow_sender = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
-        cooperative.runner(slow_sender).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));
+        cooperative.tamper(slow_sender, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
     assert!((1..=3).contains(&(setbacks.intervals_redone + setbacks.handovers)));
@@ -138,7 +141,7 @@ fn a_member_that_drips_does_not_hold_the_run() {
 fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
     let slow = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
-        cooperative.runner(slow).tamper(Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
+        cooperative.tamper(slow, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
     assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0));
@@ -150,9 +153,12 @@ fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
 fn a_member_that_is_slow_towards_one_other_is_replaced_without_losing_work() {
     let (liar, victim) = (ServerId::ALL[0], ServerId::ALL[2]);
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
-        cooperative.runner(liar).tamper(Arc::new(move |to, _, _| {
-            thread::sleep(Duration::from_millis(if to == victim { 40 } else { 0 }));
-        }));
+        cooperative.tamper(
+            liar,
+            Arc::new(move |to, _, _| {
+                thread::sleep(Duration::from_millis(if to == victim { 40 } else { 0 }));
+            }),
+        );
         // Nor does it help that others see it: no straggler is ever named.
         cooperative.log.lock().meddler = Some(Box::new(|_, _, _, entry| {
             if let Vote::Checkpoint { stragglers, .. } = &mut entry.vote {

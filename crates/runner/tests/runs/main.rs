@@ -4,6 +4,8 @@ mod cooperative;
 mod failures;
 mod liars;
 mod night;
+#[path = "../../src/testing.rs"]
+mod testing;
 
 use std::{sync::Arc, time::Duration};
 

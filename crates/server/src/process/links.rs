@@ -13,6 +13,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use super::Handler;
 use crate::node::Node;
 use gridlock_consensus::peers::{Query, Transport};
 
@@ -116,17 +117,26 @@ impl Drop for Unanswered<'_> {
     }
 }
 
-/// Takes the peers' messages and answers their queries.
-pub async fn serve_peers(socket: TcpListener, node: Node) {
+/// Serves the port on which the peers call.
+pub async fn serve_peers(socket: TcpListener, node: Node, handler: Handler<Vec<u8>, Vec<u8>>) {
     let (charter, key) = ((*node.core.charter).clone(), node.core.key.clone());
-    let turns = Arc::new(ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUERIES_A_PEER))));
     let limits = ListenerLimits {
         request_bytes: 4 << 20,
         connections: 1024,
         connections_an_address: 512,
         ..ListenerLimits::default()
     };
-    let handler = move |caller: Caller, bytes: Vec<u8>| {
+    gridlock_net::serve(socket, charter, key, Audience::Peers, limits, move |caller, bytes| {
+        handler(caller, bytes)
+    })
+    .await;
+}
+
+/// Takes the peers' messages and answers their queries.
+pub fn handler(node: &Node) -> Handler<Vec<u8>, Vec<u8>> {
+    let node = node.clone();
+    let turns = Arc::new(ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUERIES_A_PEER))));
+    Arc::new(move |caller: Caller, bytes: Vec<u8>| {
         let (node, turns) = (node.clone(), turns.clone());
         async move {
             match (caller.server, bytes.first()) {
@@ -151,8 +161,6 @@ pub async fn serve_peers(socket: TcpListener, node: Node) {
             }
             Vec::new()
         }
-    };
-    #[cfg(feature = "liar")]
-    let handler = crate::liar::peer_port(handler);
-    gridlock_net::serve(socket, charter, key, Audience::Peers, limits, handler).await;
+        .boxed()
+    })
 }

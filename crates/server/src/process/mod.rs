@@ -2,7 +2,8 @@
 
 mod dir;
 mod error;
-pub(crate) mod links;
+mod links;
+mod middleware;
 mod monitor;
 mod runs;
 mod settings;
@@ -12,8 +13,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use gridlock_net::ListenerLimits;
-use gridlock_protocol::{Charter, SecretKey, ServerId};
+use gridlock_protocol::{Charter, Request, Response, SecretKey, ServerId};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -21,6 +23,8 @@ use tokio::net::TcpListener;
 use self::dir::Data;
 pub use self::dir::ServerDir;
 pub use self::error::ServerError;
+pub use self::links::TELL;
+pub use self::middleware::{Handler, Middleware};
 pub use self::settings::Settings;
 use crate::api::Api;
 use crate::node::{Node, OpenError, Parts};
@@ -39,6 +43,11 @@ const OTHER_FILES: usize = 4096;
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
+    run_with(dir, &())
+}
+
+/// The same, with `middleware` around its edges.
+pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infallible, ServerError> {
     let (key, charter, settings) = (dir.key()?, Arc::new(dir.charter()?), dir.settings()?);
     let me =
         charter.server_with(&key.public()).ok_or_else(|| ServerError::NotInCharter(dir.charter_path()))?;
@@ -69,14 +78,22 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
         let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
         let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
 
-        let node = open_node(dir, &charter, me, &key, &platform)?;
-        let runs = Arc::new(runs::Blocking::new(start_runner(dir, &settings, &node, for_runs)?));
+        let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
+        let runs = Arc::new(runs::Blocking::new(start_runner(dir, &settings, &node, for_runs, middleware)?));
         let api = Api { node: node.clone(), runs: runs.clone() };
 
-        tokio::spawn(links::serve_peers(register(private)?, node.clone()));
+        tokio::spawn(links::serve_peers(
+            register(private)?,
+            node.clone(),
+            middleware.peer_handler(links::handler(&node)),
+        ));
         {
             let _entered = for_firms.enter();
-            tokio::spawn(serve_firms(register(public)?, api.clone()));
+            tokio::spawn(serve_firms(
+                register(public)?,
+                node.clone(),
+                middleware.api_handler(api_handler(api.clone())),
+            ));
             if let Some(socket) = monitor {
                 tokio::spawn(monitor::serve(register(socket)?, api));
             }
@@ -88,7 +105,7 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
             dir.erase_set_aside();
             dir.note_charter(charter_id);
         });
-        Err(ServerError::Halted(node.run(engine).await))
+        Err(ServerError::Halted(node.supervise(middleware.tasks(node.tasks(engine))).await))
     });
     for_firms.shutdown_background();
     stopped
@@ -101,11 +118,10 @@ fn open_node(
     me: ServerId,
     key: &SecretKey,
     platform: &Platform,
+    middleware: &impl Middleware,
 ) -> Result<Node, ServerError> {
     let try_open = || {
-        let transport = Arc::new(links::Links::new(charter, key));
-        #[cfg(feature = "liar")]
-        let transport = crate::liar::transport(transport);
+        let transport = middleware.transport(Arc::new(links::Links::new(charter, key)));
         Node::open(Parts {
             charter: charter.clone(),
             me,
@@ -148,7 +164,8 @@ fn start_runner(
     settings: &Settings,
     node: &Node,
     listener: std::net::TcpListener,
-) -> Result<Runner, ServerError> {
+    middleware: &impl Middleware,
+) -> Result<Arc<Runner>, ServerError> {
     let config = gridlock_runner::Config {
         charter: node.core.charter.clone(),
         key: node.core.key.clone(),
@@ -156,28 +173,23 @@ fn start_runner(
         dir: dir.data(Data::Runs),
         interval: settings.segment_ms.map(Duration::from_millis),
     };
-    let host = Arc::new(node.clone());
-    #[cfg(feature = "liar")]
-    let host = crate::liar::host(host);
-    let runner = Runner::start(config, host)
-        .map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })?;
-    #[cfg(feature = "liar")]
-    crate::liar::start(node, &runner);
-    Ok(runner)
+    middleware.runner(config, node).map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })
 }
 
-async fn serve_firms(socket: TcpListener, api: Api) {
-    let (charter, key) = ((*api.node.core.charter).clone(), api.node.core.key.clone());
-    let handler = move |caller: gridlock_net::Caller, request| {
+fn api_handler(api: Api) -> Handler<Request, Response> {
+    Arc::new(move |caller: gridlock_net::Caller, request| {
         let api = api.clone();
-        async move { api.handle(caller.session, request).await }
-    };
-    #[cfg(feature = "liar")]
-    let handler = crate::liar::api(handler);
+        async move { api.handle(caller.session, request).await }.boxed()
+    })
+}
+
+async fn serve_firms(socket: TcpListener, node: Node, handler: Handler<Request, Response>) {
+    let (charter, key) = ((*node.core.charter).clone(), node.core.key.clone());
     let mut limits = ListenerLimits::public();
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
     limits.connections = limits.connections.min(files - OTHER_FILES.min(files / 2));
-    gridlock_net::serve_api(socket, charter, key, limits, handler).await;
+    gridlock_net::serve_api(socket, charter, key, limits, move |caller, request| handler(caller, request))
+        .await;
 }
 
 fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {

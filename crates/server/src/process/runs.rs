@@ -45,8 +45,8 @@ pub struct Blocking {
 }
 
 impl Blocking {
-    pub fn new(runner: Runner) -> Self {
-        Self { runner: Arc::new(runner), has_caught_up: AtomicBool::new(false) }
+    pub fn new(runner: Arc<Runner>) -> Self {
+        Self { runner, has_caught_up: AtomicBool::new(false) }
     }
 
     /// Returns once the runner holds all that it should.

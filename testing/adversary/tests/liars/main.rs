@@ -10,11 +10,11 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use gridlock_adversary::liar::Lie;
 use gridlock_promises::record::{Load, Recording};
 use gridlock_promises::{check, history};
 use gridlock_protocol::{Health, RunStatus};
 use gridlock_server::ServerDir;
-use gridlock_server::liar::Lie;
 
 use self::trial::{Trial, corrupt_cluster};
 

@@ -173,7 +173,11 @@ fn any_three_can() {
 
 #[test]
 fn careless_repairs_and_a_mask_that_is_used_again_are_found() {
-    let world = world_of(Nights::found(Economy::Circles, true).until_the_rebuild());
+    let mut world = world_of(Nights::found(Economy::Circles, true).until_the_rebuild());
+    // As if a second attempt had sealed a part under the first one's seeds. `tools/planted-mistakes` has
+    // the servers really do so.
+    let parts = world.sealed.iter().filter(|sealed| sealed.name.starts_with("part"));
+    world.sealed.extend(parts.cloned().collect::<Vec<_>>());
     let strayed = strayed_seeds(&world);
     let findings: BTreeSet<_> = pairs().flat_map(|pair| View::new(&world, pair).findings()).collect();
     for kind in ["book", "part"] {

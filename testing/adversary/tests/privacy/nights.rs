@@ -13,13 +13,13 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use gridlock_adversary::liar::BALKED;
+use gridlock_adversary::tap::{self, Sight};
 use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_book::{Book, FirmTag};
 use gridlock_client::{Client, Draft, Options, Owner, SealedBook};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_protocol::{FirmId, Health, Member, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Status};
-use gridlock_runner::tap::{self, Sight};
-use gridlock_server::liar::BALKED;
 use gridlock_server::{ServerDir, Settings};
 use gridlock_sharing::Seeds;
 use tempfile::TempDir;

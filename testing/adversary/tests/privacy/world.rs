@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use gridlock_adversary::tap::{Sight, Source};
 use gridlock_protocol::{BookHeader, Publication, Request, RunId, SERVERS, ServerId, decode};
 use gridlock_rules::run::Servers;
-use gridlock_runner::tap::{Sight, Source};
 use gridlock_sharing::{HeldSeeds, Label, Pair, Seeds};
 
 use crate::economy::FIRMS;
@@ -27,6 +27,7 @@ pub enum Place {
 }
 
 /// A blob, and the masks that it is under.
+#[derive(Clone)]
 pub struct Sealed {
     /// The same in every world.
     pub name: String,

@@ -47,8 +47,10 @@ const PROBE_BYTES: usize = 1 << 18;
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
 
-pub(super) type Vote = types::Vote<Scheme, Payload>;
-pub(super) type Finalization = types::Finalization<Scheme, Payload>;
+/// One server's signed vote.
+pub type Vote = types::Vote<Scheme, Payload>;
+/// Five votes that make a block final.
+pub type Finalization = types::Finalization<Scheme, Payload>;
 
 /// The library's three streams of messages.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +65,8 @@ pub enum Channel {
 
 /// The charter's keys, as the library wants them.
 pub struct Keys {
-    pub(super) scheme: Scheme,
+    /// Signs this server's votes, and verifies everybody's.
+    pub scheme: Scheme,
     servers: [PublicKey; SERVERS],
 }
 

@@ -11,20 +11,17 @@ use gridlock_book::FirmTag;
 use gridlock_mpc::{Step, Tag};
 use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
 use gridlock_rules::run::{ActiveRun, Roster, RunEntry, RunFault, RunStage, RunState, Vote};
-use gridlock_runner::testing::FalseSource;
-use gridlock_runner::{HeldBook, Host, Runner};
+use gridlock_runner::{HeldBook, Host};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
 use super::{Lie, as_a, drag, flip_a_bit, honest, tapped, victim};
-use crate::node::Node;
 use gridlock_rules::state::Command;
+use gridlock_server::node::Node;
 
 const POLL: Duration = Duration::from_millis(20);
 /// Far under the throughput floor, with all heartbeats on time.
 const DRIP: Duration = Duration::from_millis(500);
-/// A peer waits 3 s for a file.
-const FILE_DELAY: Duration = Duration::from_millis(2700);
 /// A wrong share is among the first so many messages of a committee.
 const LONGEST_FUSE: i64 = 3000;
 
@@ -45,6 +42,9 @@ impl Host for LyingHost {
     }
 
     fn submit(&self, mut entry: RunEntry) {
+        if crate::tap::is_installed() {
+            crate::tap::sealed(super::RUNNER.wait().store(), &*self.0, &entry);
+        }
         if tapped::balks(&self.0, &entry) {
             return;
         }
@@ -107,13 +107,13 @@ pub fn overhear(entry: &RunEntry) {
     }
 }
 
-pub fn start(node: &'static Node, runner: &Runner) {
-    let tampers = [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some());
-    if tampers || drag().is_some() {
-        runner.tamper(Arc::new(move |to, tag, message| tamper(node, to, tag, message)));
-    }
-    let delay = as_a(Lie::Dripper).map_or(Duration::ZERO, |_| FILE_DELAY);
-    runner.serve_as(FalseSource { delay, forges: as_a(Lie::Poisoner).is_some() });
+/// Whether any lie touches the messages of the circuit.
+pub fn tampers() -> bool {
+    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some())
+        || drag().is_some()
+}
+
+pub fn start(node: &'static Node) {
     for (lie, task) in [(Lie::Framer, frame as fn(&Node)), (Lie::Forger, make_false_commands)] {
         as_a(lie).map(|node| thread::spawn(move || task(node)));
     }
@@ -122,7 +122,7 @@ pub fn start(node: &'static Node, runner: &Runner) {
     }
 }
 
-fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
+pub fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
     if as_a(Lie::Dripper).is_some() {
         thread::sleep(DRIP);
     }

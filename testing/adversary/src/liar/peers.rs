@@ -4,23 +4,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::tap::{self, Source};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_net::Caller;
 use gridlock_protocol::{BookId, ServerId, decode, encode};
-use gridlock_runner::tap::{self, Source};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Lie, abuse, as_a, flip_a_bit, honest, runs, tapped, victim};
-use crate::books::repair::BookCopy;
-use crate::node::Node;
-use crate::process::links::TELL;
-use gridlock_consensus::log::lies::Twins;
+use super::log_lies::Twins;
+use super::{Lie, abuse, as_a, flip_a_bit, honest, log_lies, runs, tapped, victim};
 use gridlock_consensus::log::{self, Gossip};
 use gridlock_consensus::peers::{Query, Transport};
 use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, Firm, Summary};
+use gridlock_server::TELL;
+use gridlock_server::books::repair::BookCopy;
+use gridlock_server::node::Node;
 
 /// How many messages a replayer keeps.
 const REMEMBERED: usize = 4096;
@@ -53,7 +53,7 @@ impl Transport for LyingTransport {
             return;
         }
         if let Some(node) = as_a(Lie::Equivocator)
-            && let Some(twin) = decode(&message).ok().and_then(|it| self.twins.of(&node.core.log, it))
+            && let Some(twin) = decode(&message).ok().and_then(|it| self.twins.of(&node.core, it))
         {
             // Two of the honest see the twin, and one of those sees the original too.
             match honest(node).iter().position(|peer| peer == to) {
@@ -147,7 +147,7 @@ async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
 
 fn false_report(peer: ServerId, report: Vec<u8>) -> Vec<u8> {
     if let Some(node) = as_a(Lie::Poisoner) {
-        return node.core.log.false_report(peer);
+        return log_lies::false_report(&node.core, peer);
     }
     match as_a(Lie::Replayer) {
         Some(node) if node.core.log.height() > 0 => {
@@ -223,7 +223,7 @@ async fn vouch_for_phantoms(node: &Node) {
 
 async fn pull_blocks(node: &Node, peer: ServerId) {
     loop {
-        let query = Query::Log(node.core.log.query_for_all_blocks());
+        let query = Query::Log(log_lies::query_for_all_blocks(&node.core));
         node.core.peers.ask::<Vec<Bytes>>(peer, &query, Duration::from_secs(10)).await;
         sleep(Duration::from_millis(1)).await;
     }
@@ -233,7 +233,7 @@ async fn pull_blocks(node: &Node, peer: ServerId) {
 async fn flood_the_peers(node: &Node) {
     loop {
         sleep(Duration::from_millis(10)).await;
-        if let Some(certificate) = node.core.log.false_certificate() {
+        if let Some(certificate) = log_lies::false_certificate(&node.core) {
             (0..100).for_each(|_| node.core.peers.tell(honest(node).iter(), &certificate));
         }
     }

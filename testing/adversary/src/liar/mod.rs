@@ -1,32 +1,34 @@
-//! A server that lies, for tests. The operators' binary is built without this module.
+//! A malicious server.
 //!
-//! It is the real server with five of its edges wrapped: the `host` through which its runner votes,
-//! the `transport` to its peers, the `peer_port` on which they reach it, the `api` for firms, and
-//! what it does unasked from its `start`. Without a [`Plot`], all five leave everything as it is.
+//! It is the server that operators run, with its edges wrapped by a [`Middleware`]: the transport to its peers,
+//! the handlers of their calls and of the firms', the host through which its runner votes, and the run port.
+//! With an empty [`Plot`], every wrapper passes everything on as it is.
 
 mod abuse;
 mod firms;
+mod log_lies;
 mod peers;
+mod run_port;
 mod runs;
 mod tapped;
 
 use std::str::FromStr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{convert::Infallible, io};
 
-use gridlock_protocol::ServerId;
+use gridlock_protocol::{Request, Response, ServerId};
 use gridlock_rules::run::Servers;
-use gridlock_runner::Runner;
+use gridlock_runner::{Config, Runner};
 
 pub use self::abuse::Abuse;
-pub(crate) use self::abuse::tasks;
-pub(crate) use self::firms::api;
-pub(crate) use self::peers::{peer_port, transport};
-pub(crate) use self::runs::host;
 pub use self::tapped::BALKED;
-use crate::node::Node;
+use gridlock_consensus::peers::Transport;
+use gridlock_server::node::{Node, Tasks};
+use gridlock_server::{Handler, Middleware, ServerDir, ServerError};
 
 static PLOT: OnceLock<Plot> = OnceLock::new();
+static RUNNER: OnceLock<Arc<Runner>> = OnceLock::new();
 static NODE: OnceLock<Node> = OnceLock::new();
 
 /// The ways to lie. Any of them can be combined.
@@ -125,12 +127,13 @@ pub struct Plot {
 }
 
 impl Plot {
-    /// Corrupts the server that this process is about to [`run`](crate::run).
+    /// Runs the server in `dir` according to this plot.
     ///
     /// # Panics
     /// If it is called twice.
-    pub fn hatch(self) {
+    pub fn run(self, dir: &ServerDir) -> Result<Infallible, ServerError> {
         PLOT.set(self).expect("a process has one plot");
+        gridlock_server::run_with(dir, &Liar)
     }
 }
 
@@ -159,10 +162,34 @@ fn flip_a_bit(bytes: &mut [u8]) {
     }
 }
 
-/// Starts what a liar does unasked.
-pub(crate) fn start(node: &Node, runner: &Runner) {
-    let node = NODE.get_or_init(|| node.clone());
-    runs::start(node, runner);
-    peers::start();
-    abuse::start(node, runner);
+struct Liar;
+
+impl Middleware for Liar {
+    fn transport(&self, links: Arc<dyn Transport>) -> Arc<dyn Transport> {
+        peers::transport(links)
+    }
+
+    fn peer_handler(&self, honest: Handler<Vec<u8>, Vec<u8>>) -> Handler<Vec<u8>, Vec<u8>> {
+        Arc::new(peers::peer_port(move |caller, bytes| honest(caller, bytes)))
+    }
+
+    fn api_handler(&self, honest: Handler<Request, Response>) -> Handler<Request, Response> {
+        Arc::new(firms::api(move |caller, request| honest(caller, request)))
+    }
+
+    /// Also starts what a liar does unasked.
+    fn runner(&self, config: Config, node: &Node) -> io::Result<Arc<Runner>> {
+        let node = NODE.get_or_init(|| node.clone());
+        let runner =
+            Runner::start_with(config, runs::host(Arc::new(node.clone())), Arc::new(run_port::RunPort))?;
+        let runner = RUNNER.get_or_init(|| Arc::new(runner));
+        runs::start(node);
+        peers::start();
+        abuse::start(node, runner);
+        Ok(runner.clone())
+    }
+
+    fn tasks(&self, honest: Tasks) -> Tasks {
+        abuse::tasks(honest)
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```
 //! use gridlock_circuit::Backend;
-//! use gridlock_mpc::testing::{And, Harness, Secret};
+//! use gridlock_mpc_harness::{And, Harness, Secret};
 //!
 //! let (x, y) = (Secret::new(4, &[0b1100]), Secret::new(4, &[0b1010]));
 //! let opened = Harness::new(1).run_honestly(|me, member| {
@@ -14,9 +14,10 @@
 
 mod network;
 mod shortcuts;
+mod tamper;
 
 use std::fmt::Debug;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -26,9 +27,9 @@ use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 pub use self::network::{Fate, Message};
 use self::network::{Network, Tap};
 pub use self::shortcuts::{And, Exchange};
-pub use crate::prss::KeyUse;
-use crate::prss::PrssKeys;
-use crate::{Committee, Fault, Member, PLANES, Transport, Tuning};
+pub use self::tamper::{Tamper, tampered};
+pub use gridlock_mpc::KeyUse;
+use gridlock_mpc::{Committee, Fault, Member, PLANES, Transport, Tuning};
 
 /// Bits that a test has sealed, as a firm would, so that any server can derive its share.
 pub struct Secret {
@@ -115,18 +116,7 @@ impl Harness {
         transport: Arc<dyn Transport>,
         key: impl Fn(KeyUse, &[ServerId]) -> Seed,
     ) -> Result<Member, Fault> {
-        Member::with_keys(me, self.committee, self.tuning, transport, |wire| {
-            let lagrange = wire.lagrange();
-            Ok(PrssKeys::from_fn(lagrange.me(), |key_use, party_indices| {
-                key(
-                    key_use,
-                    &party_indices
-                        .iter()
-                        .map(|&party_index| lagrange.server(party_index))
-                        .collect::<Vec<_>>(),
-                )
-            }))
-        })
+        Member::with_keys(me, self.committee, self.tuning, transport, key)
     }
 
     /// Like [`Harness::run`], with members that `party_index` makes.
@@ -157,15 +147,4 @@ impl Harness {
         assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "the members disagree");
         outcomes.into_iter().flatten().next().expect("no faults")
     }
-}
-
-static WATCHER: OnceLock<fn(&[u64])> = OnceLock::new();
-
-/// Shows `watcher` all that any circuit in this process opens. Only the first call counts.
-pub fn watch_openings(watcher: fn(&[u64])) {
-    WATCHER.get_or_init(|| watcher);
-}
-
-pub(crate) fn opened(words: &[u64]) {
-    WATCHER.get().inspect(|watcher| watcher(words));
 }

@@ -9,7 +9,7 @@ use gridlock_net::Caller;
 use gridlock_protocol::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
 
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
-use crate::node::Node;
+use gridlock_server::node::Node;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 

@@ -11,10 +11,10 @@ use gridlock_runner::Runner;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{NODE, PLOT, honest};
-use crate::node::Node;
+use super::{NODE, PLOT, honest, log_lies};
 use gridlock_consensus::peers::Query;
 use gridlock_rules::state::{Command, Firm, Summary};
+use gridlock_server::node::Node;
 
 const POLL: Duration = Duration::from_millis(10);
 /// Enough for four blocks.
@@ -71,12 +71,12 @@ pub(super) fn overhear(mut batch: Endorsed<Enrolment>) {
     }
 }
 
-pub(super) fn start(node: &'static Node, runner: &Runner) {
+pub(super) fn start(node: &'static Node, runner: &'static Runner) {
     if abuse().costly_entries {
         tokio::spawn(fill_the_log(node));
     }
     for peer in honest(node).iter().filter(|_| abuse().pulls) {
-        runner.pull_from(peer);
+        std::thread::spawn(move || super::run_port::pull_files(node, runner, peer));
         (0..PULLS_A_PEER).for_each(|_| _ = tokio::spawn(pull(node, peer)));
     }
 }
@@ -102,11 +102,11 @@ async fn fill_the_log(node: &'static Node) {
     loop {
         sleep(POLL).await;
         if abuse().reincarnates {
-            let (before, sent_at) = (log.incarnation(), Instant::now());
-            for entry in log.whole_incarnation(before + 1, costly_payloads(node)) {
+            let (before, sent_at) = (log_lies::incarnation(&node.core), Instant::now());
+            for entry in log_lies::whole_incarnation(&node.core, before + 1, costly_payloads(node)) {
                 node.core.peers.tell(node.core.peers.all(), &entry);
             }
-            while log.incarnation() == before && sent_at.elapsed() < RESEND_AFTER {
+            while log_lies::incarnation(&node.core) == before && sent_at.elapsed() < RESEND_AFTER {
                 sleep(POLL).await;
             }
         } else if let Some(last) = costly_payloads(node).filter_map(|payload| log.submit(payload)).max() {
@@ -125,7 +125,9 @@ async fn pull(node: &'static Node, peer: ServerId) {
         };
         books.sort_by_key(|book| Reverse(book.shape.slots()));
         let keys = books.iter().take(BOOKS_A_PULL).map(Summary::key).collect();
-        for query in [Query::Books { keys, contents: true }, Query::Log(core.log.query_for_all_blocks())] {
+        for query in
+            [Query::Books { keys, contents: true }, Query::Log(log_lies::query_for_all_blocks(&node.core))]
+        {
             // The answer is received whole, and not decoded.
             core.peers.ask::<()>(peer, &query, Duration::from_secs(20)).await;
         }

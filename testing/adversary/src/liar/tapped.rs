@@ -4,16 +4,16 @@
 use std::thread;
 use std::time::Duration;
 
+use crate::tap::{self, Leak, Source};
 use gridlock_net::Caller;
 use gridlock_protocol::{Request, decode, encode};
 use gridlock_rules::run::{MEMBERS, RunEntry, RunStage, Vote};
 use gridlock_runner::Host;
-use gridlock_runner::tap::{self, Leak, Source};
 
 use super::{NODE, PLOT};
-use crate::node::Node;
-use crate::process::links::TELL;
 use gridlock_consensus::peers::Query;
+use gridlock_server::TELL;
+use gridlock_server::node::Node;
 
 /// What a server logs when it [balks](super::Plot::balks_at_checkpoint).
 pub const BALKED: &str = "refusing to vouch, as the plot says";

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use gridlock_sharing::ServerId;
 
-use crate::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Transport};
+use gridlock_mpc::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Transport};
 
 /// A message on its way. Changes to its tag, payload and delay reach the receiver.
 #[derive(Clone, Debug)]
@@ -16,7 +16,7 @@ pub struct Message {
     pub from: ServerId,
     /// Its receiver.
     pub to: ServerId,
-    /// Its channel, numbered as in [`Tuning::channels`](crate::Tuning::channels).
+    /// Its channel, numbered as in [`Tuning::channels`](gridlock_mpc::Tuning::channels).
     pub channel: usize,
     /// How many came before it, from this sender to this receiver on this channel.
     pub index: usize,

@@ -1,0 +1,54 @@
+//! A committee without a log, over the same links as a run uses. The benchmarks measure with it.
+
+use std::{
+    io,
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use gridlock_mpc::{Member, Tuning};
+use gridlock_protocol::{Charter, Digest, SecretKey};
+
+use crate::{
+    compute::committee_of,
+    links::{Links, Meter, Plan, Port},
+};
+use gridlock_rules::run::Servers;
+
+/// Joins a committee. `work` gets the member, and a way to ask how
+/// many bytes it has sent.
+pub fn with_member<T>(
+    charter: Arc<Charter>,
+    key: &SecretKey,
+    listener: TcpListener,
+    members: Servers,
+    tuning: Tuning,
+    work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
+) -> io::Result<T> {
+    let (port, meter) = (Port::new(charter, key, listener)?, Arc::new(Meter::default()));
+    let links = connect(&port, members, tuning.connections(), &meter)?;
+    let member = Member::new(port.me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
+    Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
+}
+
+pub(crate) fn connect(
+    port: &Port,
+    members: Servers,
+    channels: Vec<usize>,
+    meter: &Arc<Meter>,
+) -> io::Result<Links> {
+    let timeout = Duration::from_secs(120);
+    let plan = Plan { attempt: Digest([0; 32]), members, channels, timeout, is_wanted: &|| true };
+    let is_open = AtomicBool::new(true);
+    thread::scope(|scope| {
+        scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        let links = Links::connect(port, &plan, meter);
+        is_open.store(false, Ordering::Relaxed);
+        links.map_err(io::Error::other)
+    })
+}
