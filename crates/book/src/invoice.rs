@@ -15,7 +15,7 @@ const NUMBER_LABELS: [&str; 14] = [
     "NUMBER", "NUMMER", "NO", "NR",
 ];
 
-/// One open invoice, in the words of the firm whose book it is in.
+/// One outstanding invoice, in the words of the firm whose book it is in.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invoice {
     /// Whether the firm owes or is owed.
@@ -24,7 +24,7 @@ pub struct Invoice {
     pub counterparty: String,
     /// The number that the creditor gave the invoice.
     pub number: String,
-    /// What is still open.
+    /// What is still outstanding.
     pub amount_cents: u64,
     /// What the firm calls the other firm. It may be empty, and plays no part in matching.
     pub name: String,

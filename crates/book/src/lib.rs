@@ -1,11 +1,14 @@
 //! The bytes of a book and of a statement: all that a firm and the circuit must agree on.
+//! Part of the trusted core.
+//!
+//! Records have a fixed width, and their number is padded, so that a book's length shows only its [`Shape`].
 //!
 //! A book is a list of *slots*, payables first and then receivables. Each slot is three
 //! little-endian words: counterparty, reference and amount. Each side is in strictly ascending order
 //! of counterparty and reference, and the slots of one counterparty are an *account*. The circuit
 //! ignores a side that is out of order or has more accounts than its [`Shape`] says.
 //!
-//! A statement has two words for each slot of the book: the amount that was open, and its setoff.
+//! A statement has two words for each slot of the book: the amount that was outstanding, and its setoff.
 
 mod invoice;
 
@@ -102,7 +105,7 @@ pub struct Entry {
     pub counterparty: FirmTag,
     /// The invoice's number.
     pub reference: ReferenceTag,
-    /// What is still open.
+    /// What is still outstanding.
     pub amount_cents: u64,
 }
 
@@ -238,7 +241,7 @@ pub fn read_book(shape: Shape, bytes: &[u8]) -> Result<Vec<Entry>, BookError> {
 /// What one run did to one slot.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Line {
-    /// What was open when the run began, after all earlier setoffs.
+    /// What was outstanding when the run began, after all earlier setoffs.
     pub open_cents: u64,
     /// What the run set off.
     pub setoff_cents: u64,

@@ -1,5 +1,5 @@
 //! A listener's connections and memory, shared out by push-out: when there is no room, those who have held
-//! most for longest give way. Refusing the newcomer would let a stranger shut out everybody at its address
+//! most for longest give way. Refusing the newcomer would let an attacker shut out everybody at its address
 //! by holding on to what it has, which costs it nothing.
 
 use std::{
@@ -23,7 +23,7 @@ const PARTS_OF_A_SHARE: usize = 32;
 const PARTS_OF_A_BUDGET: usize = 256;
 /// A spender that loses charges to a full budget faster than this is taken to be flooding it.
 const LOSSES: Rate = Rate { a_second: 4, burst: 16 };
-/// A charge that has been renewed ages this many times more slowly. It takes a stranger about that much more
+/// A charge that has been renewed ages this many times more slowly. It takes an attacker about that much more
 /// work to finish a handshake than to open a socket.
 const SLOWER_ONCE_RENEWED: f64 = 8.0;
 /// After a large charge has found nothing to push out, none looks again for this long.

@@ -8,7 +8,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{budget::SMALL, pace::Pace};
+use crate::{budget::SMALL, throttle::Throttle};
 
 /// Payloads move in pieces of this size, so that memory is spent only on bytes that have arrived.
 const PIECE_BYTES: usize = 64 << 10;
@@ -53,18 +53,18 @@ pub async fn read_head(first: u8, from: &mut (impl AsyncRead + Unpin)) -> io::Re
 }
 
 /// Reads a payload, asking for room before each piece. Once that is denied it skips the rest, and
-/// returns `None`. All beyond the first [`SMALL`] bytes keeps to the `pace`.
+/// returns `None`. All beyond the first [`SMALL`] bytes passes the `throttle`.
 pub async fn read_payload(
     from: &mut (impl AsyncRead + Unpin),
     bytes: usize,
-    pace: &Pace,
+    throttle: &Throttle,
     mut make_room: impl FnMut(usize) -> bool,
 ) -> io::Result<Option<Vec<u8>>> {
     let mut payload = Some(Vec::new());
     for start in (0..bytes).step_by(PIECE_BYTES) {
         let piece_bytes = PIECE_BYTES.min(bytes - start);
         if start >= SMALL {
-            pace.take(piece_bytes).await;
+            throttle.take(piece_bytes).await;
         }
         payload = payload.filter(|_| make_room(piece_bytes));
         let mut skipped = Vec::new();
@@ -77,10 +77,10 @@ pub async fn read_payload(
 }
 
 /// Writes frames until the queue closes. Frames that are queued together share TLS records.
-/// The `pace` is as in [`read_payload`].
+/// The `throttle` is as in [`read_payload`].
 pub async fn write_all<Held>(
     to: impl AsyncWrite + Unpin,
-    pace: &Pace,
+    throttle: &Throttle,
     mut queue: mpsc::Receiver<Frame<Held>>,
 ) -> io::Result<()> {
     let mut to = BufWriter::with_capacity(16 << 10, to);
@@ -90,7 +90,7 @@ pub async fn write_all<Held>(
         in_time(to.write_all(&head)).await?;
         for (start, piece) in (0..).step_by(PIECE_BYTES).zip(frame.payload.chunks(PIECE_BYTES)) {
             if start >= SMALL {
-                pace.take(piece.len()).await;
+                throttle.take(piece.len()).await;
             }
             in_time(to.write_all(piece)).await?;
         }

@@ -25,7 +25,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     frame::{self, Frame, Kind},
-    pace::Pace,
+    throttle::Throttle,
     tls,
 };
 
@@ -117,10 +117,10 @@ impl Link {
     /// connection that will carry it.
     pub async fn request(
         &self,
-        patience: Duration,
+        timeout: Duration,
         request: impl FnOnce(Session) -> Request,
     ) -> Result<Response, NetError> {
-        match self.call_with(patience, |session| encode(&request(session))).await {
+        match self.call_with(timeout, |session| encode(&request(session))).await {
             Ok(answer) => Ok(Response::from_wire(&answer)?),
             Err(NetError::Busy) => Ok(Refusal::Busy.into()),
             Err(NetError::TooLarge { max_bytes }) => {
@@ -130,22 +130,22 @@ impl Link {
         }
     }
 
-    /// Sends bytes and waits for the answer, for `patience` in all. It never sends them twice.
-    pub async fn call(&self, patience: Duration, request: Vec<u8>) -> Result<Vec<u8>, NetError> {
-        self.call_with(patience, |_| request).await
+    /// Sends bytes and waits for the answer, for `timeout` in all. It never sends them twice.
+    pub async fn call(&self, timeout: Duration, request: Vec<u8>) -> Result<Vec<u8>, NetError> {
+        self.call_with(timeout, |_| request).await
     }
 
     async fn call_with(
         &self,
-        patience: Duration,
+        timeout: Duration,
         request: impl FnOnce(Session) -> Vec<u8>,
     ) -> Result<Vec<u8>, NetError> {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         let connection = timeout_at(deadline, self.connection()).await.map_err(|_| NetError::TimedOut)??;
         let heard = connection.calls.heard.load(Relaxed);
         timeout_at(deadline, connection.call(request)).await.unwrap_or_else(|_| {
             // The other machine may have vanished without a word, and TCP takes minutes to notice.
-            if patience >= SILENCE && connection.calls.heard.load(Relaxed) == heard {
+            if timeout >= SILENCE && connection.calls.heard.load(Relaxed) == heard {
                 connection.task.abort();
             }
             Err(NetError::TimedOut)
@@ -190,10 +190,10 @@ impl Link {
         let task = tokio::spawn({
             let (calls, max_answer_bytes) = (calls.clone(), self.max_answer_bytes);
             async move {
-                let unpaced = Pace::new(None);
+                let unthrottled = Throttle::new(None);
                 tokio::select! {
-                    ended = calls.read_answers(from, &unpaced, max_answer_bytes) => ended,
-                    ended = frame::write_all(to, &unpaced, queue) => ended,
+                    ended = calls.read_answers(from, &unthrottled, max_answer_bytes) => ended,
+                    ended = frame::write_all(to, &unthrottled, queue) => ended,
                 }
             }
         });
@@ -243,7 +243,7 @@ impl Calls {
     async fn read_answers(
         &self,
         mut from: impl AsyncRead + Unpin,
-        pace: &Pace,
+        throttle: &Throttle,
         max_bytes: usize,
     ) -> io::Result<()> {
         loop {
@@ -256,7 +256,8 @@ impl Calls {
                 self.heard.fetch_add(1, Relaxed);
                 self.waiting().contains_key(&head.call)
             };
-            let Some(payload) = frame::read_payload(&mut from, head.bytes, pace, is_awaited).await? else {
+            let Some(payload) = frame::read_payload(&mut from, head.bytes, throttle, is_awaited).await?
+            else {
                 continue;
             };
             let answer = match head.kind {

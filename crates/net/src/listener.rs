@@ -1,4 +1,4 @@
-//! The server's end. Everything that a stranger can make it spend has a limit.
+//! The server's end. Everything that an unauthenticated caller can make it spend has a limit.
 
 use std::{
     io,
@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     budget::{Budget, Charge, SMALL, Spender},
     frame::{self, Frame, Kind},
-    pace::Pace,
+    throttle::Throttle,
     tls::{self, Audience},
 };
 
@@ -39,7 +39,7 @@ const FALSE_CALL_BYTES: usize = 8 * UNPAID_CALL_BYTES;
 /// a status now and then must not be held up for long by a flood from others.
 const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
 /// Handshakes a second for all addresses together that flood a full listener. Their other connections are
-/// pushed out unheard, which costs far less.
+/// pushed out before a handshake, which costs far less.
 const FLOODING_HANDSHAKES: u32 = 256;
 /// Connections that have been pushed out, and whose tasks have yet to close them.
 const CLOSING_SOCKETS: usize = 256;
@@ -202,10 +202,10 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
         limits,
         memory: Budget::new(limits.memory_bytes, limits.memory_bytes_an_address, limits.grace),
         of_servers: ServerId::ALL.map(|_| Semaphore::new(limits.connections_a_server)),
-        inbound: Pace::new(limits.bytes_a_second),
-        outbound: Pace::new(limits.bytes_a_second),
-        unpaid: Pace::new(limits.bytes_a_second),
-        flooding_handshakes: Pace::new(Some(FLOODING_HANDSHAKES)),
+        inbound: Throttle::new(limits.bytes_a_second),
+        outbound: Throttle::new(limits.bytes_a_second),
+        unpaid: Throttle::new(limits.bytes_a_second),
+        flooding_handshakes: Throttle::new(Some(FLOODING_HANDSHAKES)),
         handler,
     });
     let (socket, workers) = (socket.into_std().expect("the socket is registered"), Handle::current());
@@ -249,10 +249,10 @@ struct Listener<Handler> {
     memory: Arc<Budget>,
     /// The connections that are left to each server.
     of_servers: [Semaphore; ServerId::COUNT],
-    inbound: Pace,
-    outbound: Pace,
-    unpaid: Pace,
-    flooding_handshakes: Pace,
+    inbound: Throttle,
+    outbound: Throttle,
+    unpaid: Throttle,
+    flooding_handshakes: Throttle,
     handler: Handler,
 }
 
@@ -310,8 +310,8 @@ where
         }
     }
 
-    /// Keeps a connection from the workers until it is due a handshake, so one that is pushed out unheard costs
-    /// them nothing. Ends when the connection does.
+    /// Keeps a connection from the workers until it is due a handshake, so one that is pushed out
+    /// before then costs them nothing. Ends when the connection does.
     async fn admit(
         self: Arc<Self>,
         stream: TcpStream,

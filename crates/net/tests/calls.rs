@@ -1,4 +1,4 @@
-//! Links and listeners over loopback: who is let in, and what a stranger can make a server spend.
+//! Links and listeners over loopback: who is let in, and what an unauthenticated caller can make a server spend.
 
 use std::{
     sync::{
@@ -20,7 +20,7 @@ use tokio::{
     task::JoinSet,
 };
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST: ServerId = ServerId::ALL[0];
 
 fn key(number: u8) -> SecretKey {
@@ -55,11 +55,11 @@ async fn echo(_: Caller, bytes: Vec<u8>) -> Vec<u8> {
 /// Calls until it works, as after a connection is given up.
 async fn call_until_answered(link: &Link) {
     let call = async {
-        while link.call(PATIENCE, vec![1]).await.is_err() {
+        while link.call(TIMEOUT, vec![1]).await.is_err() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, call).await.unwrap();
+    tokio::time::timeout(TIMEOUT, call).await.unwrap();
 }
 
 #[tokio::test]
@@ -75,9 +75,7 @@ async fn a_thousand_calls_are_in_flight_on_one_connection() {
     let link = Arc::new(Link::to_api(&start(Audience::Public, Default::default(), handler).await, FIRST));
     let call = |i: usize| {
         let (link, request) = (link.clone(), i.to_le_bytes().repeat(i * 10));
-        async move {
-            link.call(PATIENCE, request.clone()).await.unwrap().strip_prefix(&*request).unwrap().to_vec()
-        }
+        async move { link.call(TIMEOUT, request.clone()).await.unwrap().strip_prefix(&*request).unwrap().to_vec() }
     };
     let mut sessions = (0..1000).map(call).collect::<JoinSet<_>>().join_all().await;
     sessions.dedup();
@@ -89,17 +87,17 @@ async fn a_server_has_only_so_many_connections_and_an_answer_only_so_many_bytes(
     let limits = ListenerLimits { connections_a_server: 1, ..Default::default() };
     let charter = start(Audience::Peers, limits, echo).await;
     let [first, second, other] = [4, 4, 5].map(|number| Link::to_peer(&charter, FIRST, &key(number)));
-    assert!(first.call(PATIENCE, vec![1]).await.is_ok() && second.call(PATIENCE, vec![1]).await.is_err());
+    assert!(first.call(TIMEOUT, vec![1]).await.is_ok() && second.call(TIMEOUT, vec![1]).await.is_err());
     let other = other.with_max_answer(4);
-    assert!(other.call(PATIENCE, vec![1; 4]).await.is_ok());
-    assert_eq!(other.call(PATIENCE, vec![1; 5]).await, Err(NetError::Lost));
+    assert!(other.call(TIMEOUT, vec![1; 4]).await.is_ok());
+    assert_eq!(other.call(TIMEOUT, vec![1; 5]).await, Err(NetError::Lost));
 }
 
 #[tokio::test]
 async fn only_the_charters_keys_pass() {
     let whoami = |caller: Caller, _| async move { encode(&caller.server) };
     let charter = start(Audience::Peers, Default::default(), whoami).await;
-    let call = async |link: Link| link.call(PATIENCE, Vec::new()).await;
+    let call = async |link: Link| link.call(TIMEOUT, Vec::new()).await;
 
     assert_eq!(call(Link::to_peer(&charter, FIRST, &key(4))).await, Ok(encode(&Some(ServerId::ALL[3]))));
     assert_eq!(call(Link::to_peer(&charter, FIRST, &key(8))).await, Err(NetError::Lost));
@@ -121,7 +119,7 @@ async fn showing_a_listed_key_without_holding_it_fails() {
         Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(forged));
     let link = Link::new(&charter.operator(FIRST).address, config.into());
     tokio::spawn(serve(socket, charter, key(1), Audience::Peers, Default::default(), echo));
-    assert_eq!(link.call(PATIENCE, Vec::new()).await, Err(NetError::Lost));
+    assert_eq!(link.call(TIMEOUT, Vec::new()).await, Err(NetError::Lost));
 }
 
 #[tokio::test]
@@ -139,11 +137,11 @@ async fn bad_requests_get_a_reason_and_leave_the_connection_usable() {
         (vec![VERSION + 1, 0], Refusal::Version { supported: VERSION }),
         ([vec![VERSION, 3], vec![0; 3 << 20]].concat(), too_large),
     ] {
-        let answer = decode(&link.call(PATIENCE, request).await.unwrap()).unwrap();
+        let answer = decode(&link.call(TIMEOUT, request).await.unwrap()).unwrap();
         assert!(matches!(&answer, Response::Refused(refusal) if *refusal == expected), "{answer:?}");
     }
-    assert_eq!(link.call(PATIENCE, vec![0; 5 << 20]).await, Err(NetError::TooLarge { max_bytes: 4 << 20 }));
-    assert!(matches!(link.request(PATIENCE, |_| Request::Status).await, Ok(Response::Closed)));
+    assert_eq!(link.call(TIMEOUT, vec![0; 5 << 20]).await, Err(NetError::TooLarge { max_bytes: 4 << 20 }));
+    assert!(matches!(link.request(TIMEOUT, |_| Request::Status).await, Ok(Response::Closed)));
 }
 
 #[tokio::test]
@@ -162,17 +160,17 @@ async fn memory_is_bounded_and_small_requests_get_past_large_ones() {
             }
         }
     };
-    let limits = ListenerLimits { memory_bytes: 8 << 20, grace: PATIENCE, ..Default::default() };
+    let limits = ListenerLimits { memory_bytes: 8 << 20, grace: TIMEOUT, ..Default::default() };
     let link = Link::to_api(&start(Audience::Public, limits, handler).await, FIRST);
     let others = async {
         drop(arrived.acquire().await);
-        assert_eq!(link.call(PATIENCE, vec![0; 2 << 20]).await, Err(NetError::Busy));
-        assert_eq!(link.call(PATIENCE, vec![2]).await, Err(NetError::Busy), "answers count too");
-        assert_eq!(link.call(PATIENCE, vec![0; 200 << 10]).await, Ok(Vec::new()));
+        assert_eq!(link.call(TIMEOUT, vec![0; 2 << 20]).await, Err(NetError::Busy));
+        assert_eq!(link.call(TIMEOUT, vec![2]).await, Err(NetError::Busy), "answers count too");
+        assert_eq!(link.call(TIMEOUT, vec![0; 200 << 10]).await, Ok(Vec::new()));
         released.add_permits(1);
     };
-    assert_eq!(tokio::join!(link.call(PATIENCE, vec![0; 5 << 20]), others).0, Ok(Vec::new()));
-    assert_eq!(link.call(PATIENCE, vec![0; 2 << 20]).await, Ok(Vec::new()));
+    assert_eq!(tokio::join!(link.call(TIMEOUT, vec![0; 5 << 20]), others).0, Ok(Vec::new()));
+    assert_eq!(link.call(TIMEOUT, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
 async fn dial(charter: &Charter) -> tokio_rustls::client::TlsStream<TcpStream> {
@@ -187,7 +185,7 @@ fn frame_head(bytes: u32) -> Vec<u8> {
 
 /// No timeout ends a connection within these tests.
 fn without_timeouts() -> ListenerLimits {
-    ListenerLimits { handshake: 2 * PATIENCE, idle: 2 * PATIENCE, ..Default::default() }
+    ListenerLimits { handshake: 2 * TIMEOUT, idle: 2 * TIMEOUT, ..Default::default() }
 }
 
 #[tokio::test]
@@ -201,18 +199,18 @@ async fn one_address_has_only_so_many_connections_and_the_idle_one_gives_way() {
             stream.flush().await?;
             stream.read_exact(&mut call).await
         };
-        tokio::time::timeout(PATIENCE, exchange).await.unwrap().is_ok()
+        tokio::time::timeout(TIMEOUT, exchange).await.unwrap().is_ok()
     };
     let mut idle = dial(&charter).await;
     assert!(is_answered(&mut idle).await);
     let mut closing = dial(&charter).await;
     assert!(is_answered(&mut closing).await && is_answered(&mut idle).await, "two are within the limit");
     closing.shutdown().await.unwrap();
-    assert!(tokio::time::timeout(PATIENCE, closing.read_u8()).await.unwrap().is_err());
+    assert!(tokio::time::timeout(TIMEOUT, closing.read_u8()).await.unwrap().is_err());
     let mut busy = dial(&charter).await;
     assert!(is_answered(&mut idle).await && is_answered(&mut busy).await, "the place has come back");
-    Link::to_api(&charter, FIRST).call(PATIENCE, vec![1]).await.unwrap();
-    assert!(tokio::time::timeout(PATIENCE, idle.read_u8()).await.unwrap().is_err());
+    Link::to_api(&charter, FIRST).call(TIMEOUT, vec![1]).await.unwrap();
+    assert!(tokio::time::timeout(TIMEOUT, idle.read_u8()).await.unwrap().is_err());
     assert!(is_answered(&mut busy).await);
 }
 
@@ -240,7 +238,7 @@ async fn memory_is_bounded_past_the_grace_by_ending_the_older_large_request() {
     older.write_all(&[frame_head(5 << 20), vec![1; 5 << 20]].concat()).await.unwrap();
     older.flush().await.unwrap();
     drop(arrived.acquire().await);
-    assert_eq!(Link::to_api(&charter, FIRST).call(PATIENCE, vec![0; 2 << 20]).await, Ok(Vec::new()));
+    assert_eq!(Link::to_api(&charter, FIRST).call(TIMEOUT, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
 #[tokio::test]
@@ -262,7 +260,7 @@ async fn stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_
             stream.flush().await.ok();
             hostile.push(stream);
         }
-        assert_eq!(Link::to_api(&charter, FIRST).call(PATIENCE, vec![0; 200 << 10]).await, Ok(Vec::new()));
+        assert_eq!(Link::to_api(&charter, FIRST).call(TIMEOUT, vec![0; 200 << 10]).await, Ok(Vec::new()));
     }
 }
 
@@ -286,8 +284,7 @@ async fn a_connection_gets_more_calls_at_once_only_for_those_that_are_paid_for()
         let limits = ListenerLimits::public();
         tokio::spawn(serve_api(socket, charter.clone(), key(1), limits, handler));
         let link = Arc::new(Link::to_api(&charter, FIRST));
-        let call =
-            |link: Arc<Link>| async move { link.request(PATIENCE, |_| Request::Status).await.unwrap() };
+        let call = |link: Arc<Link>| async move { link.request(TIMEOUT, |_| Request::Status).await.unwrap() };
         (0..100).map(|_| call(link.clone())).collect::<JoinSet<_>>().join_all().await;
         assert_eq!(most.load(Ordering::Relaxed) > limits.first_calls_a_connection, grows);
     }
@@ -298,11 +295,11 @@ async fn long_requests_and_answers_keep_to_the_rate() {
     let limits = ListenerLimits { bytes_a_second: Some(4 << 20), ..Default::default() };
     let link = Link::to_api(&start(Audience::Public, limits, echo).await, FIRST);
     let began = std::time::Instant::now();
-    link.call(PATIENCE, vec![0; (1 << 20) + (256 << 10)]).await.unwrap();
+    link.call(TIMEOUT, vec![0; (1 << 20) + (256 << 10)]).await.unwrap();
     assert!(began.elapsed() > Duration::from_millis(350));
 }
 
-/// Or else a liar with a few addresses could take all that there is, and no vote would get through.
+/// Or else a malicious server with a few addresses could take all that there is, and no vote would get through.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_peer_has_one_share_however_many_addresses_it_calls_from() {
@@ -332,7 +329,7 @@ async fn a_peer_has_one_share_however_many_addresses_it_calls_from() {
             }
             held.push(stream);
         }
-        assert_eq!(Link::to_peer(&charter, FIRST, &key(3)).call(PATIENCE, vec![1]).await, Ok(vec![1]));
+        assert_eq!(Link::to_peer(&charter, FIRST, &key(3)).call(TIMEOUT, vec![1]).await, Ok(vec![1]));
     }
 }
 
@@ -356,7 +353,7 @@ async fn silent_and_garbled_connections_are_closed() {
             secure.read_to_end(&mut Vec::new()).await.ok();
         }
     };
-    tokio::time::timeout(PATIENCE, all_closed).await.unwrap();
+    tokio::time::timeout(TIMEOUT, all_closed).await.unwrap();
 }
 
 #[tokio::test]
@@ -379,10 +376,7 @@ async fn a_link_outlives_its_server() {
     let (server, link) = (start(), Link::to_api(&charter, FIRST));
     call_until_answered(&link).await;
     assert_eq!(link.call(Duration::from_millis(50), Vec::new()).await, Err(NetError::TimedOut));
-    assert_eq!(
-        tokio::join!(link.call(PATIENCE, Vec::new()), async { server.abort() }).0,
-        Err(NetError::Lost)
-    );
+    assert_eq!(tokio::join!(link.call(TIMEOUT, Vec::new()), async { server.abort() }).0, Err(NetError::Lost));
     start();
     call_until_answered(&link).await;
 }
@@ -395,7 +389,7 @@ async fn a_lying_server_cannot_fill_a_firms_memory_with_a_list() {
         encode(&Response::Status(Box::new(Status { run: Some(run), ..Status::default() })))
     };
     let link = Link::to_api(&start(Audience::Public, Default::default(), answer).await, FIRST);
-    assert!(matches!(link.request(PATIENCE, |_| Request::Status).await, Err(NetError::Unreadable(_))));
+    assert!(matches!(link.request(TIMEOUT, |_| Request::Status).await, Err(NetError::Unreadable(_))));
 }
 
 #[tokio::test]
@@ -407,6 +401,6 @@ async fn connections_are_accepted_and_pushed_out_while_the_workers_are_busy() {
     tokio::task::yield_now().await;
     // These calls block the only worker.
     let [mut first, _second] = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
-    first.set_read_timeout(Some(PATIENCE)).unwrap();
+    first.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(std::io::Read::read(&mut first, &mut [0]).unwrap(), 0);
 }

@@ -36,7 +36,7 @@ impl Request {
     /// The longest request that is not a book. A full enrolment takes about half of it.
     pub const MAX_PLAIN_BYTES: usize = 2 << 20;
 
-    /// Reads a stranger's bytes. Only a book may be long, since lists take more memory than wire.
+    /// Reads untrusted bytes. Only a book may be long, since lists take more memory than wire.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, Refusal> {
         // An encoding starts with the version, and then the number of the variant.
         const SAVE: [u8; 2] = [VERSION, 1];

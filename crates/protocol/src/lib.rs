@@ -1,4 +1,7 @@
-//! Who takes part in a cooperative, and the signed messages between them.
+//! Who takes part in a cooperative, and the signed messages between them. Part of the trusted core.
+//!
+//! Signatures are Ed25519 (RFC 8032), each bound to one cooperative and one kind of message. Hashes are BLAKE3,
+//! a Merkle tree ties each firm's statement to one signed root, and messages are encoded with postcard.
 //!
 //! In the order of a night: the [`Charter`] lists seven operators, who sign an [`Enrolment`] of firms.
 //! A firm leaves a [`Deposit`] with each server and collects [`Receipt`]s until its book is [`Saved`].

@@ -1,4 +1,4 @@
-//! What firms, operators and the auditor ask. Every request may come twice, or from a stranger.
+//! What firms, operators and the auditor ask. Every request may come twice, or from anybody at all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::rate_limit::Spending;
 use gridlock_rules::state::{Command, State};
 
 /// How long an operator is kept waiting for the log.
-const PATIENCE: Duration = Duration::from_secs(20);
+const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 /// How far behind the others a healthy server may be.
 const LAG: Duration = Duration::from_millis(300);
 /// How long each server waits for the one before it to put an enrolment into the log.
@@ -160,7 +160,7 @@ impl Api {
         let turn = (usize::from(digest.0[0]) + core.me.index()) % SERVERS;
         if core.platform.within(ENROLMENT_TURN * turn as u32, settled()).await.is_none() {
             self.submit_once(digest, || Command::Enrol(batch.clone()))?;
-            core.platform.within(PATIENCE, settled()).await.ok_or(Refusal::NotYet)?;
+            core.platform.within(LOG_TIMEOUT, settled()).await.ok_or(Refusal::NotYet)?;
         }
         let state = core.replica.state.read();
         let is_in_force =
@@ -179,7 +179,7 @@ impl Api {
         if run == open {
             self.submit_once(request.message.digest(core.charter.id()), || Command::Close(request.clone()))?;
             let closed = core.replica.state.when(|state| state.open_run() > run);
-            core.platform.within(PATIENCE, closed).await.ok_or(Refusal::NotYet)?;
+            core.platform.within(LOG_TIMEOUT, closed).await.ok_or(Refusal::NotYet)?;
         }
         Ok(Response::Closed)
     }
@@ -192,7 +192,7 @@ impl Api {
                 Command::Abandon(request.clone())
             })?;
             let decided = state.when(|state| !state.runs().may_abandon(run));
-            core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
+            core.platform.within(LOG_TIMEOUT, decided).await.ok_or(Refusal::NotYet)?;
         }
         if state.read().abandoned().contains(&run) {
             Ok(Response::Abandoned)
@@ -210,7 +210,7 @@ impl Api {
         if is_due(&state.read()) {
             self.submit_once(wish.digest(core.charter.id()), || Command::Reschedule(request.clone()))?;
             let decided = state.when(|state| !is_due(state));
-            core.platform.within(PATIENCE, decided).await.ok_or(Refusal::NotYet)?;
+            core.platform.within(LOG_TIMEOUT, decided).await.ok_or(Refusal::NotYet)?;
         }
         let is_granted = state.read().calendar().last_rescheduling() == Some(wish);
         if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
@@ -219,7 +219,7 @@ impl Api {
     /// Anybody who has seen a message of the operators can repeat it. The log needs it once.
     fn submit_once(&self, message: Digest, command: impl FnOnce() -> Command) -> Result<(), Refusal> {
         let core = &self.node.core;
-        if core.rate_limits.take(Spending::Submitted(message), PATIENCE.as_secs()).is_ok() {
+        if core.rate_limits.take(Spending::Submitted(message), LOG_TIMEOUT.as_secs()).is_ok() {
             core.submit(&command()).ok_or(Refusal::Busy)?;
         }
         Ok(())

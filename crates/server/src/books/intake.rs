@@ -11,7 +11,7 @@ use crate::rate_limit::Spending;
 use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, PENDING_A_SERVER, Summary};
 
 /// How long a firm is kept waiting before it is told to ask again.
-const PATIENCE: Duration = Duration::from_secs(20);
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// With this many books waiting for the log, further firms are told to come back.
 const MAX_UNLOGGED: usize = 1 << 16;
 /// Writes and entries that one firm may have under way.
@@ -25,7 +25,7 @@ const ENTRY_GAP: Duration = Duration::from_millis(5);
 impl Books {
     /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
     pub async fn save(self: &Arc<Self>, deposit: &Deposit) -> Result<Receipt, Refusal> {
-        let summary = self.vet(deposit)?;
+        let summary = self.precheck(deposit)?;
         let turn = self.core.rate_limits.turn(summary.bytes()).await;
         let written = turn.work(|| {
             deposit.body.check(&deposit.signed.header)?;
@@ -38,7 +38,7 @@ impl Books {
             drop(turn);
             books.await_admission(summary, reply);
         }));
-        let answer = self.core.platform.within(PATIENCE, receipt).await.and_then(Result::ok);
+        let answer = self.core.platform.within(RECEIPT_TIMEOUT, receipt).await.and_then(Result::ok);
         answer.unwrap_or_else(|| {
             self.core.replica.touch([summary.firm]);
             Err(Refusal::NotYet)
@@ -48,7 +48,7 @@ impl Books {
     fn await_admission(&self, summary: Summary, reply: oneshot::Sender<Result<Receipt, Refusal>>) {
         {
             let mut index = self.index.lock();
-            let waiting = &mut index.places.entry(summary.key()).or_default().waiting;
+            let waiting = &mut index.entries.entry(summary.key()).or_default().waiting;
             if waiting.len() == MAX_WAITING_A_BOOK {
                 waiting.remove(0);
             }
@@ -62,7 +62,7 @@ impl Books {
     }
 
     /// Refuses all that can be refused without reading the slots and the backup, and charges the firm.
-    fn vet(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
+    fn precheck(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
         let (core, header) = (&self.core, &deposit.signed.header);
         let (key, generation) = {
             let state = core.replica.state.read();
@@ -74,13 +74,13 @@ impl Books {
         }
         deposit.signed.verify(core.charter.id(), &key).map_err(|_| Refusal::Unauthorised)?;
         header.check()?;
-        // Every server has the signature. Only the firm has our seeds, so only it can spend its rate limits.
+        // Every server has the signature. Only the firm has our seeds, so only it can use up its rate limits.
         deposit.check_seeds(core.me)?;
         core.rate_limits.take(Spending::Requests(Some(header.firm)), 1)?;
         let summary = Summary::of(header, generation);
         core.replica.state.read().verdict(&core.charter, &summary)?;
         let pins: u32 =
-            self.index.lock().places.range(keys_of(header.firm)).map(|(_, place)| place.pins).sum();
+            self.index.lock().entries.range(keys_of(header.firm)).map(|(_, entry)| entry.pins).sum();
         if pins >= MAX_PINS_A_FIRM {
             return Err(Refusal::Busy);
         }
@@ -92,7 +92,7 @@ impl Books {
         Ok(summary)
     }
 
-    /// Our word from the other side of a cutoff is given anew, since it may be what keeps the book waiting.
+    /// If we told the log before the last cutoff, we tell it again, since the book may be waiting for that.
     fn is_known_to_the_log(&self, summary: &Summary) -> bool {
         let (core, state) = (&self.core, self.core.replica.state.read());
         let period = |ms| state.calendar().period_of(&core.charter.terms().schedule, ms);

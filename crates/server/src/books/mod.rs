@@ -1,8 +1,9 @@
 //! The books on this server's disk, kept in step with the replicated state.
 //!
-//! Saving has two steps. In `intake` a server syncs a firm's deposit and says so in the log. Once five
-//! have, the replicated state admits the book, and only then does `reconcile` sign a receipt. `reconcile` also erases what
-//! the replicated state no longer needs, and lists what it needs and we lack, which `repair` fetches.
+//! Saving has two steps. In `intake` a server syncs a firm's deposit and says so in the log. Once five have,
+//! the replicated state admits the book, and only then does `reconcile` sign a receipt. `reconcile` also
+//! erases what the state no longer needs, and lists what it needs and this server lacks, which `repair`
+//! fetches. The seeds of a book are stored, repaired and erased by [`gridlock_custody`].
 
 mod intake;
 mod reconcile;
@@ -50,7 +51,7 @@ pub struct Books {
 /// disk sees them in the order in which they were decided.
 #[derive(Default)]
 struct Index {
-    places: BTreeMap<BookKey, Place>,
+    entries: BTreeMap<BookKey, Entry>,
     missing: BTreeSet<BookKey>,
     /// The missing books, with when each was noticed or last tried. It may list some that have come.
     repairs: VecDeque<(SystemTime, BookKey)>,
@@ -58,7 +59,7 @@ struct Index {
 
 /// One book that is on the disk, or on its way there.
 #[derive(Default)]
-struct Place {
+struct Entry {
     /// The write has been synced.
     is_durable: bool,
     /// Writes and log entries under way, which must end before the book may be erased.
@@ -75,7 +76,7 @@ fn store_key((firm, id): BookKey) -> Vec<u8> {
     [KEY_PREFIX, &firm.0.to_be_bytes(), &id.0].concat()
 }
 
-impl Place {
+impl Entry {
     fn describe(&mut self, header: &BookHeader) {
         self.bytes = Summary::of(header, 0).bytes();
         self.header = (self.bytes > SMALL_BOOK_BYTES).then(|| header.clone().into());
@@ -99,11 +100,11 @@ impl Books {
         let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
         drop(books.store.write(Batch::remove(damaged.map(|(key, _)| key))));
         let on_disk = |(key, header)| {
-            let mut place = Place { is_durable: true, ..Place::default() };
-            place.describe(&header);
-            (key, place)
+            let mut entry = Entry { is_durable: true, ..Entry::default() };
+            entry.describe(&header);
+            (key, entry)
         };
-        books.index.lock().places = intact.into_iter().flatten().map(on_disk).collect();
+        books.index.lock().entries = intact.into_iter().flatten().map(on_disk).collect();
         Ok(Arc::new(books))
     }
 
@@ -129,7 +130,7 @@ impl Books {
 
     /// Whether this book is on the disk.
     pub fn holds(&self, key: BookKey) -> bool {
-        self.index.lock().places.get(&key).is_some_and(|place| place.is_durable)
+        self.index.lock().entries.get(&key).is_some_and(|entry| entry.is_durable)
     }
 
     /// A book, checked against its id. One that has gone bad is fetched again.
@@ -139,10 +140,10 @@ impl Books {
         }
         let found = self.load(&store_key(key)).ok().flatten();
         if found.is_none()
-            && let Some(place) = self.index.lock().places.get_mut(&key)
+            && let Some(entry) = self.index.lock().entries.get_mut(&key)
         {
             tracing::warn!(book = %key.1, "a stored book is damaged");
-            place.is_durable = false;
+            entry.is_durable = false;
             self.core.replica.touch([key.0]);
         }
         found.map(|(_, deposit)| deposit)
@@ -150,7 +151,7 @@ impl Books {
 
     /// The header of a book. It reads no large one.
     pub fn header(&self, key: BookKey) -> Option<BookHeader> {
-        let kept = self.index.lock().places.get(&key)?.header.as_deref().cloned();
+        let kept = self.index.lock().entries.get(&key)?.header.as_deref().cloned();
         kept.or_else(|| Some(self.get(key)?.signed.header))
     }
 
@@ -175,10 +176,10 @@ impl Books {
             .collect();
         let (mut index, mut batch) = (self.index.lock(), Batch::default());
         for (key, bytes, header) in encoded {
-            let place = index.places.entry(key).or_default();
-            place.pins += 1;
-            place.describe(&header);
-            if !place.is_durable {
+            let entry = index.entries.entry(key).or_default();
+            entry.pins += 1;
+            entry.describe(&header);
+            if !entry.is_durable {
                 batch.0.push((store_key(key), Some(bytes.into())));
             }
         }
@@ -187,7 +188,7 @@ impl Books {
             books.core.halt.unless(written.await).await;
             let mut index = books.index.lock();
             for key in keys {
-                index.places.entry(key).or_default().is_durable = true;
+                index.entries.entry(key).or_default().is_durable = true;
                 index.missing.remove(&key);
             }
         }
@@ -196,7 +197,7 @@ impl Books {
     fn unpin(&self, keys: impl Iterator<Item = BookKey> + Clone) {
         let mut index = self.index.lock();
         for key in keys.clone() {
-            index.places.entry(key).and_modify(|place| place.pins -= 1);
+            index.entries.entry(key).and_modify(|entry| entry.pins -= 1);
         }
         drop(index);
         self.core.replica.touch(keys.map(|(firm, _)| firm));

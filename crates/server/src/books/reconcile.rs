@@ -18,7 +18,7 @@ const TURN_GAP: Duration = Duration::from_millis(1);
 const COMPLETENESS_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-struct Chores {
+struct Actions {
     receipts: Vec<(Admission, oneshot::Sender<Result<Receipt, Refusal>>)>,
     erase: Vec<BookKey>,
 }
@@ -67,20 +67,20 @@ impl Books {
             .touched
             .update(|touched| std::iter::from_fn(|| touched.firms.pop_first()).take(FIRMS_A_TURN).collect());
 
-        let mut chores = Chores::default();
+        let mut actions = Actions::default();
         {
             let (state, mut index) = (core.replica.state.read(), self.index.lock());
             for &firm in &firms {
-                self.review_places(&state, &mut index, firm, &mut chores);
+                self.review_entries(&state, &mut index, firm, &mut actions);
                 self.review_missing(&state, &mut index, firm);
             }
-            if !chores.erase.is_empty() {
+            if !actions.erase.is_empty() {
                 // If this is lost, the next start erases them again.
-                drop(self.store.write(Batch::remove(chores.erase.into_iter().map(store_key))));
+                drop(self.store.write(Batch::remove(actions.erase.into_iter().map(store_key))));
             }
         }
-        if !chores.receipts.is_empty() {
-            let (admissions, replies): (Vec<_>, Vec<_>) = chores.receipts.into_iter().unzip();
+        if !actions.receipts.is_empty() {
+            let (admissions, replies): (Vec<_>, Vec<_>) = actions.receipts.into_iter().unzip();
             let receipts = Receipt::sign_batch(core.charter.id(), core.me, &core.key, &admissions);
             for (reply, receipt) in replies.into_iter().zip(receipts) {
                 let _ = reply.send(Ok(receipt));
@@ -90,22 +90,22 @@ impl Books {
     }
 
     /// Answers those who wait for a book that the replicated state has decided on, and drops what nothing needs.
-    fn review_places(&self, state: &State, index: &mut Index, tag: FirmTag, chores: &mut Chores) {
+    fn review_entries(&self, state: &State, index: &mut Index, tag: FirmTag, actions: &mut Actions) {
         let Ok(firm) = state.firm(tag) else { return };
-        let erased = index.places.extract_if(keys_of(tag), |&(_, id), place| {
-            let is_needed = place.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
-            for (summary, reply) in std::mem::take(&mut place.waiting) {
+        let erased = index.entries.extract_if(keys_of(tag), |&(_, id), entry| {
+            let is_needed = entry.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
+            for (summary, reply) in std::mem::take(&mut entry.waiting) {
                 match state.verdict(&self.core.charter, &summary) {
-                    Ok(Some(admission)) if place.is_durable => chores.receipts.push((admission, reply)),
+                    Ok(Some(admission)) if entry.is_durable => actions.receipts.push((admission, reply)),
                     Err(refusal) => _ = reply.send(Err(refusal)),
-                    Ok(_) if is_needed && !reply.is_closed() => place.waiting.push((summary, reply)),
+                    Ok(_) if is_needed && !reply.is_closed() => entry.waiting.push((summary, reply)),
                     // Dropping the reply tells the firm to ask again.
                     Ok(_) => {}
                 }
             }
             !is_needed
         });
-        chores.erase.extend(erased.map(|(key, _)| key));
+        actions.erase.extend(erased.map(|(key, _)| key));
     }
 
     /// Lists for repair the firm's admitted books that we lack, and no others.
@@ -113,7 +113,7 @@ impl Books {
         let Ok(firm) = state.firm(tag) else { return };
         index.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
         for key in firm.books.iter().map(|book| book.summary.key()) {
-            if !index.places.get(&key).is_some_and(|place| place.is_durable) && index.missing.insert(key) {
+            if !index.entries.get(&key).is_some_and(|entry| entry.is_durable) && index.missing.insert(key) {
                 index.repairs.push_back((self.core.platform.now(), key));
             }
         }

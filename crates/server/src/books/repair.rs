@@ -33,7 +33,7 @@ const READS_FOR_A_BYTE_SENT: u64 = 8;
 /// What each book that is asked for counts besides, even if we lack it. Ten seeds take about that.
 const COST_OF_A_KEY: u64 = 384;
 /// A peer gets this long, and as long again for every [`BATCH_BYTES`].
-const PATIENCE: Duration = Duration::from_secs(3);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a peer sends of one book.
 #[derive(Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct BookCopy {
 }
 
 /// A book being pieced together. All in it has been checked.
-struct Pieces {
+struct PartialBook {
     key: BookKey,
     contents: Option<(SignedHeader, Arc<BookBody>)>,
     seeds: Repair,
@@ -51,7 +51,7 @@ struct Pieces {
 
 impl Books {
     /// Answers [`Query::Books`], with an encoded list in the order asked. It stops early when the answer is
-    /// full, or the asker's rate limit is spent.
+    /// full, or the asker's rate limit is reached.
     pub fn copies_for(&self, asker: ServerId, keys: &[BookKey], with_contents: bool) -> Vec<u8> {
         let _one_query_at_a_time = self.copying_for[asker.index()].lock();
         let (mut copies, mut bytes, mut one_at_a_time) = (Vec::new(), 0, None);
@@ -76,7 +76,7 @@ impl Books {
 
     /// The size of a book on our disk, or zero if it is not there.
     fn bytes_to_read(&self, key: BookKey) -> u64 {
-        self.index.lock().places.get(&key).filter(|place| place.is_durable).map_or(0, |place| place.bytes)
+        self.index.lock().entries.get(&key).filter(|entry| entry.is_durable).map_or(0, |entry| entry.bytes)
     }
 
     pub(super) async fn repair(self: Arc<Self>) {
@@ -86,11 +86,11 @@ impl Books {
                 self.core.platform.sleep(POLL).await;
                 continue;
             }
-            let patience = PATIENCE * (1 + bytes / BATCH_BYTES) as u32;
+            let timeout = PEER_TIMEOUT * (1 + bytes / BATCH_BYTES) as u32;
             for peer in self.core.peers.in_turn() {
-                self.gather(peer, &mut batch, patience).await;
+                self.gather(peer, &mut batch, timeout).await;
             }
-            let whole: Vec<_> = batch.iter().filter_map(Pieces::assemble).collect();
+            let whole: Vec<_> = batch.iter().filter_map(PartialBook::assemble).collect();
             let keys: Vec<_> = whole.iter().map(|(key, _)| *key).collect();
             self.store_deposits(whole).await;
             self.unpin(keys.into_iter());
@@ -102,7 +102,7 @@ impl Books {
         }
     }
 
-    fn next_batch(&self) -> (Vec<Pieces>, usize) {
+    fn next_batch(&self) -> (Vec<PartialBook>, usize) {
         let (state, mut index) = (self.core.replica.state.read(), self.index.lock());
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BOOKS_A_BATCH
@@ -115,27 +115,27 @@ impl Books {
                 && let Some(book) = firm.book(key.1)
             {
                 bytes += book.summary.bytes() as usize;
-                batch.push(Pieces { key, contents: None, seeds: Repair::new(self.core.me) });
+                batch.push(PartialBook { key, contents: None, seeds: Repair::new(self.core.me) });
             }
         }
         (batch, bytes)
     }
 
     /// Asks one peer for the books that lack their contents, and for the seeds that others lack.
-    async fn gather(&self, peer: ServerId, batch: &mut [Pieces], patience: Duration) {
-        let can_add = |pieces: &&mut Pieces| pieces.seeds.needs(peer);
+    async fn gather(&self, peer: ServerId, batch: &mut [PartialBook], timeout: Duration) {
+        let can_add = |book: &&mut PartialBook| book.seeds.needs(peer);
         let (empty, begun): (Vec<_>, Vec<_>) =
             batch.iter_mut().filter(can_add).partition(|it| it.contents.is_none());
         for (wanted, contents) in [(empty, true), (begun, false)] {
             if wanted.is_empty() {
                 continue;
             }
-            let query = Query::Books { keys: wanted.iter().map(|pieces| pieces.key).collect(), contents };
+            let query = Query::Books { keys: wanted.iter().map(|book| book.key).collect(), contents };
             let copies: Vec<Option<BookCopy>> =
-                self.core.peers.fetch(peer, &query, patience).await.unwrap_or_default();
-            for (pieces, copy) in wanted.into_iter().zip(copies) {
+                self.core.peers.fetch(peer, &query, timeout).await.unwrap_or_default();
+            for (book, copy) in wanted.into_iter().zip(copies) {
                 if let Some(copy) = copy {
-                    Self::add(pieces, copy);
+                    Self::add(book, copy);
                 }
             }
         }
@@ -143,20 +143,20 @@ impl Books {
 
     /// The signature is not checked. The id in the log fixes the header, and holders may have the signatures
     /// of different keys on it, if the firm sent the book before and after a change of key.
-    fn add(pieces: &mut Pieces, copy: BookCopy) {
+    fn add(book: &mut PartialBook, copy: BookCopy) {
         let is_the_book = |(signed, body): &(SignedHeader, Arc<BookBody>)| {
-            signed.header.id() == pieces.key.1 && body.check(&signed.header).is_ok()
+            signed.header.id() == book.key.1 && body.check(&signed.header).is_ok()
         };
-        if pieces.contents.is_none() {
-            pieces.contents = copy.contents.filter(is_the_book);
+        if book.contents.is_none() {
+            book.contents = copy.contents.filter(is_the_book);
         }
-        if let Some((signed, body)) = &pieces.contents {
-            pieces.seeds.add(copy.seeds, |pair, seed| signed.header.admits(body, pair, seed));
+        if let Some((signed, body)) = &book.contents {
+            book.seeds.add(copy.seeds, |pair, seed| signed.header.admits(body, pair, seed));
         }
     }
 }
 
-impl Pieces {
+impl PartialBook {
     fn assemble(&self) -> Option<(BookKey, Deposit)> {
         let (signed, body) = self.contents.clone()?;
         let seeds = self.seeds.complete()?;

@@ -11,12 +11,12 @@ use tokio::{
 const BURST: Duration = Duration::from_millis(50);
 
 /// A rate that is shared round robin: those who wait are served in order, and one that leaves owes nothing.
-pub struct Pace {
+pub struct Throttle {
     bytes_a_second: Option<u32>,
     spent_until: Mutex<Instant>,
 }
 
-impl Pace {
+impl Throttle {
     /// With no rate, nobody ever waits.
     pub fn new(bytes_a_second: Option<u32>) -> Self {
         Self { bytes_a_second, spent_until: Instant::now().into() }
