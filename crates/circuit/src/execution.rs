@@ -11,12 +11,12 @@ use gridlock_kernels::select;
 use crate::bits::Unary;
 use crate::program::{Gate, Program};
 use crate::queue::Deposit;
-use crate::schedule::Step;
+use crate::schedule::Instruction;
 use crate::{Abort, Column, Lane, Product, Span};
 
 /// One lane on its way through a program. Each call of `next` takes it as far as its next batch.
 pub(crate) struct Execution<'a> {
-    steps: std::slice::Iter<'a, Step>,
+    steps: std::slice::Iter<'a, Instruction>,
     results: &'a [usize],
     registers: Registers<'a>,
     engine: &'a mut dyn Lane,
@@ -34,9 +34,9 @@ impl Iterator for Execution<'_> {
     fn next(&mut self) -> Option<Deposit> {
         while self.stop.is_none() {
             self.stop = match *self.steps.next()? {
-                Step::Depart(register) => return Some(self.registers.depart(register)),
-                Step::Linear(register) => self.registers.run_linear(register).err(),
-                Step::Layer(ref layer) => self.registers.run_layer(layer, self.engine).err(),
+                Instruction::Depart(register) => return Some(self.registers.depart(register)),
+                Instruction::Linear(register) => self.registers.run_linear(register).err(),
+                Instruction::Layer(ref layer) => self.registers.run_layer(layer, self.engine).err(),
             };
         }
         None

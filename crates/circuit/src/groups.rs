@@ -69,7 +69,7 @@ impl Groups {
     }
 }
 
-/// At most one place in each group.
+/// A one-hot index for each group, which *marks* at most one of its places.
 #[derive(Clone)]
 pub struct OneHot(Vec<Bits>);
 

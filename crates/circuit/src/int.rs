@@ -88,7 +88,7 @@ impl Int {
         (0..width).map(|i| self.bit(i)).collect()
     }
 
-    /// Claims that all values lie in `range`. A value that does not wraps around.
+    /// Assumes, without a check, that all values lie in `range`. A value that does not wraps around.
     pub fn assume_range(&self, range: RangeInclusive<i128>) -> Self {
         Self::from_fn(range, |i| self.bit(i))
     }

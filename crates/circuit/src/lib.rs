@@ -1,18 +1,23 @@
-//! Oblivious circuits on vectors of secret bits, and the backends that run them.
+//! Data-oblivious boolean circuits on bit-sliced vectors, and the [`Backend`] trait that runs them.
+//! Part of the trusted core.
+//!
+//! XOR and public rearrangements are local, and only ANDs, secret permutations and openings cost
+//! communication. A sum of products costs as much as one AND, as in Damgård and Nielsen (2007).
 //!
 //! A circuit is ordinary Rust on [`Bits`] and [`Int`]: handles that record gates and hold no values,
 //! so there is nothing to branch on. A [`Machine`] sorts the recorded gates into layers and runs
-//! them on a [`Backend`]: [`Clear`] here, or a committee of servers.
+//! them on a [`Backend`]: [`Clear`] here, or a committee of servers. A machine reveals nothing; that
+//! takes an [`Opener`], and every use names its [`Leak`]. What outlives a step is a [`SecretState`].
 //!
 //! ```
-//! use gridlock_circuit::{Clear, Int, Machine, Segments};
+//! use gridlock_circuit::{Clear, Int, Leak, Opener, Segments};
 //!
 //! let mut backend = Clear::new(1);
-//! let mut machine = Machine::new(&mut backend)?;
+//! let mut opener = Opener::new(&mut backend)?;
 //! let firms = Segments::new(vec![vec![2, 3]]);
 //! let amounts = Int::public(firms.inner(), 0..=100, |slot| [10, 20, 30, 40, 50][slot]);
 //! let small = firms.sum(&amounts).is_below(&Int::constant(firms.outer(), 100));
-//! assert_eq!(machine.open(&small)?, [true, false]);
+//! assert_eq!(opener.open(&small, Leak::Optimality)?, [true, false]);
 //! # Ok::<(), gridlock_circuit::Abort>(())
 //! ```
 
@@ -27,6 +32,7 @@ mod fusion;
 mod groups;
 mod int;
 mod machine;
+mod opener;
 mod program;
 mod queue;
 mod rows;
@@ -34,6 +40,7 @@ mod schedule;
 mod segments;
 mod shifts;
 mod span;
+mod state;
 mod tally;
 mod totals;
 
@@ -46,8 +53,10 @@ pub use evaluated::Evaluated;
 pub use groups::{Groups, OneHot};
 pub use int::{Int, width_of};
 pub use machine::{Machine, Route};
+pub use opener::{Leak, Opener};
 pub use queue::{BATCH_COLUMNS, ColumnBatch, PendingTable, PermutationQueue, Recipient};
 pub use rows::Rows;
 pub use segments::{Segments, Shift};
 pub use span::{Selection, Span};
+pub use state::{Catalogue, Entry, Key, Numeric, PartId, Scalar, SecretState, Table, Vector};
 pub use tally::Tally;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use crate::bits::{Binary, State, Unary};
 use crate::fusion::fuse;
-use crate::schedule::{Step, critical_path, schedule};
+use crate::schedule::{Instruction, critical_path, schedule};
 use crate::{Bits, Column, RouteId, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
 pub(crate) struct Program {
     pub gates: Vec<Gate>,
-    pub order: Vec<Step>,
+    pub order: Vec<Instruction>,
     /// How often each register is read. A result that outlives the program has one read more.
     pub reads: Vec<u32>,
     pub results: Vec<usize>,
@@ -87,7 +87,7 @@ impl Program {
     }
 
     pub fn has_batches(&self) -> bool {
-        self.order.iter().any(|step| matches!(step, Step::Depart(_)))
+        self.order.iter().any(|step| matches!(step, Instruction::Depart(_)))
     }
 }
 

@@ -19,7 +19,7 @@ const JOURNEY_BITS_A_LAYER: usize = 4 << 20;
 const LAYER_GATES: usize = 7 << 20;
 
 /// What a lane does next, and to which registers.
-pub(crate) enum Step {
+pub(crate) enum Instruction {
     Linear(usize),
     Depart(usize),
     Layer(Vec<usize>),
@@ -34,7 +34,7 @@ struct Stage {
     gates: usize,
 }
 
-pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
+pub(crate) fn schedule(gates: &[Gate]) -> Vec<Instruction> {
     let earliest = earliest(gates);
     let depth = earliest.iter().copied().max().unwrap_or(0);
     let deadlines = latest(gates, |_| depth);
@@ -71,19 +71,22 @@ pub(crate) fn schedule(gates: &[Gate]) -> Vec<Step> {
         }
     }
     let steps = |Stage { batches, layer, .. }| {
-        batches.into_iter().map(Step::Depart).chain((!layer.is_empty()).then_some(Step::Layer(layer)))
+        batches
+            .into_iter()
+            .map(Instruction::Depart)
+            .chain((!layer.is_empty()).then_some(Instruction::Layer(layer)))
     };
     with_linear_gates(gates, stages.into_iter().flat_map(steps).collect())
 }
 
 /// The round trips that a lane makes or waits for, one after the other.
-pub(crate) fn critical_path(gates: &[Gate], steps: &[Step]) -> usize {
+pub(crate) fn critical_path(gates: &[Gate], steps: &[Instruction]) -> usize {
     let (mut now, mut arrivals) = (0, BTreeMap::new());
     for step in steps {
         match *step {
-            Step::Layer(_) => now += 1,
-            Step::Depart(batch) => drop(arrivals.insert(batch, now + EXCHANGE_LAYERS)),
-            Step::Linear(register) => {
+            Instruction::Layer(_) => now += 1,
+            Instruction::Depart(batch) => drop(arrivals.insert(batch, now + EXCHANGE_LAYERS)),
+            Instruction::Linear(register) => {
                 if let Gate::Unary(Unary::Unpack(..), batch) = gates[register] {
                     now = now.max(arrivals[&batch]);
                 }
@@ -124,21 +127,21 @@ fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
 
 /// Linear gates run as late as they can, so that a value spread over many slots takes memory only
 /// while it is needed, and a lane waits for a batch only when it has nothing else to do.
-fn with_linear_gates(gates: &[Gate], steps: Vec<Step>) -> Vec<Step> {
+fn with_linear_gates(gates: &[Gate], steps: Vec<Instruction>) -> Vec<Instruction> {
     let mut before = vec![steps.len(); gates.len()];
     for (index, step) in steps.iter().enumerate() {
         match step {
-            Step::Linear(register) | Step::Depart(register) => before[*register] = index,
-            Step::Layer(layer) => layer.iter().for_each(|&register| before[register] = index),
+            Instruction::Linear(register) | Instruction::Depart(register) => before[*register] = index,
+            Instruction::Layer(layer) => layer.iter().for_each(|&register| before[register] = index),
         }
     }
     for (register, gate) in gates.iter().enumerate().rev() {
         gate.operands().for_each(|operand| before[operand] = before[operand].min(before[register]));
     }
-    let mut groups: Vec<Vec<Step>> = (0..=steps.len()).map(|_| Vec::new()).collect();
+    let mut groups: Vec<Vec<Instruction>> = (0..=steps.len()).map(|_| Vec::new()).collect();
     for (register, gate) in gates.iter().enumerate() {
         if layers(gate) == 0 && !matches!(gate, Gate::Known(_)) {
-            groups[before[register]].push(Step::Linear(register));
+            groups[before[register]].push(Instruction::Linear(register));
         }
     }
     groups.iter_mut().zip(steps).for_each(|(group, step)| group.push(step));

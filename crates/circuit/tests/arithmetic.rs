@@ -1,18 +1,19 @@
 //! Every operation against its plain meaning, on any number of lanes.
 
-use gridlock_circuit::{Bits, Clear, Compaction, Groups, Int, Machine, Segments, Span};
+use gridlock_circuit::{Bits, Clear, Compaction, Groups, Int, Leak, Opener, Segments, Span};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-fn secret(machine: &mut Machine, span: &Span, bound: i64, values: &[i64]) -> Int {
+fn secret(machine: &mut Opener, span: &Span, bound: i64, values: &[i64]) -> Int {
     let min = if values.iter().any(|&value| value < 0) { -bound } else { 0 };
     let public = Int::public(span, min.into()..=bound.into(), |i| values[i]);
     public.with_bits(&machine.regroup(public.bits(), 0, span).unwrap())
 }
 
-fn reveal(machine: &mut Machine, values: &Int) -> Vec<i64> {
-    let bits: Vec<Vec<bool>> = (0..64).map(|i| machine.open(&values.bit(i)).unwrap()).collect();
+fn reveal(machine: &mut Opener, values: &Int) -> Vec<i64> {
+    let bits: Vec<Vec<bool>> =
+        (0..64).map(|i| machine.open(&values.bit(i), Leak::Optimality).unwrap()).collect();
     let value = |row: usize| bits.iter().rev().fold(0, |value, bits| value << 1 | i64::from(bits[row]));
     let all: Vec<i64> = (0..values.span().len()).map(value).collect();
     assert!(all.iter().all(|&value| values.range().contains(&value.into())));
@@ -23,7 +24,7 @@ proptest! {
     #[test]
     fn integers(lanes in 1..4usize, low in -300..1i64, pairs in vec((-300..=300i64, -9..=9i64), 0..200)) {
         let mut backend = Clear::new(lanes);
-        let machine = &mut Machine::new(&mut backend).unwrap();
+        let machine = &mut Opener::new(&mut backend).unwrap();
         let (xs, ys): (Vec<i64>, Vec<i64>) = pairs.iter().map(|&(x, y)| (x.max(low / 150 * 150), y)).unzip();
         let span = Span::even(lanes, xs.len());
         let (x, y) = (secret(machine, &span, 300, &xs), secret(machine, &span, 9, &ys));
@@ -57,7 +58,7 @@ proptest! {
     #[test]
     fn segments(lanes in vec(vec(vec(-50..=50i64, 1..90), 0..5), 1..4), threshold in -50..=50i64) {
         let mut backend = Clear::new(lanes.len());
-        let machine = &mut Machine::new(&mut backend).unwrap();
+        let machine = &mut Opener::new(&mut backend).unwrap();
         let segments = Segments::new(lanes.iter().map(|lane| lane.iter().map(Vec::len).collect()).collect());
         let (groups, all) = (lanes.concat(), lanes.concat().concat());
         let x = secret(machine, segments.inner(), 50, &all);
@@ -85,14 +86,14 @@ proptest! {
         assert_eq!(reveal(machine, &total), vec![all.iter().sum::<i64>(); lanes.len()]);
         assert_eq!(reveal(machine, &prefixes), before(&all, 0));
         let any = machine.any(&x.is_negative()).unwrap();
-        assert_eq!(machine.open(&any).unwrap()[0], all.iter().any(|&x| x < 0));
+        assert_eq!(machine.open(&any, Leak::Optimality).unwrap()[0], all.iter().any(|&x| x < 0));
     }
 }
 
 #[test]
 fn chained_adders_overlap_and_unused_gates_never_run() {
     let mut backend = Clear::new(1);
-    let machine = &mut Machine::new(&mut backend).unwrap();
+    let machine = &mut Opener::new(&mut backend).unwrap();
     let firm = Segments::new(vec![vec![1024]]);
     let amounts = secret(machine, firm.inner(), (1 << 40) - 1, &[7; 1024]);
     let _unused = amounts.times(&amounts);
@@ -104,12 +105,15 @@ fn chained_adders_overlap_and_unused_gates_never_run() {
 #[test]
 fn a_route_must_be_a_permutation() {
     let mut backend = Clear::new(2);
-    let machine = &mut Machine::new(&mut backend).unwrap();
+    let machine = &mut Opener::new(&mut backend).unwrap();
     let span = Span::even(2, 100);
     let reversed = Int::public(&span, 0..=99, |i| 99 - i as i64);
-    let arrived = machine.scatter(Int::positions(&span).bits(), &reversed, &span).unwrap();
+    let arrived =
+        machine.scatter(Int::positions(&span).bits(), &reversed, &span, Leak::ShuffledPermutation).unwrap();
     assert_eq!(reveal(machine, &reversed.with_bits(&arrived)), reveal(machine, &reversed));
-    assert!(machine.route(&Int::from(&Bits::constant(&span, true)), &span).is_err());
+    assert!(
+        machine.route(&Int::from(&Bits::constant(&span, true)), &span, Leak::ShuffledPermutation).is_err()
+    );
 }
 
 proptest! {
@@ -117,7 +121,7 @@ proptest! {
     #[test]
     fn fused_gates(gates in vec((0..6u8, any::<[Index; 2]>(), 0..4u8), 1..120), inputs: [u16; 5]) {
         let mut backend = Clear::new(2);
-        let (machine, span) = (&mut Machine::new(&mut backend).unwrap(), Span::even(2, 16));
+        let (machine, span) = (&mut Opener::new(&mut backend).unwrap(), Span::even(2, 16));
         let input = |(i, word): (usize, u16)| {
             let public = Int::public(&span, 0..=1, |place| i64::from(word >> place & 1));
             (if i == 0 { public.bit(0) } else { machine.regroup(public.bits(), 0, &span).unwrap().remove(0) }, word)
@@ -131,7 +135,7 @@ proptest! {
             nodes.push(match kind { 0 => (!x, !a), 1 | 2 => (x & y, a & b), _ => (x ^ y, a ^ b) });
         }
         for (bits, word) in nodes.iter().rev() {
-            assert_eq!(machine.open(bits).unwrap(), Vec::from_iter((0..16).map(|place| word >> place & 1 == 1)));
+            assert_eq!(machine.open(bits, Leak::Optimality).unwrap(), Vec::from_iter((0..16).map(|place| word >> place & 1 == 1)));
         }
     }
 }
@@ -139,10 +143,10 @@ proptest! {
 #[test]
 fn a_sum_of_products_is_one_gate() {
     let mut backend = Clear::new(1);
-    let machine = &mut Machine::new(&mut backend).unwrap();
+    let machine = &mut Opener::new(&mut backend).unwrap();
     let x = secret(machine, &Span::even(1, 1), 255, &[0b0111_1111]);
     let sum = !((x.bit(0) & x.bit(1)) ^ x.bit(6)) ^ (x.bit(2) & x.bit(3)) ^ (x.bit(4) & x.bit(7));
-    assert_eq!(machine.open(&sum).unwrap(), [false]);
+    assert_eq!(machine.open(&sum, Leak::Optimality).unwrap(), [false]);
     assert_eq!((machine.tally().gates, machine.tally().products), (1, 3));
 }
 
@@ -150,7 +154,7 @@ proptest! {
     #[test]
     fn groups(firms in vec(vec(-9..=9i64, 1..70), 1..6), size in 1..9usize) {
         let mut backend = Clear::new(1);
-        let machine = &mut Machine::new(&mut backend).unwrap();
+        let machine = &mut Opener::new(&mut backend).unwrap();
         let segments = Segments::new(vec![firms.iter().map(Vec::len).collect()]);
         let (groups, x) = (Groups::new(&segments, size), secret(machine, segments.inner(), 9, &firms.concat()));
         let (split, eight) = (groups.split(&x), Int::constant(x.span(), 8));
@@ -171,13 +175,13 @@ proptest! {
     #[test]
     fn one_hot(values in vec(0..=18i64, 1..40)) {
         let mut backend = Clear::new(1);
-        let machine = &mut Machine::new(&mut backend).unwrap();
+        let machine = &mut Opener::new(&mut backend).unwrap();
         let x = secret(machine, &Span::even(1, values.len()), 18, &values);
         let cases = x.one_hot(&!x.bit(1));
         assert_eq!(cases.len(), 19);
         for (case, bits) in (0..).zip(&cases) {
             let expected = values.iter().map(|&value| value == case && value & 2 == 0);
-            assert_eq!(machine.open(bits).unwrap(), Vec::from_iter(expected));
+            assert_eq!(machine.open(bits, Leak::Optimality).unwrap(), Vec::from_iter(expected));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Exchanges are recorded like gates, and run beside them.
 
-use gridlock_circuit::{Abort, Bits, Clear, Column, Evaluated, Int, Machine, Route, Span};
+use gridlock_circuit::{Abort, Bits, Clear, Column, Evaluated, Int, Leak, Opener, Route, Span};
 
 const ROWS: usize = 200;
 
@@ -13,10 +13,11 @@ fn secret(span: &Span, width: usize, value: impl Fn(usize) -> usize) -> Int {
 }
 
 /// Runs a circuit with a route that moves every row one further, and returns the layers after that.
-fn with_rotation(lanes: usize, circuit: impl Fn(&mut Machine, &Span, Route) -> Result<(), Abort>) -> u64 {
+fn with_rotation(lanes: usize, circuit: impl Fn(&mut Opener, &Span, Route) -> Result<(), Abort>) -> u64 {
     let mut backend = Clear::new(lanes);
-    let (mut machine, span) = (Machine::new(&mut backend).unwrap(), Span::even(lanes, ROWS));
-    let route = machine.route(&secret(&span, 8, |row| (row + 1) % ROWS), &span).unwrap();
+    let (mut machine, span) = (Opener::new(&mut backend).unwrap(), Span::even(lanes, ROWS));
+    let route =
+        machine.route(&secret(&span, 8, |row| (row + 1) % ROWS), &span, Leak::ShuffledPermutation).unwrap();
     let before = machine.tally().layers;
     circuit(&mut machine, &span, route).unwrap();
     machine.tally().layers - before
@@ -64,7 +65,7 @@ fn many_exchanges_in_a_row_give_the_same_on_any_number_of_lanes() {
             }
             machine.forget(route)?;
             let differ = Bits::differ(values.bits(), secret(span, 11, |row| expected[row]).bits());
-            assert_eq!(machine.open(&differ)?, [false; ROWS]);
+            assert_eq!(machine.open(&differ, Leak::Optimality)?, [false; ROWS]);
             Ok(())
         });
     }
@@ -75,17 +76,17 @@ fn many_exchanges_in_a_row_give_the_same_on_any_number_of_lanes() {
 fn a_table_of_a_million_rows_arrives_whole() -> Result<(), Abort> {
     let rows = (1 << 20) + 5;
     let mut backend = Clear::new(2);
-    let (mut machine, span) = (Machine::new(&mut backend)?, Span::even(2, rows));
+    let (mut machine, span) = (Opener::new(&mut backend)?, Span::even(2, rows));
     let [x, destination, sources] = [0, 1, rows - 1].map(|ahead| {
         let numbers = Int::public(&span, 0..=rows as i128 - 1, |row| ((row + ahead) % rows) as i64);
         let mut evaluated = machine.evaluated(numbers.bits()).unwrap();
         Int::unsigned(&evaluated.iter_mut().map(|bits| bits.on_span(&span)).collect::<Vec<_>>())
     });
-    let route = machine.route(&destination, &span)?;
+    let route = machine.route(&destination, &span, Leak::ShuffledPermutation)?;
     let odd = |numbers: &Int| numbers.when(&numbers.bit(0));
     let sum = machine.send(&route, &(&x + &x))? + machine.send(&route, &odd(&x))?;
     let differ = Bits::differ(sum.bits(), (&sources + &sources + odd(&sources)).bits());
-    assert!(!machine.open(&differ)?.contains(&true));
+    assert!(!machine.open(&differ, Leak::Optimality)?.contains(&true));
     Ok(())
 }
 
@@ -99,14 +100,14 @@ fn a_long_chain_of_gates_that_never_ran_can_be_dropped() {
 #[test]
 fn long_tables_arrive_right() -> Result<(), Abort> {
     let (rows, mut backend) = (1 << 21, Clear::new(2));
-    let (mut machine, span) = (Machine::new(&mut backend)?, Span::even(2, rows));
+    let (mut machine, span) = (Opener::new(&mut backend)?, Span::even(2, rows));
     let reversal = Int::public(&span, 0..=rows as i128 - 1, |row| (rows - 1 - row) as i64);
-    let route = machine.route(&reversal, &span)?;
+    let route = machine.route(&reversal, &span, Leak::ShuffledPermutation)?;
     let there = machine.send(&route, &reversal)?;
     let back = machine.send(&route, &(&there + (&there << 1)))?;
     let sum = back + (&there + &there) + there.plus(3);
     let differ = Bits::differ(&sum.low_bits(24), &Int::constant(&span, 3 * rows as i128).low_bits(24));
     let differs = machine.any(&differ)?;
-    assert_eq!(machine.open(&differs)?, [false; 2]);
+    assert_eq!(machine.open(&differs, Leak::Optimality)?, [false; 2]);
     Ok(())
 }

@@ -68,14 +68,14 @@ impl Grouping {
     /// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
     /// firms list the same invoices in the same order, so both arrive at the same setoffs.
     pub fn distribute(&self, confirmed: &Int, capacity: &Int, flow: &Int) -> Int {
-        // A slot is set off as far as the running sum of its side stays below its account's waterline.
+        // A slot is set off as far as the running sum of its side stays below its account's limit.
         let zero = Int::constant(self.slots.outer(), 0);
         let earlier_accounts = self.accounts.prefix_sums(&zero, capacity).0;
         let before = self.slots.prefix_sums(&zero, confirmed).0;
-        let waterline = (earlier_accounts + flow).assume_range(before.range());
-        let depth = self.compaction.spread(&waterline.expand(&self.fronts)) - before;
+        let limit = (earlier_accounts + flow).assume_range(before.range());
+        let depth = self.compaction.spread(&limit.expand(&self.fronts)) - before;
 
-        // It is under water if the next slot of its account is reached too.
+        // It is set off whole if the next slot of its account is reached too.
         let is_reached = !depth.is_negative();
         let is_whole = self.slots.shift(1).earlier(&is_reached) & !&self.ends_account;
         let is_part = is_reached ^ &is_whole;

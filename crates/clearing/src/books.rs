@@ -1,7 +1,8 @@
 //! Reading books from the run's input. A hostile firm may have put any bits in its own.
 //!
 //! The input is the largest secret of a run, so the first step keeps what later ones need and drops it:
-//! the open amounts, the names in the present books, and the names and setoffs of the runs that they missed.
+//! the outstanding amounts, the names in the present books, and the names and setoffs of the runs that
+//! they missed.
 
 use gridlock_book::{AMOUNT_BITS, BOOK_SLOT_WORDS, STATEMENT_SLOT_WORDS, Shape};
 use gridlock_circuit::{Bits, Int, Rows};
@@ -38,7 +39,7 @@ pub fn places(job: &Job) -> impl Iterator<Item = Vec<Place>> {
 struct Slot {
     counterparty: usize,
     reference: usize,
-    /// What the statement says was open, or the book's amount where there is no statement.
+    /// What the statement says was outstanding, or the book's amount where there is no statement.
     amount: usize,
     /// Where there is no statement, it means nothing.
     setoff: usize,
@@ -55,14 +56,16 @@ fn slots(books: &[Place]) -> impl Iterator<Item = Slot> + Clone + Sync {
     })
 }
 
-/// What is open after each book's own last run.
-pub fn open(input: &Rows, layout: &Layout, books: &[Place]) -> Int {
+/// What is outstanding after each book's own last run.
+pub fn outstanding(input: &Rows, layout: &Layout, books: &[Place]) -> Int {
     let standing = layout.select(|book, _, _| books[book].statement.is_some());
     let words: Vec<[u32; 2]> = slots(books).map(|slot| [slot.amount as u32, slot.setoff as u32]).collect();
     let field = |field: usize| {
         Int::unsigned(&input.pick(layout.slots.inner(), AMOUNT_BITS, |slot| words[slot][field] as usize))
     };
-    field(0).changed_at(&standing, |open| (open - field(1).compress(&standing)).assume_range(open.range()))
+    field(0).changed_at(&standing, |outstanding| {
+        (outstanding - field(1).compress(&standing)).assume_range(outstanding.range())
+    })
 }
 
 /// A row for each slot, with its name.

@@ -11,8 +11,8 @@ use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
 use crate::books::{NAME_BITS, Names, Place};
 use crate::layout::Layout;
-use crate::meeting::{Records, Twins};
 use crate::sizes::Sizes;
+use crate::sort_join::{Matches, Records};
 use crate::{Job, Participant};
 
 /// One batch.
@@ -81,23 +81,24 @@ impl<'a> CatchUp<'a> {
         self.pairs.iter().flat_map(|&(firm, _)| starts[firm]..starts[firm + 1]).collect()
     }
 
-    /// Takes the setoffs that were found from the open amounts. None goes below zero.
+    /// Takes the setoffs that were found from the outstanding amounts. None goes below zero.
     pub fn subtract(
         &self,
         machine: &mut Machine,
         layout: &Layout,
-        twins: &Twins,
-        mut open: Int,
+        matches: &Matches,
+        mut outstanding: Int,
     ) -> Result<Int, Abort> {
         let mut start = 0;
         for turn in 0..self.turns.iter().copied().max().unwrap_or(0) {
             let slots = layout.select(|firm, _, _| turn < self.turns[firm]);
-            let found = machine.regroup(std::slice::from_ref(&twins.found), start, slots.chosen())?;
-            let setoff = Int::unsigned(&machine.regroup(&twins.payload, start, slots.chosen())?);
-            open = open.changed_at(&slots, |open| (open - setoff.when(&found[0])).positive_part());
+            let found = machine.regroup(std::slice::from_ref(&matches.found), start, slots.chosen())?;
+            let setoff = Int::unsigned(&machine.regroup(&matches.payload, start, slots.chosen())?);
+            outstanding = outstanding
+                .changed_at(&slots, |outstanding| (outstanding - setoff.when(&found[0])).positive_part());
             start += slots.chosen().len() as isize;
         }
-        Ok(open)
+        Ok(outstanding)
     }
 }
 

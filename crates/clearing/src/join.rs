@@ -1,16 +1,17 @@
 //! Which invoices both sides confirmed, and the secret permutation between the firms' accounts.
 
 use gridlock_book::Side::{Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+use gridlock_circuit::{Abort, Bits, Int, Leak, Opener, Span};
+use gridlock_solver::Sides;
 
 use crate::Job;
 use crate::books::Names;
-use crate::layout::{Layout, Sides};
-use crate::meeting::Records;
+use crate::layout::Layout;
+use crate::sort_join::Records;
 
-/// One record for each slot. A payable and a receivable are twins if they name the same debtor,
+/// One record for each slot. A payable and a receivable match if they name the same debtor,
 /// creditor, reference and amount. The receivable tells the payable its `account`.
-pub fn records(job: &Job, layout: &Layout, names: Names, open: &Int, account: &Int) -> Records {
+pub fn records(job: &Job, layout: &Layout, names: Names, outstanding: &Int, account: &Int) -> Records {
     let Names { counterparty, reference, spoiler, .. } = names;
     // The owner and the side come from the servers, not the firm.
     let tags =
@@ -26,42 +27,43 @@ pub fn records(job: &Job, layout: &Layout, names: Names, open: &Int, account: &I
     Records {
         group: Vec::new(),
         key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler].concat(),
-        terms: [open.bits(), &[self_billed.expand(&layout.on_side[Payable])]].concat(),
+        terms: [outstanding.bits(), &[self_billed.expand(&layout.on_side[Payable])]].concat(),
         payload: account.expand(&layout.on_side[Receivable]).bits().to_vec(),
         party: is_receivable,
     }
 }
 
-/// For each payable account, its mate's place among the receivable ones. Where it is linked, that is
+/// For each payable account, its reverse arc's place among the receivable ones. Where it is linked, that is
 /// what `links` says.
 ///
 /// Both sides are padded to one length, and the accounts without a link are paired off in order, so
 /// that the result is a permutation whatever the books hold.
-pub fn mates(machine: &mut Machine, is_linked: &Sides<Bits>, links: &Int) -> Result<Int, Abort> {
-    let span = mate_span(machine.lanes(), Sides::from_fn(|side| is_linked[side].span()));
+pub fn reverse_arcs(opener: &mut Opener, is_linked: &Sides<Bits>, links: &Int) -> Result<Int, Abort> {
+    let span = reverse_arc_span(opener.lanes(), Sides::from_fn(|side| is_linked[side].span()));
     let places = Int::positions(&span);
-    let links = Int::unsigned(&machine.regroup(links.bits(), 0, &span)?).assume_range(places.range());
-    let mut padded = |side| machine.regroup(std::slice::from_ref(&is_linked[side]), 0, &span);
+    let links = Int::unsigned(&opener.regroup(links.bits(), 0, &span)?).assume_range(places.range());
+    let mut padded = |side| opener.regroup(std::slice::from_ref(&is_linked[side]), 0, &span);
     let is_linked: Sides<Bits> = Sides([padded(Payable)?.remove(0), padded(Receivable)?.remove(0)]);
 
-    let payables = lonely_first(machine, &is_linked[Payable])?;
-    let receivables = lonely_first(machine, &is_linked[Receivable])?;
-    let stand_in = places.with_bits(&machine.scatter(receivables.bits(), &payables, &span)?);
+    let payables = lonely_first(opener, &is_linked[Payable])?;
+    let receivables = lonely_first(opener, &is_linked[Receivable])?;
+    let stand_in =
+        places.with_bits(&opener.scatter(receivables.bits(), &payables, &span, Leak::ShuffledPermutation)?);
     Ok(Int::choose(&is_linked[Payable], &links, &stand_in))
 }
 
 /// Long enough for either side.
-pub fn mate_span(lanes: usize, sides: Sides<&Span>) -> Span {
+pub fn reverse_arc_span(lanes: usize, sides: Sides<&Span>) -> Span {
     Span::even(lanes, sides[Payable].len().max(sides[Receivable].len()))
 }
 
 /// Lists all places: those without a link from the front, and the others from the back.
-fn lonely_first(machine: &mut Machine, is_linked: &Bits) -> Result<Int, Abort> {
+fn lonely_first(opener: &mut Opener, is_linked: &Bits) -> Result<Int, Abort> {
     let (span, places) = (is_linked.span(), Int::positions(is_linked.span()));
-    let lonely_before = machine.prefix_sums(&Int::from(&!is_linked))?;
+    let lonely_before = opener.prefix_sums(&Int::from(&!is_linked))?;
     let last = span.len() - 1;
     let from_the_back = Int::public(span, places.range(), |i| (last - i) as i64);
     // For a linked place, this is the last less the number of linked places before it.
     let rank = (lonely_before + from_the_back.when(is_linked)).assume_range(places.range());
-    Ok(places.with_bits(&machine.scatter(places.bits(), &rank, span)?))
+    Ok(places.with_bits(&opener.scatter(places.bits(), &rank, span, Leak::ShuffledPermutation)?))
 }

@@ -1,43 +1,11 @@
 //! Where every firm and slot sits. All of it is public.
 
-use std::ops::{Index, IndexMut};
-
 use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
+use gridlock_solver::Sides;
 
 use crate::Job;
-
-/// One thing for the payable side and one for the receivable side.
-#[derive(Clone, Default)]
-pub struct Sides<T>(pub [T; 2]);
-
-impl<T> Sides<T> {
-    pub fn from_fn(make: impl FnMut(Side) -> T) -> Self {
-        Self([Payable, Receivable].map(make))
-    }
-}
-
-impl<T> Index<Side> for Sides<T> {
-    type Output = T;
-
-    fn index(&self, side: Side) -> &T {
-        &self.0[side as usize]
-    }
-}
-
-impl<T> IndexMut<Side> for Sides<T> {
-    fn index_mut(&mut self, side: Side) -> &mut T {
-        &mut self.0[side as usize]
-    }
-}
-
-pub fn opposite(side: Side) -> Side {
-    match side {
-        Payable => Receivable,
-        Receivable => Payable,
-    }
-}
 
 /// Whole books are dealt to the lanes in order, so that sums within a firm stay in one lane.
 pub struct Layout {

@@ -1,30 +1,29 @@
-//! The clearing computation, written once for every backend. It knows nothing of servers.
+//! One run of multilateral netting as an oblivious circuit, from the firms' books to their statements.
+//! Part of the trusted core: every value that a run opens is opened here, under a named
+//! [`Leak`](gridlock_circuit::Leak).
 //!
-//! It finds whole-cent setoffs, each within its invoice, that balance at every firm and have the
-//! largest sum: a maximum circulation. `stages.rs` lists the steps in order.
+//! It carries earlier setoffs forward, and matches payables with receivables by an oblivious sort-join
+//! (shuffle, then sort by opened comparisons; Hamada et al., 2012). It hands the resulting graph to
+//! [`gridlock_solver`], and then checks that each setoff is within its invoice and that every firm balances.
+//! It is written once for every backend and knows nothing of servers. `stages.rs` lists the steps in order.
 
 mod accounts;
 mod books;
 mod catch_up;
 mod cost;
-mod exact;
-mod graph;
 mod job;
 mod join;
 mod layout;
-mod meeting;
 mod mock_up;
 mod result;
 mod run;
 mod sizes;
-mod slopes;
-mod solver;
 mod sort;
+mod sort_join;
 mod stages;
-mod vault;
 
 pub use cost::Cost;
+pub use gridlock_circuit::PartId;
 pub use job::{Audit, History, Job, Mode, Participant};
 pub use mock_up::{Landmark, mock_up};
 pub use run::{Error, Output, Rehearsal, Run, lanes_for, rehearse};
-pub use vault::PartId;

@@ -2,51 +2,57 @@
 //!
 //! The solver's work depends on the job's shape alone, so the books need not be read or joined.
 
-use gridlock_circuit::{Clear, Int, Machine};
+use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
+use gridlock_solver::{Sides, SolverStage};
 
-use crate::layout::{Layout, Sides};
+use crate::layout::Layout;
 use crate::stages::Stage;
-use crate::stages::joining::{CAPACITY, MATES};
-use crate::vault::Vault;
+use crate::stages::joining::{CAPACITY, REVERSE_ARCS};
 use crate::{Cost, Error, Job, Run, join};
 
 /// Where a [`mock_up`] stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landmark {
-    /// After the descent's first step.
-    Descent,
-    /// At the settlement's first tide.
-    Settlement,
+    /// After PDHG's first step.
+    Pdhg,
+    /// At push-relabel's first phase.
+    PushRelabel,
 }
 
 /// A run in the clear whose next steps cost what a real one's would. Its result means nothing.
 pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
-    let mut run =
-        Run::at(job, Some(Stage::CutChains), joined(&mut Machine::new(backend)?, job)?, Cost::default());
-    while !matches!(run.stage, Some(Stage::Descend { pass: 1.. })) {
+    let mut run = Run::at(
+        job,
+        Some(Stage::Solve(SolverStage::FIRST)),
+        joined(&mut *Opener::new(backend)?, job)?,
+        Cost::default(),
+    );
+    while !matches!(run.stage, Some(Stage::Solve(SolverStage::Pdhg { iteration: 1.. }))) {
         run.step(backend)?;
     }
-    if landmark == Landmark::Settlement {
-        run.stage = Some(Stage::BeginSettlement);
-        while !matches!(run.stage, Some(Stage::Settle { .. })) {
+    if landmark == Landmark::PushRelabel {
+        run.stage = Some(Stage::Solve(SolverStage::BeginPushRelabel));
+        while !matches!(run.stage, Some(Stage::Solve(SolverStage::PushRelabel { .. }))) {
             run.step(backend)?;
         }
     }
     Ok(run)
 }
 
-/// What the join leaves, if each payable's mate is the receivable with the same number.
-fn joined(machine: &mut Machine, job: &Job) -> Result<Vault, Error> {
+/// What the join leaves, if each payable's reverse arc is the receivable with the same number.
+fn joined(machine: &mut Machine, job: &Job) -> Result<SecretState, Error> {
     let layout = Layout::of(job, machine.lanes());
     let accounts = Sides::from_fn(|side| layout.accounts(side));
-    let mates =
-        Int::positions(&join::mate_span(machine.lanes(), Sides::from_fn(|side| accounts[side].inner())));
-    let mut vault = Vault::default();
+    let reverse_arcs = Int::positions(&join::reverse_arc_span(
+        machine.lanes(),
+        Sides::from_fn(|side| accounts[side].inner()),
+    ));
+    let mut state = SecretState::default();
     for side in gridlock_book::Side::BOTH {
         let capacity = Int::public(accounts[side].inner(), 0..=(1 << 48) - 1, |_| 1);
-        vault.put(machine, &[(CAPACITY[side], &capacity)])?;
+        state.put(machine, &[CAPACITY[side].with(&capacity)])?;
     }
-    vault.put(machine, &[(MATES, &mates)])?;
-    Ok(vault)
+    state.put(machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
+    Ok(state)
 }

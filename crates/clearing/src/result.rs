@@ -2,15 +2,16 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
+use gridlock_solver::Sides;
 
-use crate::layout::{Layout, Sides};
+use crate::layout::Layout;
 
-/// Setoffs that are valid.
+/// Setoffs that are valid. Only [`check`] makes these, and only these go into statements.
 pub struct Checked {
-    pub setoffs: Sides<Int>,
+    setoffs: Sides<Int>,
     /// Scalars: their sum, and whether they are zeros in place of what was proposed.
-    pub total: Int,
-    pub refused: Bits,
+    total: Int,
+    refused: Bits,
 }
 
 /// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
@@ -34,13 +35,27 @@ pub fn check(
 }
 
 /// Every firm's statement, end to end.
-pub fn statements(machine: &mut Machine, open: &Int, setoffs: &Int) -> Result<Rows, Abort> {
-    machine.pack(&[open.low_bits(64), setoffs.low_bits(64)].concat())
+pub fn statements(
+    machine: &mut Machine,
+    layout: &Layout,
+    outstanding: &Int,
+    checked: Checked,
+) -> Result<Rows, Abort> {
+    let setoffs = Sides::from_fn(|side| checked.setoffs[side].expand(&layout.on_side[side]));
+    let setoffs = setoffs[Payable].xor(&setoffs[Receivable]);
+    machine.pack(&[outstanding.low_bits(64), setoffs.low_bits(64)].concat())
 }
 
 /// The bytes of an [`crate::Audit`], from scalars.
-pub fn audit(machine: &mut Machine, total: &Int, upper_bound: &Int, fell_back: &Bits) -> Result<Rows, Abort> {
-    let row = [total.low_bits(128), upper_bound.low_bits(128), Int::from(fell_back).low_bits(64)].concat();
+pub fn audit(
+    machine: &mut Machine,
+    checked: &Checked,
+    upper_bound: &Int,
+    fell_back: Bits,
+) -> Result<Rows, Abort> {
+    let fell_back = fell_back | &checked.refused;
+    let row =
+        [checked.total.low_bits(128), upper_bound.low_bits(128), Int::from(&fell_back).low_bits(64)].concat();
     let row = machine.regroup(&row, 0, &Span::even(machine.lanes(), 1))?;
     machine.pack(&row)
 }

@@ -194,13 +194,13 @@ fn a_second_night_makes_the_same_calls_and_opens_the_same_book_numbers() {
 }
 
 /// With equal keys a sort would show its ties. Here each of the 24 orders of four records must be
-/// as likely for padding, for twins, and for hostile books in which every slot is the same.
+/// as likely for padding, for matching records, and for hostile books in which every slot is the same.
 #[test]
 fn the_sorts_outcomes_are_those_of_a_random_order() {
-    let [empty, twins] = [vec![], vec![(0, 1, 5), (1, 0, 5)]]
+    let [empty, matching] = [vec![], vec![(0, 1, 5), (1, 0, 5)]]
         .map(|invoices| first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed));
     let all_the_same = (empty.0.clone(), vec![7; empty.1.len()]);
-    [empty, twins, all_the_same].into_iter().for_each(assert_first_four_are_in_random_order);
+    [empty, matching, all_the_same].into_iter().for_each(assert_first_four_are_in_random_order);
 }
 
 /// The same for the first group of the catch-up: two slots of a new book, and two of an old one.

@@ -35,7 +35,7 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
     }
 }
 
-/// Nights of the fault schedules, with few circles and amounts from cents to six figures. Descents of ten
+/// Nights of the fault schedules, with few circles and amounts from cents to six figures. PDHG runs of ten
 /// or sixteen passes an epoch cleared between 96.7% and 99.98% of their optima.
 #[test]
 fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
@@ -86,7 +86,7 @@ fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
 
 /// What the economy's own invoices clear, the audit and the optimum, when some of its firms add
 /// sixteen invoices of nearly the largest amount along each of these links.
-fn beside_giants(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) {
+fn beside_outliers(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) {
     let mut rows = rest.rows().to_vec();
     for (i, &(debtor, creditor)) in (0..).zip(links) {
         rows.extend([Row::new(debtor, creditor, MAX_AMOUNT_CENTS - 31_415_926_535 * (i * i % 17)); 16]);
@@ -96,12 +96,12 @@ fn beside_giants(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) {
 }
 
 #[test]
-fn a_short_ring_of_giants_is_cleared_and_costs_the_others_nothing() {
+fn a_short_ring_of_outliers_is_cleared_and_costs_the_others_nothing() {
     let rest = economy(Kind::Tiers, 300, 2);
     let alone = best_total(rest.rows());
     for len in [2, 3, 8] {
         let ring: Vec<_> = (0..len).map(|i| (30 * i + 7, 30 * ((i + 1) % len) + 7)).collect();
-        let (others, audit, best) = beside_giants(&rest, &ring);
+        let (others, audit, best) = beside_outliers(&rest, &ring);
         assert!(others >= alone - alone / 1000, "ring of {len}: {others} of {alone}");
         assert!(
             !audit.fell_back && audit.total_cents >= best - alone / 1000,
@@ -111,12 +111,12 @@ fn a_short_ring_of_giants_is_cleared_and_costs_the_others_nothing() {
 }
 
 #[test]
-fn a_tangle_of_giants_loses_only_its_own_bulk_and_is_reported() {
+fn a_tangle_of_outliers_loses_only_its_own_remainder_and_is_reported() {
     let rest = economy(Kind::Tiers, 300, 2);
     let alone = best_total(rest.rows());
     let tangle: Vec<_> =
         (0..6).flat_map(|i| [1, 2, 4].map(|ahead| (40 * i, 40 * ((i + ahead) % 6)))).collect();
-    let (others, audit, _) = beside_giants(&rest, &tangle);
+    let (others, audit, _) = beside_outliers(&rest, &tangle);
     assert!(audit.fell_back && others >= alone - alone / 1000, "{others} of {alone}");
 }
 
@@ -132,7 +132,7 @@ fn beside_a_lone_tangle(others: impl Iterator<Item = Row>) -> (u128, u64) {
 
 /// A shortfall that `docs/clearing.md` admits.
 #[test]
-fn a_tangle_of_giants_takes_the_bulk_of_other_giants_with_it() {
+fn a_tangle_of_outliers_takes_the_remainder_of_other_outliers_with_it() {
     let ring = [(0, 1), (1, 0)].map(|(from, to)| Row::new(from, to, MAX_AMOUNT_CENTS));
     let rest = economy(Kind::Market, 40, 1);
     let rows = [rest.rows(), &ring].concat();
@@ -143,7 +143,7 @@ fn a_tangle_of_giants_takes_the_bulk_of_other_giants_with_it() {
 
 /// A leak that `docs/threat-model.md` admits.
 #[test]
-fn a_tangle_of_giants_tells_its_makers_the_size_of_the_typical_account() {
+fn a_tangle_of_outliers_tells_its_makers_the_size_of_the_typical_account() {
     let rest = economy(Kind::Market, 40, 1);
     let [small, large] = [8, 4].map(|shift| {
         let scaled = |row: &Row| Row::new(row.debtor, row.creditor, (row.amount_cents >> shift).max(1));
@@ -153,7 +153,7 @@ fn a_tangle_of_giants_tells_its_makers_the_size_of_the_typical_account() {
 }
 
 #[test]
-fn a_second_economy_on_a_far_larger_scale_is_not_taken_for_giants() {
+fn a_second_economy_on_a_far_larger_scale_is_not_taken_for_outliers() {
     let (small, large) = (economy(Kind::Market, 500, 1), economy(Kind::Market, 30, 2));
     let enlarged = large.rows().iter().map(|row| Row::new(row.debtor, row.creditor, row.amount_cents << 16));
     let economy = Economy::numbered(small.rows().iter().copied().chain(enlarged).collect());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Machine, Span};
+use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Leak, Opener, Span};
 use gridlock_mpc::{Fault, Member, PLANES, Step};
 use gridlock_mpc_harness::{Fate, Harness, Message};
 use lies::{Lie, address, in_parallel};
@@ -22,13 +22,14 @@ const ROUNDS: usize = 3;
 /// Each round adds what arrives to three times what stayed, so that gates both feed the column batches,
 /// run beside them and wait for them.
 fn circuit(member: &mut Member, index: Vec<Column>, values: Vec<Column>) -> Result<Vec<u64>, Abort> {
-    let mut machine = Machine::new(member)?;
+    let mut machine = Opener::new(member)?;
     let span = Span::even(machine.lanes(), ROWS);
     let on_span = |table: Vec<Column>| {
         let frozen = Evaluated::split(&Column::concat(PLANES, table.iter()), table.len());
         Int::unsigned(&frozen.into_iter().map(|mut bits| bits.on_span(&span)).collect::<Vec<Bits>>())
     };
-    let (route, mut values) = (machine.route(&on_span(index), &span)?, on_span(values));
+    let (route, mut values) =
+        (machine.route(&on_span(index), &span, Leak::ShuffledPermutation)?, on_span(values));
     for _ in 0..ROUNDS {
         let sum = machine.send(&route, &values)? + (&values + (&values << 1));
         values = Int::unsigned(&sum.low_bits(WIDTH));

@@ -1,25 +1,22 @@
-//! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
+//! Only cooperatives of millions of accounts iteration the [`Sizes`], so no other test goes those ways.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+use gridlock_solver::{Phase, SolverStage, StepSizes};
 
 use super::*;
 use crate::sizes::Sizes;
-use crate::solver::schedule::Tide;
 use crate::{History, Participant};
 
 const FIRMS: u64 = 40;
 
-/// One batch, and whole epochs and tides.
-const FEWEST_STEPS: Sizes = Sizes { batch_records: usize::MAX, ..Sizes::USUAL };
-/// Several batches, wide levels of the sort, single passes and single rounds.
-const MOST_STEPS: Sizes = Sizes {
-    batch_records: 0,
-    finishing_pairs: 0,
-    narrow_pairs: 0,
-    step_work: 1,
-    rounds_a_stint: 1,
-    many_accounts: 0,
-};
+/// One batch, and whole epochs and phases.
+const FEWEST_STEPS: (Sizes, StepSizes) =
+    (Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, StepSizes::USUAL);
+/// Several batches, wide levels of the sort, single iterations and single rounds.
+const MOST_STEPS: (Sizes, StepSizes) = (
+    Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
+    StepSizes { step_work: 1, rounds_per_substep: 1, many_accounts: 0 },
+);
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
 fn night() -> (Job, Vec<u8>) {
@@ -53,13 +50,13 @@ fn night() -> (Job, Vec<u8>) {
 #[derive(Default)]
 struct Trace {
     stages: Vec<Stage>,
-    /// All secrets after the catch-up, the join, the descent, the settlement and the last step.
+    /// All secrets after the catch-up, the join, PDHG, push-relabel and the last step.
     secrets: Vec<Vec<(String, Column)>>,
 }
 
 impl Trace {
     /// Given `lanes`, it resumes from a checkpoint before every step, on each number of lanes in turn.
-    fn of(alter: fn(&mut Schedule), sizes: Sizes, lanes: &[usize]) -> Self {
+    fn of(alter: fn(&mut Schedule), sizes: (Sizes, StepSizes), lanes: &[usize]) -> Self {
         let ((job, input), mut trace) = (night(), Self::default());
         let (mut run, mut backend) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
         let mut lanes = lanes.iter().cycle();
@@ -67,16 +64,16 @@ impl Trace {
             if let Some(&lanes) = lanes.next() {
                 let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
                 run = Run::resume(&job, &run.cursor(), parts).unwrap();
-                backend = Clear::with_seed(lanes, run.vault.step.into());
+                backend = Clear::with_seed(lanes, run.state.step.into());
             }
-            run.schedule.sizes = sizes;
+            (run.sizes, run.schedule.sizes) = sizes;
             alter(&mut run.schedule);
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
-            if let Stage::Convene
-            | Stage::CutChains
-            | Stage::BeginSettlement
-            | Stage::Fallback
+            if let Stage::Shuffle
+            | Stage::Solve(
+                SolverStage::CutChains | SolverStage::BeginPushRelabel | SolverStage::Fallback,
+            )
             | Stage::Done(_) = stage
             {
                 trace.secrets.push(run.parts().iter().map(|id| (id.name.clone(), run.part(id))).collect());
@@ -86,16 +83,19 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, within an epoch, and within a tide.
+    /// The steps that began with a further batch, within an epoch, and within a phase.
     fn boundaries(&self) -> [usize; 3] {
         let schedule = Schedule::for_firms(FIRMS as usize);
-        let is_first = |pass: usize| schedule.epochs.iter().any(|epoch| epoch.passes.start == pass);
+        let is_first =
+            |iteration: usize| schedule.epochs.iter().any(|epoch| epoch.iterations.start == iteration);
         let count =
             |is_one: &dyn Fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
         [
-            count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., meeting: None })),
-            count(&|stage| matches!(stage, Stage::Descend { pass } if !is_first(*pass))),
-            count(&|stage| matches!(stage, Stage::Settle { stint: 1.., .. })),
+            count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
+            count(
+                &|stage| matches!(stage, Stage::Solve(SolverStage::Pdhg { iteration }) if !is_first(*iteration)),
+            ),
+            count(&|stage| matches!(stage, Stage::Solve(SolverStage::PushRelabel { substep: 1.., .. }))),
         ]
     }
 
@@ -107,8 +107,8 @@ impl Trace {
 
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
-    let [batches, passes, stints] = cut_up.boundaries();
-    assert!(whole.boundaries() == [0; 3] && batches >= 2 && passes >= 30 && stints >= 30);
+    let [batches, iterations, substeps] = cut_up.boundaries();
+    assert!(whole.boundaries() == [0; 3] && batches >= 2 && iterations >= 30 && substeps >= 30);
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());
@@ -119,12 +119,12 @@ fn no_secret_depends_on_where_the_steps_end() {
     assert_no_secret_depends_on_the_steps(|_| {});
 }
 
-/// On its own schedule so small an economy has all but settled before the first long tide.
+/// On its own schedule so small an economy has all but settled before the first long phase.
 #[test]
-fn nor_when_the_settlement_has_much_to_do() {
+fn nor_when_the_push_relabel_has_much_to_do() {
     assert_no_secret_depends_on_the_steps(|schedule| {
         schedule.epochs.truncate(2);
-        schedule.tides = vec![Tide { weight: 8, first_labels: 4, rounds: 8 }; 4];
+        schedule.phases = vec![Phase { weight: 8, first_labels: 4, rounds: 8 }; 4];
     });
 }
 

@@ -1,99 +1,102 @@
 //! The steps from the books to the graph of accounts.
 
-use gridlock_book::Side::{self, Payable};
-use gridlock_circuit::{Abort, Bits, Int};
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
+use gridlock_solver::{Graph, Sides, SolverStage};
 
-use super::{INPUT, Stage, Step};
+use super::{INPUT, Stage, StepContext};
 use crate::accounts::{self, Grouping};
 use crate::books::{self, NAME_BITS, Names};
 use crate::catch_up::{self, CatchUp};
-use crate::graph::Graph;
 use crate::join;
-use crate::layout::Sides;
-use crate::meeting::Meeting;
+use crate::sort_join::SortJoin;
 
-const NAMES: &str = "names";
-const OPEN: &str = "open amounts";
-const ENDS_ACCOUNT: &str = "ends of accounts";
-const CONFIRMED: &str = "confirmed";
+const NAMES: Key<Table> = Key::new("names");
+const OUTSTANDING: Key<Vector> = Key::new("open amounts");
+const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
+const CONFIRMED: Key<Vector> = Key::new("confirmed");
 /// For each confirmed payable, the number of its account in the creditor's book.
-const TWINS_ACCOUNT: &str = "twins' accounts";
-/// The accounts that have a confirmed invoice, and for such a payable the number of its mate.
-const IS_LINKED: Sides<&str> = Sides(["linked payables", "linked receivables"]);
-const LINKS: &str = "links";
-pub const CAPACITY: Sides<&str> = Sides(["payable capacities", "receivable capacities"]);
-pub const MATES: &str = "mates";
+const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
+/// The accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
+const IS_LINKED: Sides<Key<Vector>> = Sides([Key::new("linked payables"), Key::new("linked receivables")]);
+const LINKS: Key<Vector> = Key::new("links");
+pub const CAPACITY: Sides<Key<Vector>> =
+    Sides([Key::new("payable capacities"), Key::new("receivable capacities")]);
+pub const REVERSE_ARCS: Key<Vector> = Key::new("mates");
 
-/// The names and setoffs of one batch's old books.
-fn missed(batch: usize) -> String {
-    format!("missed runs of batch {batch}")
-}
+/// For each batch, the names and setoffs of its old books.
+const MISSED: Key<Table> = Key::new("missed runs of batch");
 
-impl<'a> Step<'a, '_> {
+impl<'a> StepContext<'a, '_> {
     /// Cuts the input into parts that each go as soon as they are used. No checkpoint has to seal it whole.
     pub(super) fn read(&mut self) -> Result<Stage, Abort> {
-        let (input, places) = (self.vault.take_rows(INPUT), books::places(self.job).collect::<Vec<_>>());
+        let (input, places) = (self.state.take_rows(INPUT), books::places(self.job).collect::<Vec<_>>());
         let present: Vec<_> = places.iter().map(|places| places[0]).collect();
-        self.vault.put(self.machine, &[(OPEN, &books::open(&input, self.layout, &present))])?;
-        self.vault.put_rows(NAMES, books::names(&input, &present));
+        self.state
+            .put(self.machine, &[OUTSTANDING.with(&books::outstanding(&input, self.layout, &present))])?;
+        self.state.put_rows(NAMES, books::names(&input, &present));
         for batch in 0..self.batches() {
             let old_books = self.batch(batch).old_books(&places);
-            self.vault.put_rows(&missed(batch), books::names_and_setoffs(&input, &old_books));
+            self.state.put_rows(MISSED.numbered(batch), books::names_and_setoffs(&input, &old_books));
         }
         Ok(self.after_batches(0))
     }
 
-    pub(super) fn catch_up(&mut self, batch: usize, meeting: Option<Meeting>) -> Result<Stage, Abort> {
-        let Some(mut meeting) = meeting else {
-            let records =
-                self.batch(batch).records(&self.vault.rows(NAMES), &self.vault.take_rows(&missed(batch)));
+    pub(super) fn catch_up(&mut self, batch: usize, sort_join: Option<SortJoin>) -> Result<Stage, Abort> {
+        let Some(mut sort_join) = sort_join else {
+            let records = self
+                .batch(batch)
+                .records(&self.state.rows(NAMES), &self.state.take_rows(MISSED.numbered(batch)));
             return Ok(Stage::CatchUp {
                 batch,
-                meeting: Some(Meeting::convene(self.machine, self.vault, records)?),
+                sort_join: Some(SortJoin::shuffle(self.machine, self.state, records)?),
             });
         };
-        if !meeting.is_sorted() {
-            meeting.advance(self.machine, self.vault, self.schedule.sizes)?;
-            return Ok(Stage::CatchUp { batch, meeting: Some(meeting) });
+        if !sort_join.is_sorted() {
+            sort_join.advance(self.machine, self.state, self.sizes)?;
+            return Ok(Stage::CatchUp { batch, sort_join: Some(sort_join) });
         }
         let catch_up = self.batch(batch);
-        let twins = meeting.conclude(self.machine, self.vault, catch_up.span())?;
-        let open = self.open();
-        let open = catch_up.subtract(self.machine, self.layout, &twins, open)?;
-        self.vault.put(self.machine, &[(OPEN, &open)])?;
+        let matches = sort_join.conclude(self.machine, self.state, catch_up.span())?;
+        let outstanding = self.outstanding_amounts();
+        let outstanding = catch_up.subtract(self.machine, self.layout, &matches, outstanding)?;
+        self.state.put(self.machine, &[OUTSTANDING.with(&outstanding)])?;
         Ok(self.after_batches(batch + 1))
     }
 
     fn batches(&self) -> usize {
-        catch_up::batches(self.job, self.schedule.sizes).len()
+        catch_up::batches(self.job, self.sizes).len()
     }
 
     fn batch(&self, batch: usize) -> CatchUp<'a> {
-        CatchUp::new(self.job, self.schedule.sizes, batch, self.machine.lanes())
+        CatchUp::new(self.job, self.sizes, batch, self.machine.lanes())
     }
 
     fn after_batches(&self, done: usize) -> Stage {
-        if done < self.batches() { Stage::CatchUp { batch: done, meeting: None } } else { Stage::Convene }
+        if done < self.batches() { Stage::CatchUp { batch: done, sort_join: None } } else { Stage::Shuffle }
     }
 
-    pub(super) fn convene(&mut self) -> Result<Stage, Abort> {
-        let table = self.vault.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
+    pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
+        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
         let names = Names::new(self.layout, table);
         let account = accounts::numbers(self.layout, &names.ends_account);
         self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
-        self.vault.put(self.machine, &[(ENDS_ACCOUNT, &Int::from(&names.ends_account))])?;
-        let records = join::records(self.job, self.layout, names, &self.open(), &account);
-        Ok(Stage::Join(Meeting::convene(self.machine, self.vault, records)?))
+        self.state.put(self.machine, &[ENDS_ACCOUNT.with(&Int::from(&names.ends_account))])?;
+        let records = join::records(self.job, self.layout, names, &self.outstanding_amounts(), &account);
+        Ok(Stage::Join(SortJoin::shuffle(self.machine, self.state, records)?))
     }
 
-    pub(super) fn join(&mut self, mut meeting: Meeting) -> Result<Stage, Abort> {
-        if !meeting.is_sorted() {
-            meeting.advance(self.machine, self.vault, self.schedule.sizes)?;
-            return Ok(Stage::Join(meeting));
+    pub(super) fn join(&mut self, mut sort_join: SortJoin) -> Result<Stage, Abort> {
+        if !sort_join.is_sorted() {
+            sort_join.advance(self.machine, self.state, self.sizes)?;
+            return Ok(Stage::Join(sort_join));
         }
-        let twins = meeting.conclude(self.machine, self.vault, self.layout.slots.inner())?;
-        let account = Int::unsigned(&twins.payload).compress(&self.layout.on_side[Payable]);
-        self.vault.put(self.machine, &[(CONFIRMED, &Int::from(&twins.found)), (TWINS_ACCOUNT, &account)])?;
+        let matches = sort_join.conclude(self.machine, self.state, self.layout.slots.inner())?;
+        let account = Int::unsigned(&matches.payload).compress(&self.layout.on_side[Payable]);
+        self.state.put(
+            self.machine,
+            &[CONFIRMED.with(&Int::from(&matches.found)), MATCHED_ACCOUNT.with(&account)],
+        )?;
         Ok(Stage::Merge)
     }
 
@@ -103,48 +106,54 @@ impl<'a> Step<'a, '_> {
         let capacity = Sides::from_fn(|side| grouping[side].sum(&self.confirmed(side)));
         let Sides([(first, payables), (_, receivables)]) =
             Sides::from_fn(|side| grouping[side].first(&self.is_confirmed(side)));
-        let links = grouping[Payable].xor(&self.vault.take(TWINS_ACCOUNT, first.span()).when(&first));
+        let links = grouping[Payable].xor(&self.state.take(MATCHED_ACCOUNT, first.span()).when(&first));
         let is_linked = Sides([Int::from(&payables), Int::from(&receivables)]);
         drop((grouping, first));
 
-        let parts =
-            Side::BOTH.map(|side| [(CAPACITY[side], &capacity[side]), (IS_LINKED[side], &is_linked[side])]);
-        self.vault.put(self.machine, &[parts.as_flattened(), &[(LINKS, &links)]].concat())?;
+        let parts = Side::BOTH
+            .map(|side| [CAPACITY[side].with(&capacity[side]), IS_LINKED[side].with(&is_linked[side])]);
+        self.state.put(self.machine, &[parts.as_flattened(), &[LINKS.with(&links)]].concat())?;
         Ok(Stage::Pair)
     }
 
     pub(super) fn pair(&mut self) -> Result<Stage, Abort> {
         let accounts = Sides::from_fn(|side| self.layout.fronts(side));
         let is_linked =
-            Sides::from_fn(|side| self.vault.take(IS_LINKED[side], accounts[side].chosen()).bit(0));
-        let links = self.vault.take(LINKS, accounts[Payable].chosen());
-        let mates = join::mates(self.machine, &is_linked, &links)?;
-        self.vault.put(self.machine, &[(MATES, &mates)])?;
-        Ok(Stage::CutChains)
+            Sides::from_fn(|side| self.state.take(IS_LINKED[side], accounts[side].chosen()).bit(0));
+        let links = self.state.take(LINKS, accounts[Payable].chosen());
+        let reverse_arcs = join::reverse_arcs(self.machine, &is_linked, &links)?;
+        self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
+        Ok(Stage::Solve(SolverStage::FIRST))
     }
 
+    /// Sets up the routes between each account and its reverse arc.
     pub(super) fn graph(&mut self) -> Result<Graph, Abort> {
         let capacity =
-            Sides::from_fn(|side| self.vault.get(CAPACITY[side], self.layout.fronts(side).chosen()));
-        let span = join::mate_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
-        let mates = self.vault.get(MATES, &span);
-        Graph::new(self.machine, self.layout, capacity, &mates)
+            Sides::from_fn(|side| self.state.get(CAPACITY[side], self.layout.fronts(side).chosen()));
+        let span = join::reverse_arc_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
+        let reverse_arcs = self.state.get(REVERSE_ARCS, &span);
+        let forth = self.machine.route(&reverse_arcs, &span, Leak::ShuffledPermutation)?;
+        let origins = self.machine.send(&forth, &Int::positions(&span))?;
+        let back = self.machine.route(&origins, capacity[Payable].span(), Leak::ShuffledPermutation)?;
+        let routes = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
+        let firm_sizes = self.job.firms.iter().map(|firm| firm.shape.slots()).collect();
+        Ok(Graph::new(firm_sizes, Sides::from_fn(|side| self.layout.accounts(side)), capacity, routes))
     }
 
-    pub(super) fn open(&mut self) -> Int {
-        self.vault.get(OPEN, self.layout.slots.inner())
+    pub(super) fn outstanding_amounts(&mut self) -> Int {
+        self.state.get(OUTSTANDING, self.layout.slots.inner())
     }
 
     pub(super) fn grouping(&mut self, side: Side) -> Grouping {
-        Grouping::new(self.layout, side, &self.vault.get(ENDS_ACCOUNT, self.layout.slots.inner()).bit(0))
+        Grouping::new(self.layout, side, &self.state.get(ENDS_ACCOUNT, self.layout.slots.inner()).bit(0))
     }
 
-    /// The open amounts of the invoices that both firms confirmed, and zero for the rest.
+    /// The outstanding amounts of the invoices that both firms confirmed, and zero for the rest.
     pub(super) fn confirmed(&mut self, side: Side) -> Int {
-        self.open().compress(&self.layout.on_side[side]).when(&self.is_confirmed(side))
+        self.outstanding_amounts().compress(&self.layout.on_side[side]).when(&self.is_confirmed(side))
     }
 
     fn is_confirmed(&mut self, side: Side) -> Bits {
-        self.vault.get(CONFIRMED, self.layout.slots.inner()).bit(0).compress(&self.layout.on_side[side])
+        self.state.get(CONFIRMED, self.layout.slots.inner()).bit(0).compress(&self.layout.on_side[side])
     }
 }

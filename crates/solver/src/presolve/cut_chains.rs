@@ -10,7 +10,7 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 
 use crate::graph::{Graph, codes};
-use crate::layout::Sides;
+use crate::sides::Sides;
 
 /// The payables at which a chain or ring of more than `hops` firms meets anything else. Also returns
 /// whether there are any.
@@ -32,8 +32,8 @@ fn links(machine: &mut Machine, graph: &Graph) -> Result<Sides<Bits>, Abort> {
         let (accounts, capacity) = (graph.accounts(side), graph.capacity(side));
         vec![accounts.spread(&accounts.sum(capacity)).is_below(&(capacity << 1))]
     });
-    let at_mate = graph.swap(machine, &dominant)?;
-    Ok(Sides::from_fn(|side| &dominant[side][0] & &at_mate[side][0]))
+    let at_reverse = graph.swap(machine, &dominant)?;
+    Ok(Sides::from_fn(|side| &dominant[side][0] & &at_reverse[side][0]))
 }
 
 /// The firms on a path or ring of more than `hops` links.

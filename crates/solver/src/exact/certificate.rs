@@ -7,9 +7,9 @@
 
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
 
-use super::relaxation::{slopes, tension};
+use super::relaxation::{labels, tension};
 use crate::graph::Graph;
-use crate::slopes::Direction;
+use crate::labels::Direction;
 
 /// Levels are kept to this many bits, sign included.
 pub const LEVEL_BITS: usize = 12;
@@ -26,12 +26,12 @@ pub fn certify(
     let one = Int::constant(&Span::scalar(machine.lanes()), 1);
     let residual = |machine: &mut Machine, level: &Int, passes| {
         let tension = tension(machine, graph, level, &one)?;
-        slopes(machine, graph, flow, &tension, Direction::Surplus, passes)
+        labels(machine, graph, flow, &tension, Direction::Surplus, passes)
     };
     let (mut level, mut arcs) = (guess.clone(), residual(machine, guess, passes)?);
     for _ in 0..passes {
         let too_high = arcs.can_drain();
-        arcs.lift(machine, &!&too_high)?;
+        arcs.relabel(machine, &!&too_high)?;
         level = level - Int::from(&too_high);
     }
     // The verdict is worked out afresh, so it rests on nothing that the search did.

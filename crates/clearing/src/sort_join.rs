@@ -1,36 +1,37 @@
-//! Records find their twins, and nobody learns which have one.
+//! An oblivious sort-join: records find their matches, and nobody learns which have one.
 //!
-//! The records are shuffled and sorted by key, so that twins become neighbours. Then each goes back
-//! to where it came from, those of the first party with their twin's payload.
+//! The records are shuffled and sorted by key, so that matching records become neighbours. Then each goes
+//! back to where it came from, those of the first party with their match's payload.
 
 use std::ops::Range;
 
-use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Selection, Span, width_of};
+use gridlock_circuit::{
+    Abort, Bits, Int, Key, Leak, Opener, Rows, SecretState, Selection, Span, Table, width_of,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::sizes::Sizes;
 use crate::sort::Sort;
-use crate::vault::Vault;
 
 /// Two of 2^25 different keys collide with probability 2^-23: once in 20,000 years of nights. It can
 /// keep one invoice out of that night's run, and do nothing else.
 const KEY_BITS: usize = 72;
-/// Records with different keys or terms pass as twins with probability 2^-71 in all.
+/// Records with different keys or terms match with probability 2^-71 in all.
 const CHECK_BITS: usize = 48;
 /// The sort looks at a record's party and key.
 const SORT_BITS: usize = 1 + KEY_BITS;
-const TABLE: &str = "shuffled records";
+const TABLE: Key<Table> = Key::new("shuffled records");
 
-/// A table of records. Two are twins if they have the same key and the same terms.
+/// A table of records. Two match if they have the same key and the same terms.
 ///
 /// No two records of one party may have the same key, on any input: the sort would show the tie.
 pub struct Records {
-    /// A public number that twins have in common, or no columns. It is opened after the shuffle, and
-    /// then only each group needs sorting.
+    /// A public number that matching records have in common, or no columns. It is opened after the
+    /// shuffle, and then only each group needs sorting.
     pub group: Vec<Bits>,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
-    /// Clear for the first party, set for the second. Twins are of different parties.
+    /// Clear for the first party, set for the second. Matching records are of different parties.
     pub party: Bits,
     /// At most [`CHECK_BITS`] columns.
     pub terms: Vec<Bits>,
@@ -38,30 +39,30 @@ pub struct Records {
 }
 
 /// What each record learns.
-pub struct Twins {
+pub struct Matches {
     pub found: Bits,
-    /// For a record of the first party that has a twin, the twin's payload. Elsewhere it means nothing.
+    /// For a record of the first party that has a match, the match's payload. Elsewhere it means nothing.
     pub payload: Vec<Bits>,
 }
 
-/// The public state of a meeting.
+/// The public state of a sort-join.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Meeting {
+pub struct SortJoin {
     records: usize,
     group_bits: usize,
     payload_bits: usize,
     sort: Sort,
 }
 
-impl Meeting {
+impl SortJoin {
     /// Fingerprints the records and shuffles them.
-    pub fn convene(machine: &mut Machine, vault: &mut Vault, records: Records) -> Result<Self, Abort> {
+    pub fn shuffle(opener: &mut Opener, state: &mut SecretState, records: Records) -> Result<Self, Abort> {
         let Records { group, key, party, terms, payload } = records;
         let (records, group_bits, payload_bits) = (party.span().len(), group.len(), payload.len());
 
         // A random linear map is a universal hash, and on shares it is free. It is drawn now, after
         // the books are fixed, so that nobody can aim at a collision.
-        let mut coin = blake3::Hasher::new_keyed(&machine.coin()?).finalize_xof();
+        let mut coin = blake3::Hasher::new_keyed(&opener.coin()?).finalize_xof();
         let mut fingerprint = |start: &Bits| {
             let mut row = vec![0; key.len() - KEY_BITS];
             coin.fill(&mut row);
@@ -79,14 +80,14 @@ impl Meeting {
         table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
-        let (table, mut groups) = (machine.shuffle(table)?, vec![0; records]);
+        let (table, mut groups) = (opener.shuffle(table)?, vec![0; records]);
         for (digit, bits) in table.pick(party.span(), group_bits, |row| row).iter().enumerate() {
             groups
                 .iter_mut()
-                .zip(machine.open(bits)?)
+                .zip(opener.open(bits, Leak::GroupsOfShuffledRows)?)
                 .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
         }
-        vault.put_rows(TABLE, table);
+        state.put_rows(TABLE, table);
         Ok(Self { records, group_bits, payload_bits, sort: Sort::new(&groups) })
     }
 
@@ -100,30 +101,35 @@ impl Meeting {
     }
 
     /// One level of the sort.
-    pub fn advance(&mut self, machine: &mut Machine, vault: &Vault, sizes: Sizes) -> Result<(), Abort> {
-        self.sort.advance(machine, sizes, &vault.rows(TABLE), self.group_bits..self.group_bits + SORT_BITS)
+    pub fn advance(&mut self, opener: &mut Opener, state: &SecretState, sizes: Sizes) -> Result<(), Abort> {
+        self.sort.advance(opener, sizes, &state.rows(TABLE), self.group_bits..self.group_bits + SORT_BITS)
     }
 
-    /// The twins in the records' own order, once the table [is sorted](Self::is_sorted).
-    pub fn conclude(self, machine: &mut Machine, vault: &mut Vault, span: &Span) -> Result<Twins, Abort> {
+    /// The matches in the records' own order, once the table [is sorted](Self::is_sorted).
+    pub fn conclude(
+        self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        span: &Span,
+    ) -> Result<Matches, Abort> {
         // A row is its group, party, key, check, payload and position.
         let party = self.group_bits;
         let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
         let order = self.sort.sorted().expect("the sort has ended");
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
-        let [this, next] = neighbours(machine.lanes(), &vault.rows(TABLE), width, order);
-        vault.remove(TABLE);
+        let [this, next] = neighbours(opener.lanes(), &state.rows(TABLE), width, order);
+        state.remove(TABLE);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
         let name = party + 1..payload.start;
-        let first_twin = !&this[party] & &next[party] & !Bits::differ(&this[name.clone()], &next[name]);
+        let first_match = !&this[party] & &next[party] & !Bits::differ(&this[name.clone()], &next[name]);
         let (position, mut answer) = (Int::unsigned(&this[payload.end..]), next[payload].to_vec());
         drop((this, next));
-        let second_twin = machine.regroup(std::slice::from_ref(&first_twin), -1, position.span())?.remove(0);
-        answer.push(first_twin ^ second_twin);
+        let second_match = opener.regroup(std::slice::from_ref(&first_match), -1, position.span())?.remove(0);
+        answer.push(first_match ^ second_match);
 
-        let mut payload = machine.scatter(&answer, &position, span)?;
-        Ok(Twins { found: payload.remove(self.payload_bits), payload })
+        let mut payload = opener.scatter(&answer, &position, span, Leak::ShuffledPermutation)?;
+        Ok(Matches { found: payload.remove(self.payload_bits), payload })
     }
 }
 

@@ -1,94 +1,100 @@
-//! The hidden graph: a firm is a public segment of accounts, and only an account's mate is secret.
+//! The hidden graph: a firm is a public segment of accounts, and only an account's reverse arc is secret.
+//!
+//! A debt between two firms appears twice: as a payable account of the debtor, which is an arc to the
+//! creditor, and as a receivable account of the creditor, which is the reverse arc.
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, Route, Segments, Span};
 
-use crate::layout::{Layout, Sides};
+use crate::sides::Sides;
 
 /// The accounts in a group.
 const GROUP_ACCOUNTS: usize = 8;
 
-/// The accounts of all firms, and the routes between each and its mate.
+/// The accounts of all firms, and the routes between each and its reverse arc.
 pub struct Graph {
     /// One position for each firm.
-    pub firms: Span,
+    pub(crate) firms: Span,
+    /// Each firm's public size, by which the largest are found.
+    pub(crate) firm_sizes: Vec<usize>,
     accounts: Sides<Segments>,
     groups: Sides<Groups>,
     capacity: Sides<Int>,
-    to_mates: Sides<Route>,
+    to_reverse: Sides<Route>,
     /// Each account's [`codes`].
     codes: Sides<Int>,
 }
 
 impl Graph {
-    /// `mates` takes each payable to its mate, on a span that is long enough for either side.
+    /// Each firm has one of `firm_sizes`, and a segment of `accounts` on each side. `to_reverse` takes the
+    /// accounts of one side to their reverse arcs on the other.
     pub fn new(
-        machine: &mut Machine,
-        layout: &Layout,
+        firm_sizes: Vec<usize>,
+        accounts: Sides<Segments>,
         capacity: Sides<Int>,
-        mates: &Int,
-    ) -> Result<Self, Abort> {
-        let forth = machine.route(mates, mates.span())?;
-        let origins = machine.send(&forth, &Int::positions(mates.span()))?;
-        let back = machine.route(&origins, capacity[Payable].span())?;
-        let to_mates = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
-        let codes = Sides::from_fn(|side| codes(capacity[side].span(), side as u64));
-        let accounts = Sides::from_fn(|side| layout.accounts(side));
-        Ok(Self {
-            firms: layout.firms.clone(),
+        to_reverse: Sides<Route>,
+    ) -> Self {
+        Self {
+            firms: accounts[Payable].outer().clone(),
+            firm_sizes,
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
+            codes: Sides::from_fn(|side| codes(capacity[side].span(), side as u64)),
             accounts,
             capacity,
-            to_mates,
-            codes,
-        })
+            to_reverse,
+        }
     }
 
     /// Frees the routes.
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
-        self.to_mates.0.into_iter().try_for_each(|route| machine.forget(route))
+        self.to_reverse.0.into_iter().try_for_each(|route| machine.forget(route))
     }
 
     /// The accounts of one side, by firm.
-    pub fn accounts(&self, side: Side) -> &Segments {
+    pub(crate) fn accounts(&self, side: Side) -> &Segments {
         &self.accounts[side]
     }
 
     /// The same, in groups.
-    pub fn groups(&self, side: Side) -> &Groups {
+    pub(crate) fn groups(&self, side: Side) -> &Groups {
         &self.groups[side]
     }
 
-    /// Each account's confirmed sum, which is the same at its mate.
+    /// Each account's confirmed sum, which is the same at its reverse arc.
     pub fn capacity(&self, side: Side) -> &Int {
         &self.capacity[side]
     }
 
     /// The most accounts that a firm has on one side.
-    pub fn most_accounts(&self) -> usize {
+    pub(crate) fn most_accounts(&self) -> usize {
         self.accounts[Payable].longest().max(self.accounts[Receivable].longest())
     }
 
     /// Sends a table from each side to the other, and returns what arrives on each.
-    pub fn swap(&self, machine: &mut Machine, tables: &Sides<Vec<Bits>>) -> Result<Sides<Vec<Bits>>, Abort> {
+    pub(crate) fn swap(
+        &self,
+        machine: &mut Machine,
+        tables: &Sides<Vec<Bits>>,
+    ) -> Result<Sides<Vec<Bits>>, Abort> {
         machine
-            .exchange([Receivable, Payable].map(|from| (&self.to_mates[from], &tables[from][..])))
+            .exchange([Receivable, Payable].map(|from| (&self.to_reverse[from], &tables[from][..])))
             .map(Sides)
     }
 
-    /// Gives each payable's number to its mate too.
-    pub fn share(&self, machine: &mut Machine, payables: &Int) -> Result<Sides<Int>, Abort> {
-        Ok(self.share_with(machine, payables, &[])?.0)
+    /// Gives each payable's number to its reverse arc too.
+    pub fn copy_to_reverse_arcs(&self, machine: &mut Machine, payables: &Int) -> Result<Sides<Int>, Abort> {
+        Ok(self.copy_to_reverse_arcs_with(machine, payables, &[])?.0)
     }
 
-    /// [`Graph::share`] for a number and some flags at once.
-    pub fn share_with(
+    /// [`Graph::copy_to_reverse_arcs`] for a number and some flags at once.
+    pub(crate) fn copy_to_reverse_arcs_with(
         &self,
         machine: &mut Machine,
         payables: &Int,
         flags: &[Bits],
     ) -> Result<(Sides<Int>, Sides<Vec<Bits>>), Abort> {
-        let [arrived] = machine.exchange([(&self.to_mates[Payable], &[payables.bits(), flags].concat())])?;
+        let [arrived] =
+            machine.exchange([(&self.to_reverse[Payable], &[payables.bits(), flags].concat())])?;
         let (bits, arrived_flags) = arrived.split_at(payables.bits().len());
         Ok((
             Sides([payables.clone(), payables.with_bits(bits)]),
@@ -97,17 +103,21 @@ impl Graph {
     }
 
     /// For each payable, its creditor's number.
-    pub fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
-        machine.send(&self.to_mates[Receivable], &self.accounts[Receivable].spread(firms))
+    pub(crate) fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+        machine.send(&self.to_reverse[Receivable], &self.accounts[Receivable].spread(firms))
     }
 
     /// For each payable, its debtor's number less its creditor's.
-    pub fn difference(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+    pub(crate) fn difference(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
         Ok(self.accounts[Payable].spread(firms) - self.of_creditors(machine, firms)?)
     }
 
     /// Tells every account the bits of the firm at its other end.
-    pub fn neighbours(&self, machine: &mut Machine, firms: &[Bits]) -> Result<Sides<Vec<Bits>>, Abort> {
+    pub(crate) fn neighbours(
+        &self,
+        machine: &mut Machine,
+        firms: &[Bits],
+    ) -> Result<Sides<Vec<Bits>>, Abort> {
         self.swap(
             machine,
             &Sides::from_fn(|side| firms.iter().map(|bit| self.accounts[side].spread_bits(bit)).collect()),
@@ -115,7 +125,7 @@ impl Graph {
     }
 
     /// Whether any of a firm's accounts, on either side, has its bit set.
-    pub fn any(&self, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+    pub(crate) fn any(&self, mut bits: impl FnMut(Side) -> Bits) -> Bits {
         self.accounts[Payable].any(&bits(Payable)) | self.accounts[Receivable].any(&bits(Receivable))
     }
 
@@ -123,7 +133,7 @@ impl Graph {
     ///
     /// It asks whether the XOR of the codes of the set bits is not zero. So it never invents a bit
     /// and never misses a lone one, but misses several with probability about 1 in 127.
-    pub fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+    pub(crate) fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
         let sums = Sides::from_fn(|side| self.accounts[side].xor(&self.codes[side].when(&bits(side))));
         Bits::any(
             &self.firms,
@@ -132,12 +142,12 @@ impl Graph {
     }
 
     /// Each firm's number from whichever side has one that is not zero. This is free.
-    pub fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
+    pub(crate) fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
         firms(Payable).xor(&firms(Receivable))
     }
 
     /// What each firm's payables carry beyond its receivables.
-    pub fn imbalance(&self, flow: &Sides<Int>) -> Int {
+    pub(crate) fn imbalance(&self, flow: &Sides<Int>) -> Int {
         self.accounts[Payable].sum(&flow[Payable]) - self.accounts[Receivable].sum(&flow[Receivable])
     }
 }

@@ -1,31 +1,30 @@
-//! The way on from the fixed schedule to an optimum that is proved: [`crate::Mode::UntilOptimal`].
+//! The way on from the fixed schedule to an optimum that is proved.
 //!
-//! Each further *block* is a few tides of [`relaxation`], and then a try at a [`certificate`].
+//! Each *refinement* is a few phases of [`relaxation`], and then a try at a [`certificate`].
 
 mod certificate;
 mod relaxation;
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Scalar, SecretState, Span, Vector};
 
 use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
 use crate::graph::Graph;
-use crate::slopes::Direction;
-use crate::solver::descent::PRICE_FRACTION;
-use crate::solver::tightening::tighten;
-use crate::vault::Vault;
+use crate::labels::Direction;
+use crate::pdhg::PRICE_FRACTION;
+use crate::presolve::tighten_bounds::tighten;
 
 /// The weight starts as 2 to this power…
 const FIRST_WEIGHT_LOG: usize = 5;
 /// …and may double until it is 2 to this one.
 const LAST_WEIGHT_LOG: usize = 10;
 
-const FLOW: &str = "exact: flows";
-const PRICE: &str = "exact: prices";
-const WEIGHT: &str = "exact: weight";
+const FLOW: Key<Vector> = Key::new("exact: flows");
+const PRICE: Key<Vector> = Key::new("exact: prices");
+const WEIGHT: Key<Scalar> = Key::new("exact: weight");
 
-/// The exact solver between tides.
+/// The exact solver between phases.
 pub struct Exact {
     solution: Solution,
     /// A scalar, and a secret power of two.
@@ -39,14 +38,14 @@ impl Exact {
         Self { solution, weight: Int::constant(&Span::scalar(machine.lanes()), 1 << FIRST_WEIGHT_LOG) }
     }
 
-    pub fn tide(
+    pub fn phase(
         &mut self,
         machine: &mut Machine,
         graph: &Graph,
         direction: Direction,
         rounds: usize,
     ) -> Result<(), Abort> {
-        self.solution = relaxation::tide(machine, graph, &self.solution, &self.weight, direction, rounds)?;
+        self.solution = relaxation::phase(machine, graph, &self.solution, &self.weight, direction, rounds)?;
         Ok(())
     }
 
@@ -54,9 +53,14 @@ impl Exact {
     ///
     /// A balanced flow has nothing more to gain at this weight, so the weight then doubles, in case
     /// the flow turns out not to be optimal.
-    pub fn end_block(&mut self, machine: &mut Machine, graph: &Graph, best: &mut Int) -> Result<Bits, Abort> {
+    pub fn end_refinement(
+        &mut self,
+        machine: &mut Machine,
+        graph: &Graph,
+        best: &mut Int,
+    ) -> Result<Bits, Abort> {
         let Solution { flow, price } = &mut self.solution;
-        let flows = graph.share(machine, flow)?;
+        let flows = graph.copy_to_reverse_arcs(machine, flow)?;
         let balanced = !machine.any(&graph.imbalance(&flows).is_nonzero())?;
         let better = &balanced & !machine.total(&(&*flow - &*best))?.is_negative();
         *best = Int::choose(&better.fill(best.span()), flow, best);
@@ -106,16 +110,16 @@ impl Exact {
         terms.fold(Int::constant(price.span(), 0), |level, term| level.xor(&term)).saturate(LEVEL_BITS)
     }
 
-    pub fn load(machine: &Machine, vault: &mut Vault, graph: &Graph) -> Self {
+    pub fn load(machine: &Machine, state: &mut SecretState, graph: &Graph) -> Self {
         let (flow, price) =
-            (vault.get(FLOW, graph.accounts(Payable).inner()), vault.get(PRICE, &graph.firms));
-        Self { solution: Solution { flow, price }, weight: vault.get_scalar(WEIGHT, machine.lanes()) }
+            (state.get(FLOW, graph.accounts(Payable).inner()), state.get(PRICE, &graph.firms));
+        Self { solution: Solution { flow, price }, weight: state.get_scalar(WEIGHT, machine.lanes()) }
     }
 
-    pub fn store(&self, machine: &mut Machine, vault: &mut Vault) -> Result<(), Abort> {
-        vault.put(
+    pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
+        state.put(
             machine,
-            &[(FLOW, &self.solution.flow), (PRICE, &self.solution.price), (WEIGHT, &self.weight)],
+            &[FLOW.with(&self.solution.flow), PRICE.with(&self.solution.price), WEIGHT.with(&self.weight)],
         )
     }
 }

@@ -1,0 +1,126 @@
+//! The capability to make secrets public, and the list of everything that a circuit reveals.
+
+use std::ops::{Deref, DerefMut};
+
+use crate::{Abort, Backend, Bits, Int, Machine, Route, Rows, Span};
+
+/// Why a value may be revealed. Each variant is a row, under the same name, of the table in
+/// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leak {
+    /// The outcomes of comparisons between distinct keys that were shuffled first.
+    OrderOfShuffledKeys,
+    /// The group of each shuffled row, where the size of every group is public.
+    GroupsOfShuffledRows,
+    /// A secret permutation composed with a uniformly random one.
+    ShuffledPermutation,
+    /// Whether the result is proved optimal. This depends on the input, so it is opened only in
+    /// until-optimal mode.
+    Optimality,
+}
+
+/// A [`Machine`] together with the right to open its values.
+///
+/// It dereferences to the machine, and code that is lent only that cannot open anything: an opener is
+/// made from a backend, and a machine does not give up its backend.
+///
+/// ```compile_fail,E0599
+/// use gridlock_circuit::{Bits, Leak, Machine};
+///
+/// fn peek(machine: &mut Machine, bits: &Bits) {
+///     machine.open(bits, Leak::Optimality);
+/// }
+/// ```
+pub struct Opener<'a> {
+    machine: Machine<'a>,
+    /// So that a borrowed machine cannot be swapped into an opener that was made for another backend.
+    backend_address: usize,
+}
+
+impl<'a> Opener<'a> {
+    /// Starts a machine on `backend`, with a thread for each lane.
+    pub fn new(backend: &'a mut dyn Backend) -> Result<Self, Abort> {
+        let backend_address = std::ptr::from_ref(backend).addr();
+        Ok(Self { machine: Machine::new(backend)?, backend_address })
+    }
+
+    /// Makes bits public.
+    pub fn open(&mut self, bits: &Bits, _: Leak) -> Result<Vec<bool>, Abort> {
+        let len = bits.span().len();
+        let columns = self.flatten(std::slice::from_ref(bits), len)?;
+        self.tally.open(len);
+        let words = self.own_backend().open(&columns[0])?;
+        Ok((0..len).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
+    }
+
+    /// Stores a table by rows, in an order that is uniformly random and known to nobody. This reveals
+    /// nothing by itself, but its only use is to prepare for an opening.
+    pub fn shuffle(&mut self, table: Vec<Bits>) -> Result<Rows, Abort> {
+        let len = table[0].span().len();
+        let columns = self.flatten(&table, len)?;
+        drop(table);
+        self.tally.shuffle(len, columns.len());
+        Ok(Rows::pack(&self.own_backend().shuffle(columns)?))
+    }
+
+    /// Prepares to move row `i` to row `destination[i]`. The backend opens the destinations in shuffled
+    /// order, so they must be a permutation on every input.
+    pub fn route(&mut self, destination: &Int, arrival: &Span, _: Leak) -> Result<Route, Abort> {
+        let len = destination.span().len();
+        let columns = self.flatten(destination.bits(), len)?;
+        self.tally.shuffle(len, columns.len());
+        self.tally.open(len * columns.len());
+        Ok(Route { id: self.own_backend().route(columns)?, len, arrival: arrival.clone() })
+    }
+
+    /// Moves a table along a [route](Self::route) that is used only once.
+    pub fn scatter(
+        &mut self,
+        table: &[Bits],
+        destination: &Int,
+        arrival: &Span,
+        leak: Leak,
+    ) -> Result<Vec<Bits>, Abort> {
+        self.evaluate(&[table, destination.bits()].concat())?;
+        let route = self.route(destination, arrival, leak)?;
+        let [arrived] = self.exchange([(&route, table)])?;
+        self.forget(route)?;
+        Ok(arrived)
+    }
+
+    fn own_backend(&mut self) -> &mut dyn Backend {
+        let address = std::ptr::from_ref(self.machine.backend).addr();
+        assert!(address == self.backend_address, "this opener was made for another backend");
+        self.machine.backend
+    }
+}
+
+impl<'a> Deref for Opener<'a> {
+    type Target = Machine<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.machine
+    }
+}
+
+impl DerefMut for Opener<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.machine
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Clear;
+
+    #[test]
+    #[should_panic(expected = "made for another backend")]
+    fn an_opener_cannot_open_on_a_borrowed_machine() {
+        let (mut theirs, mut mine) = (Clear::new(1), Clear::new(1));
+        let borrowed: &mut Machine = &mut Opener::new(&mut theirs).unwrap();
+        let mut opener = Opener::new(&mut mine).unwrap();
+        std::mem::swap(borrowed, &mut opener);
+        drop(opener.open(&Bits::constant(&Span::scalar(1), true), Leak::Optimality));
+    }
+}

@@ -1,0 +1,249 @@
+//! The secrets that a computation keeps from one step to the next: exactly what a checkpoint must seal.
+//!
+//! A new piece of state takes one line, which declares its [`Key`]:
+//!
+//! ```
+//! use gridlock_circuit::{Clear, Int, Key, Opener, SecretState, Span, Vector};
+//!
+//! const FLOW: Key<Vector> = Key::new("flows");
+//!
+//! let (mut backend, mut state, span) = (Clear::new(1), SecretState::default(), Span::even(1, 5));
+//! state.put(&mut Opener::new(&mut backend).unwrap(), &[FLOW.with(&Int::positions(&span))]).unwrap();
+//! assert_eq!(state.take(FLOW, &span).range(), 0..=4);
+//! ```
+//!
+//! To read it as another kind does not compile:
+//!
+//! ```compile_fail,E0308
+//! # use gridlock_circuit::{Key, SecretState, Vector};
+//! const FLOW: Key<Vector> = Key::new("flows");
+//! SecretState::default().get_scalar(FLOW, 1);
+//! ```
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Abort, Bits, Column, Evaluated, Int, Machine, Rows, Span, width_of};
+
+/// Names a piece of state whose kind `K` is [`Vector`], [`Scalar`] or [`Table`].
+#[derive(Clone, Copy)]
+pub struct Key<K> {
+    name: &'static str,
+    number: Option<usize>,
+    kind: PhantomData<K>,
+}
+
+/// The kind of an [`Int`] with a number for each position of a span.
+#[derive(Clone, Copy)]
+pub enum Vector {}
+
+/// The kind of an [`Int`] that is one number, of which every lane has a copy.
+#[derive(Clone, Copy)]
+pub enum Scalar {}
+
+/// The kind of [`Rows`].
+#[derive(Clone, Copy)]
+pub enum Table {}
+
+/// The kinds that are stored from an [`Int`].
+pub trait Numeric {}
+impl Numeric for Vector {}
+impl Numeric for Scalar {}
+
+impl<K> Key<K> {
+    /// `name` is written into checkpoints, and must differ from that of every other key.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, number: None, kind: PhantomData }
+    }
+
+    /// One of a series of keys.
+    pub fn numbered(self, number: usize) -> Self {
+        Self { number: Some(number), ..self }
+    }
+
+    fn name(&self) -> String {
+        self.number.map_or_else(|| self.name.to_owned(), |number| format!("{} {number}", self.name))
+    }
+}
+
+impl<K: Numeric> Key<K> {
+    /// Pairs the key with a value, for [`SecretState::put`].
+    pub fn with(self, value: &Int) -> Entry<'_> {
+        Entry { name: self.name(), value }
+    }
+}
+
+/// A value and the key to store it under.
+#[derive(Clone)]
+pub struct Entry<'a> {
+    name: String,
+    value: &'a Int,
+}
+
+impl Entry<'_> {
+    /// The bits of the value.
+    pub fn bits(&self) -> &[Bits] {
+        self.value.bits()
+    }
+}
+
+/// Names a piece of secret state in a checkpoint. Within a run, one id always stands for the same bits.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId {
+    /// What it holds.
+    pub name: String,
+    /// The step that wrote it.
+    pub step: u32,
+}
+
+/// The public description of each part.
+#[derive(Serialize, Deserialize)]
+pub struct Catalogue(BTreeMap<String, Description>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Description {
+    step: u32,
+    format: Format,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Format {
+    Int { min: i128, max: i128 },
+    Rows { row_words: usize },
+}
+
+enum Secret {
+    Int(Vec<Evaluated>),
+    Rows(Rc<Rows>),
+}
+
+/// Secrets by [`Key`]. Steps pass nothing else that is secret to each other, so going on from a
+/// checkpoint is no different from going on. Reading a key that no step has stored is a panic.
+#[derive(Default)]
+pub struct SecretState {
+    /// The number of steps done.
+    pub step: u32,
+    parts: BTreeMap<String, (Description, Secret)>,
+}
+
+impl SecretState {
+    /// Evaluates numbers, all at the same time, and keeps them.
+    pub fn put(&mut self, machine: &mut Machine, entries: &[Entry]) -> Result<(), Abort> {
+        let all: Vec<Bits> = entries.iter().flat_map(Entry::bits).cloned().collect();
+        machine.evaluate(&all)?;
+        for Entry { name, value } in entries {
+            let (min, max) = value.range().into_inner();
+            self.insert(
+                name.clone(),
+                Format::Int { min, max },
+                Secret::Int(machine.evaluated(value.bits())?),
+            );
+        }
+        Ok(())
+    }
+
+    /// Keeps a table.
+    pub fn put_rows(&mut self, key: Key<Table>, rows: Rows) {
+        self.insert(key.name(), Format::Rows { row_words: rows.row_words() }, Secret::Rows(Rc::new(rows)));
+    }
+
+    fn insert(&mut self, name: String, format: Format, secret: Secret) {
+        self.parts.insert(name, (Description { step: self.step, format }, secret));
+    }
+
+    /// A vector, cut into the lanes of `span`.
+    pub fn get(&mut self, key: Key<Vector>, span: &Span) -> Int {
+        self.numbers(&key.name(), |bits| bits.on_span(span))
+    }
+
+    /// [`SecretState::get`] for the last time.
+    pub fn take(&mut self, key: Key<Vector>, span: &Span) -> Int {
+        let value = self.get(key, span);
+        self.remove(key);
+        value
+    }
+
+    /// A scalar, with a copy for each of so many lanes.
+    pub fn get_scalar(&mut self, key: Key<Scalar>, lanes: usize) -> Int {
+        self.numbers(&key.name(), |bits| bits.as_scalar(lanes))
+    }
+
+    fn numbers(&mut self, name: &str, how: impl Fn(&mut Evaluated) -> Bits) -> Int {
+        let Some((Description { format: Format::Int { min, max }, .. }, Secret::Int(bits))) =
+            self.parts.get_mut(name)
+        else {
+            panic!("no step has stored numbers as `{name}`");
+        };
+        Int::from_fn(*min..=*max, |i| how(&mut bits[i]))
+    }
+
+    /// A table.
+    pub fn rows(&self, key: Key<Table>) -> Rc<Rows> {
+        let name = key.name();
+        let Some((_, Secret::Rows(rows))) = self.parts.get(&name) else {
+            panic!("no step has stored rows as `{name}`");
+        };
+        rows.clone()
+    }
+
+    /// [`SecretState::rows`] for the last time.
+    pub fn take_rows(&mut self, key: Key<Table>) -> Rc<Rows> {
+        let rows = self.rows(key);
+        self.remove(key);
+        rows
+    }
+
+    /// Drops a part, if it is there.
+    pub fn remove<K>(&mut self, key: Key<K>) {
+        self.parts.remove(&key.name());
+    }
+
+    /// Drops all parts but one.
+    pub fn keep_only<K>(&mut self, key: Key<K>) {
+        self.parts.retain(|name, _| *name == key.name());
+    }
+
+    /// What [`SecretState::import`] needs to know besides the secrets.
+    pub fn catalogue(&self) -> Catalogue {
+        Catalogue(
+            self.parts.iter().map(|(name, (description, _))| (name.clone(), description.clone())).collect(),
+        )
+    }
+
+    /// All parts, in the order of their names.
+    pub fn ids(&self) -> Vec<PartId> {
+        self.parts
+            .iter()
+            .map(|(name, (description, _))| PartId { name: name.clone(), step: description.step })
+            .collect()
+    }
+
+    /// A part as one column: its rows end to end, or its bits one after another.
+    pub fn export(&self, id: &PartId) -> Column {
+        match &self.parts[&id.name].1 {
+            Secret::Rows(rows) => rows.column().clone(),
+            Secret::Int(bits) => Evaluated::concat(bits),
+        }
+    }
+
+    /// Undoes [`SecretState::export`], or returns `None` if the catalogue does not list exactly these parts.
+    pub fn import(
+        step: u32,
+        Catalogue(mut catalogue): Catalogue,
+        parts: Vec<(PartId, Column)>,
+    ) -> Option<Self> {
+        let mut state = Self { step, parts: BTreeMap::new() };
+        for (id, column) in parts {
+            let description = catalogue.remove(&id.name).filter(|description| description.step == id.step)?;
+            let secret = match description.format {
+                Format::Rows { row_words } => Secret::Rows(Rc::new(Rows::new(column, row_words))),
+                Format::Int { min, max } => Secret::Int(Evaluated::split(&column, width_of(&(min..=max)))),
+            };
+            state.parts.insert(id.name, (description, secret));
+        }
+        catalogue.is_empty().then_some(state)
+    }
+}
