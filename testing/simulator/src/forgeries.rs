@@ -15,15 +15,22 @@ const BLOCKS_A_TRIAL: u64 = 14;
 
 /// The entry that the log expects next from `author`, under `signer`'s signature.
 fn next_entry(log: &Log, author: ServerId, signer: ServerId) -> Entry {
-    let Cursor { incarnation, next } = log.position.read().cursors.of(author);
-    Entry::new(&log.charter, &operator_key(signer), author, incarnation, next, Bytes::from_static(b"words"))
+    let Cursor { incarnation, next } = log.progress.position.read().cursors.of(author);
+    Entry::new(
+        &log.env.charter,
+        &operator_key(signer),
+        author,
+        incarnation,
+        next,
+        Bytes::from_static(b"words"),
+    )
 }
 
 /// Entries that would be applied as `victim`'s, but for their signatures. Most reuse one that it did make.
 fn forgeries(log: &Log, victim: ServerId) -> Vec<(&'static str, Entry)> {
     let Entry { incarnation, index, payload, .. } = next_entry(log, victim, victim);
     let next_incarnation = Incarnation { number: incarnation.number + 1, ..incarnation };
-    let other_charter = fixtures::charter(Schedule::on_request(), *log.charter.limits());
+    let other_charter = fixtures::charter(Schedule::on_request(), *log.env.charter.limits());
     let moved = |charter: &Charter, signed_incarnation, signed_index, signed_payload: &Bytes| {
         let key = operator_key(victim);
         let mut entry =
@@ -32,14 +39,21 @@ fn forgeries(log: &Log, victim: ServerId) -> Vec<(&'static str, Entry)> {
         entry
     };
     vec![
-        ("the leader's own key", next_entry(log, victim, log.me)),
+        ("the leader's own key", next_entry(log, victim, log.env.me)),
         (
             "a restart",
-            Entry::new(&log.charter, &operator_key(log.me), victim, next_incarnation, 0, Bytes::new()),
+            Entry::new(
+                &log.env.charter,
+                &operator_key(log.env.me),
+                victim,
+                next_incarnation,
+                0,
+                Bytes::new(),
+            ),
         ),
-        ("other words", moved(&log.charter, incarnation, index, &Bytes::new())),
-        ("another index", moved(&log.charter, incarnation, index + 1, &payload)),
-        ("another incarnation", moved(&log.charter, next_incarnation, index, &payload)),
+        ("other words", moved(&log.env.charter, incarnation, index, &Bytes::new())),
+        ("another index", moved(&log.env.charter, incarnation, index + 1, &payload)),
+        ("another incarnation", moved(&log.env.charter, next_incarnation, index, &payload)),
         ("another cooperative", moved(&other_charter, incarnation, index, &payload)),
     ]
 }
@@ -54,9 +68,9 @@ fn a_leader_cannot_speak_for_another_server() {
         let log = |server| node(server).core.log.clone();
         let pass_blocks = async || {
             let (log, height) = (log(honest[0]), log(honest[0]).height());
-            let grown = log.position.when(|position| position.height >= height + BLOCKS_A_TRIAL);
+            let grown = log.progress.position.when(|position| position.height >= height + BLOCKS_A_TRIAL);
             let limit = std::time::Duration::from_secs(600);
-            log.platform.within(limit, grown).await.expect("the log goes on");
+            log.env.platform.within(limit, grown).await.expect("the log goes on");
         };
         world.start_all();
         for server in ServerId::ALL {
@@ -69,13 +83,13 @@ fn a_leader_cannot_speak_for_another_server() {
         pass_blocks().await;
 
         let leader = log(liar);
-        let cursors = |author| honest.map(|server| log(server).position.read().cursors.of(author));
+        let cursors = |author| honest.map(|server| log(server).progress.position.read().cursors.of(author));
         let propose = |entries: [Entry; 2]| {
             // Its last forgery has cost it its turns, and each one must be put to the vote.
             for server in honest.into_iter().chain([liar]) {
-                *log(server).leaders.lock() = Leaders::new(server, Timeouts::SHORTEST);
+                *log(server).voter.leaders.lock() = Leaders::new(server, Timeouts::SHORTEST);
             }
-            leader.mempool.update(|mempool| {
+            leader.mempool.pending.update(|mempool| {
                 *mempool = Default::default();
                 entries.into_iter().for_each(|entry| mempool.insert(entry));
             });

@@ -8,9 +8,10 @@ use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
 use super::{World, clients, simulate};
-use gridlock_consensus::log::blocks::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, BlockId, LEADER_RATE};
+use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Incarnation};
-use gridlock_consensus::log::mempool::Mempool;
+use gridlock_consensus::log::mempool::Pending;
+use gridlock_consensus::log::proposals::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, LEADER_RATE};
 use gridlock_consensus::log::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
 use gridlock_consensus::peers;
 use gridlock_fixtures as fixtures;
@@ -31,16 +32,16 @@ async fn slowest_save(world: &World, log: &Log, sequences: std::ops::Range<u64>)
     let mut slowest = Duration::ZERO;
     for sequence in sequences {
         let book = fixtures::book(&world.charter, &fixtures::firm(1, 0).1, sequence, None, 4);
-        let began = log.platform.now();
+        let began = log.env.platform.now();
         clients::save(world, &ServerId::ALL, &book).await.unwrap();
-        slowest = slowest.max(log.platform.since(began));
+        slowest = slowest.max(log.env.platform.since(began));
     }
     slowest
 }
 
 fn entry(log: &Log, author: ServerId, incarnation: u64, index: u64, payload: &Bytes) -> Entry {
     let incarnation = Incarnation { number: incarnation, nonce: [0; 16] };
-    Entry::new(&log.charter, &fixtures::operator_key(author), author, incarnation, index, payload.clone())
+    Entry::new(&log.env.charter, &fixtures::operator_key(author), author, incarnation, index, payload.clone())
 }
 
 /// Pushes a block for a view of the liar's, and asks whether it gets a vote within a second.
@@ -48,7 +49,7 @@ async fn offer(log: &Log, view: u64, parent: BlockId, entries: &[Entry]) -> Opti
     let bytes = Bytes::from(encode(&(view, parent, entries)));
     let id = BlockId { view, digest: Digest::of_bytes(&bytes) };
     log.hear(LIAR, Gossip::Block(bytes));
-    log.platform.within(SECOND, log.approve(id, parent)).await
+    log.env.platform.within(SECOND, log.voter.proposals.approve(id, parent)).await
 }
 
 fn most_within(rate: Rate, time: Duration) -> usize {
@@ -61,11 +62,11 @@ fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allo
     simulate(1, 0, async |world| {
         let log = start(world).await;
         world.crash(LIAR);
-        log.platform.sleep(4 * SECOND).await;
+        log.env.platform.sleep(4 * SECOND).await;
         let old = fixtures::enrolment(&world.charter, vec![fixtures::firm(0, 0).0]);
         let payload = Bytes::from(encode(&Command::Enrol(old)));
-        let cursor = || log.position.read().cursors.of(LIAR);
-        let (began, mut applied) = (log.platform.now(), 0);
+        let cursor = || log.progress.position.read().cursors.of(LIAR);
+        let (began, mut applied) = (log.env.platform.now(), 0);
         let flood = async {
             loop {
                 let incarnation = cursor().incarnation.number + 1;
@@ -77,7 +78,7 @@ fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allo
                 let is_in = |it: gridlock_consensus::log::entry::Cursor| {
                     it.incarnation.number == incarnation && it.next == 200
                 };
-                log.position.when(|position| is_in(position.cursors.of(LIAR))).await;
+                log.progress.position.when(|position| is_in(position.cursors.of(LIAR))).await;
                 applied += 200;
             }
         };
@@ -87,7 +88,7 @@ fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allo
             () = flood => unreachable!(),
         };
         let applied = applied + cursor().next as usize % 200;
-        let allowed = (SERVERS - 1) * most_within(AUTHOR_RATE, log.platform.since(began)) / ENTRY_COST;
+        let allowed = (SERVERS - 1) * most_within(AUTHOR_RATE, log.env.platform.since(began)) / ENTRY_COST;
         assert!((1..=allowed).contains(&applied), "{applied} entries of {allowed}");
         assert!(slowest < 2 * SECOND, "{slowest:?}");
     });
@@ -97,17 +98,17 @@ fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allo
 fn a_server_whose_state_is_behind_votes_for_empty_blocks_only() {
     simulate(2, 0, async |world| {
         let log = start(world).await;
-        let (tip, entries) = (log.position.read().tip, [entry(&log, LIAR, 2, 0, &Bytes::new())]);
+        let (tip, entries) = (log.progress.position.read().tip, [entry(&log, LIAR, 2, 0, &Bytes::new())]);
         assert_eq!(offer(&log, tip.view + 1000, tip, &entries).await, Some(true));
 
         // It cannot obtain this block, so its replicated state stays behind.
         let block = BlockId { view: tip.view + 1000, digest: Digest([0; 32]) };
-        log.learn(Finality { block, certificate: Bytes::new() });
+        log.progress.learn(Finality { block, certificate: Bytes::new() });
         assert_eq!(offer(&log, block.view + 1, block, &entries).await, None);
         assert_eq!(offer(&log, block.view + 1, block, &[]).await, Some(true));
         log.hear(LIAR, Gossip::Entry(entries[0].clone()));
         let empty = encode(&(block.view + 2, block, Vec::<Entry>::new()));
-        assert_eq!(log.propose(block.view + 2, block).await, Digest::of_bytes(&empty));
+        assert_eq!(log.voter.proposals.propose(block.view + 2, block).await, Digest::of_bytes(&empty));
     });
 }
 
@@ -115,9 +116,11 @@ fn a_server_whose_state_is_behind_votes_for_empty_blocks_only() {
 fn an_author_whose_entries_are_not_yet_applied_gets_no_more_in() {
     simulate(7, 0, async |world| {
         let log = start(world).await;
-        log.platform.sleep(2 * SECOND).await;
-        let (mut parent, incarnation) =
-            (log.position.read().tip, log.position.read().cursors.of(LIAR).incarnation.number);
+        log.env.platform.sleep(2 * SECOND).await;
+        let (mut parent, incarnation) = (
+            log.progress.position.read().tip,
+            log.progress.position.read().cursors.of(LIAR).incarnation.number,
+        );
         (0..40).for_each(|index| {
             log.hear(LIAR, Gossip::Entry(entry(&log, LIAR, incarnation + 1, index, &Bytes::new())))
         });
@@ -125,9 +128,9 @@ fn an_author_whose_entries_are_not_yet_applied_gets_no_more_in() {
         ServerId::ALL[1..].iter().for_each(|&server| world.crash(server));
         let mut counts = Vec::new();
         for view in parent.view + 1000..parent.view + 1003 {
-            parent = BlockId { view, digest: log.propose(view, parent).await };
+            parent = BlockId { view, digest: log.voter.proposals.propose(view, parent).await };
             let (.., entries): (u64, BlockId, Vec<Entry>) =
-                decode(&log.serve_blocks(parent, view - 1)[0]).unwrap();
+                decode(&log.blocks.serve(parent, view - 1)[0]).unwrap();
             counts.push(entries.iter().filter(|entry| entry.author == LIAR).count());
         }
         assert_eq!(counts, [1, 0, 0], "a readmission alone fills its backlog");
@@ -138,7 +141,7 @@ fn an_author_whose_entries_are_not_yet_applied_gets_no_more_in() {
 fn a_leader_gets_only_its_allowance_and_blocks_that_lose_are_erased() {
     simulate(3, 0, async |world| {
         let log = start(world).await;
-        let tip = log.position.read().tip;
+        let tip = log.progress.position.read().tip;
         let view = (tip.view + 14).next_multiple_of(7) + LIAR.index() as u64;
         let small = entry(&log, LIAR, 2, 1, &Bytes::new());
         assert_eq!(
@@ -146,18 +149,18 @@ fn a_leader_gets_only_its_allowance_and_blocks_that_lose_are_erased() {
             Some(false)
         );
 
-        let (began, mut approved) = (log.platform.now(), 0);
+        let (began, mut approved) = (log.env.platform.now(), 0);
         for index in 1..20 {
             let large = entry(&log, LIAR, 2, index, &vec![0; MAX_PAYLOAD_BYTES].into());
             approved += usize::from(offer(&log, view, tip, &[large]).await == Some(true));
         }
-        let allowed = most_within(LEADER_RATE, log.platform.since(began)) / MAX_PAYLOAD_BYTES + 1;
+        let allowed = most_within(LEADER_RATE, log.env.platform.since(began)) / MAX_PAYLOAD_BYTES + 1;
         assert!((1..=allowed).contains(&approved) && allowed < 19, "{approved} blocks of {allowed}");
 
         let on_disk = || world.disks(HONEST)[0].lock().records.values().map(Bytes::len).sum::<usize>();
         assert!(on_disk() > MAX_PAYLOAD_BYTES);
-        log.position.when(|position| position.tip.view >= view).await;
-        log.platform.sleep(SECOND / 2).await;
+        log.progress.position.when(|position| position.tip.view >= view).await;
+        log.env.platform.sleep(SECOND / 2).await;
         assert!(on_disk() < MAX_PAYLOAD_BYTES);
     });
 }
@@ -166,7 +169,7 @@ fn a_leader_gets_only_its_allowance_and_blocks_that_lose_are_erased() {
 fn the_room_in_a_block_is_shared_fairly() {
     simulate(4, 0, async |world| {
         let log = start(world).await;
-        let (mut mempool, mut cursors) = (Mempool::default(), Cursors::default());
+        let (mut mempool, mut cursors) = (Pending::default(), Cursors::default());
         let [honest, large, liar, ..] = ServerId::ALL;
         for (author, count, bytes) in [(honest, 3, 100_000), (large, 1, MAX_PAYLOAD_BYTES), (liar, 200, 0)] {
             cursors.advance(&entry(&log, author, 1, 0, &Bytes::new()));
@@ -198,12 +201,12 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
     simulate(5, 0, async |world| {
         let log = start(world).await;
         log.readmitted().await;
-        ServerId::ALL.into_iter().filter(|&it| it != log.me).for_each(|server| world.crash(server));
+        ServerId::ALL.into_iter().filter(|&it| it != log.env.me).for_each(|server| world.crash(server));
         // Far beyond the library's views, so that it changes nothing here.
         let (view, mut leaders) = (
             1 << 40,
             gridlock_consensus::log::leaders::Leaders::new(
-                log.me,
+                log.env.me,
                 gridlock_consensus::log::timeouts::Timeouts::SHORTEST,
             ),
         );
@@ -211,10 +214,10 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
             leaders.begin(view + turn, LIAR, std::time::SystemTime::UNIX_EPOCH + at * SECOND);
         }
         assert!(leaders.skips(view + 3));
-        *log.leaders.lock() = leaders;
+        *log.voter.leaders.lock() = leaders;
         log.submit(vec![0].into()).unwrap();
-        log.platform.sleep(7 * SECOND).await;
-        let mut leaders = log.leaders.lock();
+        log.env.platform.sleep(7 * SECOND).await;
+        let mut leaders = log.voter.leaders.lock();
         leaders.begin(view + 4, LIAR, std::time::SystemTime::UNIX_EPOCH + SECOND);
         assert!(!leaders.skips(view + 4));
     });
@@ -223,7 +226,7 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
 #[test]
 fn a_peer_is_heard_and_answered_only_within_its_allowances() {
     simulate(6, 0, async |world| {
-        let peers = start(world).await.peers.clone();
+        let peers = start(world).await.env.peers.clone();
         let block = encode(&Gossip::Block(vec![0; 1 << 20].into()));
         let heard = |peer| (0..20).filter(|_| peers.read_gossip(peer, &block).is_some()).count();
         assert_eq!([LIAR, LIAR, ServerId::ALL[1]].map(heard), [16, 0, 16]);

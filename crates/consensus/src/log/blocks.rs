@@ -1,4 +1,4 @@
-//! Block bodies. Consensus orders their hashes; this module makes, checks, keeps and fetches them.
+//! The block store. Consensus orders the hashes of blocks; this module keeps and fetches their bodies.
 //!
 //! A server votes for a block only once it is on its disk, so three honest servers hold every block
 //! that was ever agreed on.
@@ -9,39 +9,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Cursors, Entry};
-use super::{Finality, Gossip, Log, Query, simplex};
+use super::Query;
+use super::entry::Entry;
+use super::env::Env;
 use crate::peers;
 use crate::store::Batch;
+use crate::watched::Watched;
 
 /// The most that a block's entries may [cost](Entry::cost), which bounds its length too.
-const MAX_BLOCK_COST: usize = 2 << 20;
-/// What one leader proposes of one author's entries.
-pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
-/// An author gets another entry into a block only while less than this of its own is agreed and not applied.
-/// So however slow the replicated state is, others wait behind little of a liar's.
-pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
-/// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
-/// some to spare, so that no honest leader is refused.
-pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
-/// A server whose replicated state is more views than this behind the log neither proposes entries nor votes for any.
-const MAX_UNAPPLIED_VIEWS: u64 = 12;
+pub(super) const MAX_BLOCK_COST: usize = 2 << 20;
 /// One answer to a server that is catching up stops growing here.
 const ANSWER_BYTES: usize = 4 << 20;
 /// Or here.
 pub const BLOCKS_AN_ANSWER: usize = 4096;
 const FETCH_LIMIT: Duration = Duration::from_secs(5);
-/// How long one peer has to itself before the next is asked too. A member that learns of its seat a
+/// How long one peer has to itself before the next is asked too. A member that learns of its place a
 /// timeout late fails its committee, so liars must not be able to sit on a block that long.
 const HEDGE: Duration = Duration::from_millis(400);
-/// How long a leader with nothing to say waits before it proposes an empty block.
-const IDLE_PACE: Duration = Duration::from_millis(250);
-/// The same if entries are waiting, but their authors may have no more for now.
-const THROTTLED_PACE: Duration = Duration::from_millis(20);
 /// How long a block that is being voted on may trail the vote before we go and ask for it.
 const PUSH_GRACE: Duration = Duration::from_millis(100);
 const PUSHED_A_PEER: usize = 4;
@@ -75,18 +62,9 @@ pub struct Block {
 }
 
 impl Block {
-    fn new(view: u64, parent: BlockId, entries: Vec<Entry>) -> Self {
+    pub(super) fn new(view: u64, parent: BlockId, entries: Vec<Entry>) -> Self {
         let bytes = Bytes::from(encode(&(view, parent, &entries)));
         Self { id: BlockId { view, digest: Digest::of_bytes(&bytes) }, parent, entries, bytes }
-    }
-
-    /// Whether it would keep to [`AUTHOR_BACKLOG_COST`] if all before it had been applied.
-    fn is_within_backlogs(&self) -> bool {
-        let mut backlogs = [0; SERVERS];
-        self.entries.iter().all(|entry| {
-            let backlog = &mut backlogs[entry.author.index()];
-            std::mem::replace(backlog, *backlog + entry.cost()) < AUTHOR_BACKLOG_COST
-        })
     }
 
     fn read(bytes: Bytes) -> Option<Self> {
@@ -100,7 +78,7 @@ impl Block {
 
 /// Blocks in memory.
 #[derive(Default)]
-pub struct Recent {
+struct Recent {
     /// The last few that each peer sent unasked.
     pushed: [VecDeque<Arc<Block>>; SERVERS],
     /// Those on disk that have not been applied or overtaken.
@@ -115,71 +93,33 @@ impl Recent {
     }
 
     /// Forgets the durable blocks up to `view`.
-    pub fn trim(&mut self, view: u64) {
+    fn trim(&mut self, view: u64) {
         self.durable.retain(|id, _| id.view > view);
         self.written.retain(|id| id.view > view);
     }
 }
 
-impl Log {
-    /// Makes this server's block for `view`.
-    pub async fn propose(&self, view: u64, parent: BlockId) -> Digest {
-        let mut cursors = self.position.read().cursors;
-        let mut unapplied: Vec<_> = {
-            let recent = self.recent.read();
-            let earlier = |block: &Arc<Block>| recent.durable.get(&block.parent).cloned();
-            std::iter::successors(recent.durable.get(&parent).cloned(), earlier).collect()
-        };
-        // Entries that are already on their way need no second seat. A wrong guess here is harmless.
-        let mut room = [AUTHOR_BACKLOG_COST; SERVERS];
-        while let Some(block) = unapplied.pop() {
-            for entry in block.entries.iter().filter(|entry| cursors.advance(entry)) {
-                room[entry.author.index()] = room[entry.author.index()].saturating_sub(entry.cost());
-            }
-        }
-        let entries = self.platform.within(IDLE_PACE, self.gather(cursors, room)).await.unwrap_or_default();
-        let block = Arc::new(Block::new(view, parent, entries));
-        self.peers.tell(self.peers.all(), &Gossip::Block(block.bytes.clone()));
-        self.keep(&block).await;
-        block.id.digest
+/// The bodies of blocks: in memory, on this server's disk, or to be fetched from its peers.
+pub struct BlockStore {
+    env: Arc<Env>,
+    recent: Watched<Recent>,
+}
+
+impl BlockStore {
+    pub(super) fn new(env: &Arc<Env>) -> Self {
+        Self { env: env.clone(), recent: Watched::default() }
     }
 
-    /// Waits for entries that follow `cursors`, and charges their authors for those that it gives.
-    async fn gather(&self, cursors: Cursors, room: [usize; SERVERS]) -> Vec<Entry> {
-        self.caught_up().await;
-        self.mempool.when(|mempool| mempool.has_next(&cursors)).await;
-        let affordable = self.mempool.until(|mempool| {
-            let allowance = ServerId::ALL.map(|author| self.as_author.left(author).min(room[author.index()]));
-            Some(mempool.select(cursors, self.me, allowance, MAX_BLOCK_COST)).filter(|it| !it.is_empty())
-        });
-        let entries = self.platform.within(THROTTLED_PACE, affordable).await.unwrap_or_default();
-        entries.iter().for_each(|entry| _ = self.as_author.charge(entry.author, entry.cost()));
-        entries
+    /// The block `id` and those before it, newest first, as far as they are on the disk and not applied.
+    pub(super) fn unapplied(&self, id: BlockId) -> Vec<Arc<Block>> {
+        let recent = self.recent.read();
+        let earlier = |block: &Arc<Block>| recent.durable.get(&block.parent).cloned();
+        std::iter::successors(recent.durable.get(&id).cloned(), earlier).collect()
     }
 
-    /// Back pressure: waits until the replicated state is close behind the log.
-    async fn caught_up(&self) {
-        let newest = Finality::view(&self.finality.read());
-        self.position.when(|position| position.tip.view + MAX_UNAPPLIED_VIEWS >= newest).await;
-    }
-
-    /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
-    /// those that make no sense are ignored later, by all alike.
-    pub async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
-        let block = self.obtain(id).await;
-        let cost = block.entries.iter().map(Entry::cost).sum();
-        let is_valid = block.parent == parent
-            && cost <= MAX_BLOCK_COST
-            && block.is_within_backlogs()
-            && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
-            && block.entries.iter().all(|entry| entry.is_genuine(&self.charter));
-        if is_valid {
-            self.keep(&block).await;
-            if cost > 0 {
-                self.caught_up().await;
-            }
-        }
-        is_valid
+    /// Drops the blocks up to `view` from memory. They stay on the disk.
+    pub(super) fn trim(&self, view: u64) {
+        self.recent.update(|recent| recent.trim(view));
     }
 
     /// Returns once a block that five have voted for is on this server's disk too.
@@ -187,10 +127,11 @@ impl Log {
         self.keep(&self.obtain(id).await).await;
     }
 
-    async fn keep(&self, block: &Arc<Block>) {
+    /// Returns once `block` is on the disk.
+    pub(super) async fn keep(&self, block: &Arc<Block>) {
         if !self.recent.read().durable.contains_key(&block.id) {
             self.recent.update(|recent| recent.written.insert(block.id));
-            self.sync(Batch::put(block.id.key(), block.bytes.clone())).await;
+            self.env.sync(Batch::put(block.id.key(), block.bytes.clone())).await;
             self.recent.update(|recent| recent.durable.insert(block.id, block.clone()));
         }
     }
@@ -203,18 +144,18 @@ impl Log {
         let keys: Vec<_> = self.recent.read().written.iter().filter(is_rival).map(BlockId::key).collect();
         if !keys.is_empty() {
             // If this is lost, a snapshot erases them.
-            drop(self.store.write(Batch::remove(keys)));
+            drop(self.env.store.write(Batch::remove(keys)));
         }
     }
 
     /// Waits for a block, whether it is pushed to us, is on our disk or has to be fetched.
-    async fn obtain(&self, id: BlockId) -> Arc<Block> {
+    pub(super) async fn obtain(&self, id: BlockId) -> Arc<Block> {
         let search = async {
             loop {
                 if let Some(block) = self.stored_block(id) {
                     return block;
                 }
-                self.platform.sleep(PUSH_GRACE).await;
+                self.env.platform.sleep(PUSH_GRACE).await;
                 if let Some(block) = self.fetch(id, id.view.saturating_sub(1)).await.pop() {
                     return block;
                 }
@@ -240,21 +181,21 @@ impl Log {
             None => self.fetch(id, above_view).await,
         };
         let batch = Batch(blocks.iter().map(|block| (block.id.key(), Some(block.bytes.clone()))).collect());
-        self.sync(batch).await;
+        self.env.sync(batch).await;
         blocks
     }
 
     /// A block that is damaged counts as missing, and is fetched again.
     fn stored_block(&self, id: BlockId) -> Option<Arc<Block>> {
-        Block::read(self.store.get(&id.key()).ok()??).filter(|block| block.id == id).map(Arc::new)
+        Block::read(self.env.store.get(&id.key()).ok()??).filter(|block| block.id == id).map(Arc::new)
     }
 
     /// Asks one more peer every [`HEDGE`], until one delivers or all have failed.
     async fn fetch(&self, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
-        let (mut unasked, mut asked) = (self.peers.in_turn().into_iter(), FuturesUnordered::new());
+        let (mut unasked, mut asked) = (self.env.peers.in_turn().into_iter(), FuturesUnordered::new());
         loop {
             asked.extend(unasked.next().map(|peer| self.fetch_from(peer, newest, above_view)));
-            match self.platform.within(HEDGE, asked.next()).await {
+            match self.env.platform.within(HEDGE, asked.next()).await {
                 Some(Some(blocks)) if !blocks.is_empty() => return blocks,
                 Some(None) => return Vec::new(),
                 _ => {}
@@ -264,7 +205,7 @@ impl Log {
 
     async fn fetch_from(&self, peer: ServerId, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
         let query = peers::Query::Log(Query::Blocks { newest, above_view });
-        let answer: Vec<Bytes> = self.peers.fetch(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
+        let answer: Vec<Bytes> = self.env.peers.fetch(peer, &query, FETCH_LIMIT).await.unwrap_or_default();
         let mut wanted = newest;
         let linked = answer.into_iter().map_while(|bytes| {
             let block = Block::read(bytes).filter(|block| block.id == wanted && wanted.view > above_view)?;
@@ -275,7 +216,7 @@ impl Log {
     }
 
     /// Answers [`Query::Blocks`].
-    pub fn serve_blocks(&self, mut id: BlockId, above_view: u64) -> Vec<Bytes> {
+    pub fn serve(&self, mut id: BlockId, above_view: u64) -> Vec<Bytes> {
         let (mut answer, mut bytes) = (Vec::new(), 0);
         while id.view > above_view && bytes < ANSWER_BYTES && answer.len() < BLOCKS_AN_ANSWER {
             let recent = self.recent.read().get(id);
@@ -288,7 +229,7 @@ impl Log {
     }
 
     /// Takes note of a block that a peer sent unasked.
-    pub(super) fn hear_block(&self, from: ServerId, bytes: Bytes) {
+    pub(super) fn hear(&self, from: ServerId, bytes: Bytes) {
         let Some(block) = Block::read(bytes) else { return };
         self.recent.update(|recent| {
             let pushed = &mut recent.pushed[from.index()];
@@ -298,8 +239,14 @@ impl Log {
     }
 
     /// The keys of the stored blocks up to `view`.
-    pub(super) fn block_keys_through(&self, view: u64) -> Vec<Vec<u8>> {
+    pub(super) fn keys_through(&self, view: u64) -> Vec<Vec<u8>> {
         let last = BlockId { view, digest: Digest([u8::MAX; 32]) }.key();
-        self.store.keys(KEY_PREFIX).unwrap_or_default().into_iter().take_while(|key| *key <= last).collect()
+        self.env
+            .store
+            .keys(KEY_PREFIX)
+            .unwrap_or_default()
+            .into_iter()
+            .take_while(|key| *key <= last)
+            .collect()
     }
 }

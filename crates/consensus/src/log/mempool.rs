@@ -1,15 +1,23 @@
-//! Entries on their way into the log. An author sends each to all, and again until it is applied, so
+//! The mempool: entries on their way into the log.
+//!
+//! An author sends each to all, and again until it is applied, so
 //! any honest leader can include it and a leader that censors costs one turn.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use gridlock_protocol::{SERVERS, ServerId};
+use parking_lot::Mutex;
 
+use super::Gossip;
 use super::entry::{Cursor, Cursors, Entry, Incarnation};
-use super::{Gossip, Log};
+use super::env::Env;
+use super::leaders::Leaders;
+use super::progress::Progress;
 use crate::halt::Halted;
+use crate::watched::Watched;
 
 /// What a server keeps of one author's entries, and so the most that an author has in flight.
 const WINDOW_COST: usize = 4 << 20;
@@ -22,7 +30,7 @@ const RESENDS_TO_RELEASE: u32 = 5;
 
 /// The entries that this server would propose.
 #[derive(Default)]
-pub struct Mempool([Waiting; SERVERS]);
+pub struct Pending([Waiting; SERVERS]);
 
 #[derive(Default)]
 struct Waiting {
@@ -31,7 +39,7 @@ struct Waiting {
     cost: usize,
 }
 
-impl Mempool {
+impl Pending {
     /// Adds a genuine entry that came from its author.
     pub fn insert(&mut self, entry: Entry) {
         let waiting = &mut self.0[entry.author.index()];
@@ -39,8 +47,8 @@ impl Mempool {
             *waiting = Waiting { incarnation: entry.incarnation, ..Waiting::default() };
         }
         waiting.cost += entry.cost();
-        if let Some(twin) = waiting.entries.insert(entry.index, entry) {
-            waiting.cost -= twin.cost();
+        if let Some(replaced) = waiting.entries.insert(entry.index, entry) {
+            waiting.cost -= replaced.cost();
         }
         while waiting.cost > WINDOW_COST
             && let Some((_, last)) = waiting.entries.pop_last()
@@ -103,7 +111,7 @@ impl Mempool {
 
 /// This server's own entries that have not been applied yet.
 #[derive(Default)]
-pub struct Outbox {
+struct Outbox {
     /// `None` until the log has readmitted this server.
     incarnation: Option<Incarnation>,
     next: u64,
@@ -130,14 +138,39 @@ impl Outbox {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
-impl Log {
+/// The entries that have not been applied yet: this server's own, and those that it has heard.
+pub struct Mempool {
+    env: Arc<Env>,
+    progress: Arc<Progress>,
+    outbox: Mutex<Outbox>,
+    /// The entries of all seven that this server would propose.
+    pub pending: Watched<Pending>,
+}
+
+impl Mempool {
+    pub(super) fn new(env: &Arc<Env>, progress: &Arc<Progress>) -> Self {
+        Self {
+            env: env.clone(),
+            progress: progress.clone(),
+            outbox: Mutex::default(),
+            pending: Watched::default(),
+        }
+    }
+
+    /// Takes [`Gossip::Entry`], but only from its author.
+    pub(super) fn hear(&self, from: ServerId, entry: Entry) {
+        if entry.author == from && entry.is_genuine(&self.env.charter) {
+            self.pending.update(|pending| pending.insert(entry));
+        }
+    }
+
     /// Puts `payload` into the log, sooner or later. An equal payload that is still waiting stands for
     /// it. Gives `None` before this server is readmitted, and when too much is waiting.
     pub fn submit(&self, payload: Bytes) -> Option<Ticket> {
         let mut outbox = self.outbox.lock();
         let incarnation = outbox.incarnation?;
-        if let Some(twin) = outbox.entries.iter().find(|entry| entry.payload == payload) {
-            return Some(Ticket(twin.index));
+        if let Some(equal) = outbox.entries.iter().find(|entry| entry.payload == payload) {
+            return Some(Ticket(equal.index));
         }
         let waiting_cost: usize = outbox.entries.iter().map(Entry::cost).sum();
         if payload.len() > super::MAX_PAYLOAD_BYTES || waiting_cost > OUTBOX_COST {
@@ -145,48 +178,69 @@ impl Log {
         }
         let index = outbox.next;
         outbox.next += 1;
-        outbox.entries.push_back(Entry::new(&self.charter, &self.key, self.me, incarnation, index, payload));
+        outbox.entries.push_back(Entry::new(
+            &self.env.charter,
+            &self.env.key,
+            self.env.me,
+            incarnation,
+            index,
+            payload,
+        ));
         self.publish(outbox.take_unsent());
         Some(Ticket(index))
     }
 
     /// Waits until this server has applied the entry.
     pub async fn applied(&self, ticket: Ticket) {
-        self.position.when(|position| position.cursors.of(self.me).next > ticket.0).await;
+        self.progress.position.when(|position| position.cursors.of(self.env.me).next > ticket.0).await;
     }
 
     /// Begins a new incarnation, and returns once this server has applied its readmission. By then it has
     /// applied everything that was committed before it started.
     pub(super) async fn be_readmitted(&self) -> Incarnation {
-        let nonce = self.platform.random();
+        let nonce = self.env.platform.random();
         loop {
-            let current = self.position.read().cursors.of(self.me).incarnation;
+            let current = self.progress.position.read().cursors.of(self.env.me).incarnation;
             if current.nonce == nonce {
                 *self.outbox.lock() = Outbox { incarnation: Some(current), next: 1, ..Outbox::default() };
                 return current;
             }
             let incarnation = Incarnation { number: current.number + 1, nonce };
-            self.publish(vec![Entry::new(&self.charter, &self.key, self.me, incarnation, 0, Bytes::new())]);
-            let moved = self.position.when(|position| position.cursors.of(self.me).incarnation != current);
-            self.platform.within(RESEND_AFTER / 2, moved).await;
+            self.publish(vec![Entry::new(
+                &self.env.charter,
+                &self.env.key,
+                self.env.me,
+                incarnation,
+                0,
+                Bytes::new(),
+            )]);
+            let moved = self
+                .progress
+                .position
+                .when(|position| position.cursors.of(self.env.me).incarnation != current);
+            self.env.platform.within(RESEND_AFTER / 2, moved).await;
         }
     }
 
     /// Slides the window as entries are applied, and sends it again when they are not.
-    pub(super) async fn keep_sending(&self, incarnation: Incarnation) {
+    pub(super) async fn keep_sending(&self, incarnation: Incarnation, leaders: &Mutex<Leaders>) {
         let (mut seen, mut resends) = (Cursor { incarnation, next: 1 }, 0);
         loop {
             let was_waiting = !self.outbox.lock().entries.is_empty();
-            let moved =
-                self.position.until(|position| Some(position.cursors.of(self.me)).filter(|&now| now != seen));
-            let moved = self.platform.within(RESEND_AFTER, moved).await;
+            let moved = self
+                .progress
+                .position
+                .until(|position| Some(position.cursors.of(self.env.me)).filter(|&now| now != seen));
+            let moved = self.env.platform.within(RESEND_AFTER, moved).await;
             resends = if moved.is_none() && was_waiting { resends + 1 } else { 0 };
             if resends >= RESENDS_TO_RELEASE {
-                self.leaders.lock().release_all();
+                leaders.lock().release_all();
             }
             let mut outbox = self.outbox.lock();
             match moved {
-                Some(now) if now.incarnation != incarnation => return self.halt.because(Halted::Superseded),
+                Some(now) if now.incarnation != incarnation => {
+                    return self.env.halt.because(Halted::Superseded);
+                }
                 Some(now) => seen = now,
                 None if was_waiting => outbox.sent = 0,
                 None => {}
@@ -200,8 +254,8 @@ impl Log {
 
     fn publish(&self, entries: Vec<Entry>) {
         for entry in entries {
-            self.peers.tell(self.peers.all(), &Gossip::Entry(entry.clone()));
-            self.mempool.update(|mempool| mempool.insert(entry));
+            self.env.peers.tell(self.env.peers.all(), &Gossip::Entry(entry.clone()));
+            self.pending.update(|pending| pending.insert(entry));
         }
     }
 }

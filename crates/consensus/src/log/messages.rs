@@ -1,10 +1,9 @@
-//! All that servers say to each other about the log, and where each message goes.
+//! All that servers say to each other about the log.
 
 use bytes::Bytes;
-use gridlock_protocol::{Digest, ServerId, encode};
+use gridlock_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::Log;
 use super::blocks::BlockId;
 use super::entry::{ENTRY_COST, Entry};
 use super::rollback::counters::{Counter, SignedCounter};
@@ -56,31 +55,6 @@ pub enum Query {
         /// The hash of the piece.
         digest: Digest,
     },
-}
-
-impl Log {
-    /// Takes a peer's message.
-    pub fn hear(&self, from: ServerId, gossip: Gossip) {
-        match gossip {
-            Gossip::Consensus(channel, message) => self.deliver(from, channel, message),
-            Gossip::Counter(signed) => self.hear_counter(from, signed),
-            Gossip::Witnessed(counter) => self.hear_witness(from, counter),
-            Gossip::Entry(entry) if entry.author == from && entry.is_genuine(&self.charter) => {
-                self.mempool.update(|mempool| mempool.insert(entry));
-            }
-            Gossip::Entry(_) => {}
-            Gossip::Block(bytes) => self.hear_block(from, bytes),
-        }
-    }
-
-    /// Answers a peer.
-    pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
-        match query {
-            Query::Report => encode(&self.report_to(from)),
-            Query::Blocks { newest, above_view } => encode(&self.serve_blocks(newest, above_view)),
-            Query::Chunk { view, digest } => encode(&self.stored_chunk(view, digest)),
-        }
-    }
 }
 
 impl Gossip {

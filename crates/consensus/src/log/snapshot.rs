@@ -9,9 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridlock_protocol::{Digest, WITNESSES, decode, encode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Log, Position, Query};
+use super::blocks::BlockStore;
+use super::env::Env;
+use super::progress::Position;
+use super::reports::Reports;
+use super::{Machine, Query};
 use crate::peers;
 use crate::store::{Batch, StoreError};
 
@@ -40,29 +45,63 @@ fn chunk_key(view: u64, digest: Digest) -> Vec<u8> {
     [CHUNK_PREFIX, &view.to_be_bytes(), &digest.0].concat()
 }
 
-impl Log {
+/// This server's snapshots of the [`Machine`].
+pub(super) struct Snapshots {
+    env: Arc<Env>,
+    machine: Arc<dyn Machine>,
+    blocks: Arc<BlockStore>,
+    /// The least that the log grows between two.
+    every_bytes: u64,
+    /// Those on the disk, oldest first.
+    kept: Mutex<Vec<Manifest>>,
+    storing: tokio::sync::Mutex<()>,
+}
+
+impl Snapshots {
+    pub(super) fn new(
+        env: &Arc<Env>,
+        machine: &Arc<dyn Machine>,
+        blocks: &Arc<BlockStore>,
+        every_bytes: u64,
+    ) -> Self {
+        Self {
+            env: env.clone(),
+            machine: machine.clone(),
+            blocks: blocks.clone(),
+            every_bytes,
+            kept: Mutex::default(),
+            storing: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Those that this server can serve.
+    pub(super) fn manifests(&self) -> Vec<Manifest> {
+        self.kept.lock().clone()
+    }
+
     /// Snapshots the machine at `position`, and sets when the next is due: once the log has grown by as
     /// much again, so that snapshots cost no more than the blocks that they replace.
-    pub(super) fn take_snapshot(self: &Arc<Self>, position: &mut Position) {
+    pub(super) fn take(self: &Arc<Self>, position: &mut Position) {
         let state = self.machine.snapshot();
-        position.bytes_to_snapshot = self.snapshot_every_bytes.max(state.len() as u64);
-        let (log, position) = (self.clone(), *position);
-        drop(self.platform.spawn(async move {
+        position.bytes_to_snapshot = self.every_bytes.max(state.len() as u64);
+        let (snapshots, position) = (self.clone(), *position);
+        drop(self.env.platform.spawn(async move {
             let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
-            log.store_snapshot(Manifest { position, chunks }, &state).await;
+            snapshots.keep(Manifest { position, chunks }, &state).await;
         }));
     }
 
-    async fn store_snapshot(&self, manifest: Manifest, state: &[u8]) {
-        let _one_at_a_time = self.storing_snapshot.lock().await;
-        let mut kept = self.snapshots.lock().clone();
+    /// Syncs a snapshot, and erases the older snapshots and blocks that it makes needless.
+    pub(super) async fn keep(&self, manifest: Manifest, state: &[u8]) {
+        let _one_at_a_time = self.storing.lock().await;
+        let mut kept = self.kept.lock().clone();
         if kept.last().is_some_and(|newest| newest.view() >= manifest.view()) {
             return;
         }
         // One chunk at a time, so that votes need not queue behind the whole.
         for (chunk, &digest) in state.chunks(CHUNK_BYTES).zip(&manifest.chunks) {
             let batch = Batch::put(chunk_key(manifest.view(), digest), Bytes::copy_from_slice(chunk));
-            self.sync(batch).await;
+            self.env.sync(batch).await;
         }
         tracing::debug!(height = manifest.position.height, bytes = state.len(), "stored a snapshot");
         kept.push(manifest);
@@ -70,70 +109,68 @@ impl Log {
         let mut batch = Batch::put(MANIFESTS_KEY, encode(&kept).into());
         if let [older, _] = &kept[..] {
             let first_kept = chunk_key(older.view(), Digest([0; 32]));
-            let chunks = self.store.keys(CHUNK_PREFIX).unwrap_or_default();
+            let chunks = self.env.store.keys(CHUNK_PREFIX).unwrap_or_default();
             batch.0.extend(Batch::remove(chunks.into_iter().filter(|key| *key < first_kept)).0);
-            batch.0.extend(Batch::remove(self.block_keys_through(older.view())).0);
+            batch.0.extend(Batch::remove(self.blocks.keys_through(older.view())).0);
         }
-        self.sync(batch).await;
-        *self.snapshots.lock() = kept;
+        self.env.sync(batch).await;
+        *self.kept.lock() = kept;
     }
 
-    /// Starts from the newest snapshot on this server's disk, if there is one.
-    pub(super) fn load_snapshot(&self) -> Result<(), StoreError> {
+    /// Restores the machine from the newest snapshot on this server's disk, if there is one.
+    pub(super) fn load(&self) -> Result<Option<Position>, StoreError> {
         let damaged = || StoreError::Damaged("a snapshot of the state cannot be read".into());
-        let Some(bytes) = self.store.get(MANIFESTS_KEY)? else { return Ok(()) };
+        let Some(bytes) = self.env.store.get(MANIFESTS_KEY)? else { return Ok(None) };
         let kept: Vec<Manifest> = decode(&bytes).map_err(|_| damaged())?;
         let newest = kept.last().ok_or_else(damaged)?;
         let chunks = newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest));
         let state = chunks.collect::<Option<Vec<_>>>().ok_or_else(damaged)?.concat();
         self.machine.restore(&state).map_err(|_| damaged())?;
-        self.move_to(newest.position);
-        *self.snapshots.lock() = kept;
-        Ok(())
+        let position = newest.position;
+        *self.kept.lock() = kept;
+        Ok(Some(position))
     }
 
     /// Answers [`Query::Chunk`].
     pub(super) fn stored_chunk(&self, view: u64, digest: Digest) -> Option<Bytes> {
-        self.store.get(&chunk_key(view, digest)).ok()?.filter(|chunk| Digest::of_bytes(chunk) == digest)
+        self.env.store.get(&chunk_key(view, digest)).ok()?.filter(|chunk| Digest::of_bytes(chunk) == digest)
     }
 
-    /// The snapshots after `view` that three peers list, oldest first.
-    pub(super) fn snapshots_ahead(&self, view: u64) -> Vec<Manifest> {
-        let reports = self.reports.read();
-        let lists = || reports.iter().flatten().map(|report| &report.snapshots);
-        let ahead = lists().flatten().filter(|manifest| manifest.view() > view);
-        let attested =
-            ahead.filter(|manifest| lists().filter(|list| list.contains(manifest)).count() >= WITNESSES);
-        attested
-            .map(|manifest| (manifest.view(), manifest.clone()))
-            .collect::<BTreeMap<_, _>>()
-            .into_values()
-            .collect()
-    }
-
-    /// Jumps to a snapshot that three peers list, unless they have meanwhile dropped it.
-    pub(super) async fn download(&self, manifest: &Manifest) {
+    /// Restores the machine from a snapshot of the peers, and gives its bytes. Fails if they have dropped it.
+    pub(super) async fn download(&self, manifest: &Manifest) -> Option<Vec<u8>> {
         let mut state = Vec::new();
         for &digest in &manifest.chunks {
-            let Some(chunk) = self.fetch_chunk(manifest.view(), digest).await else { return };
-            state.extend_from_slice(&chunk);
+            state.extend_from_slice(&self.fetch_chunk(manifest.view(), digest).await?);
         }
         if let Err(error) = self.machine.restore(&state) {
-            return tracing::error!(%error, "the peers' snapshot cannot be read: do they run another release?");
+            tracing::error!(%error, "the peers' snapshot cannot be read: do they run another release?");
+            return None;
         }
         tracing::info!(height = manifest.position.height, "took over the peers' snapshot");
-        self.move_to(manifest.position);
-        self.store_snapshot(manifest.clone(), &state).await;
+        Some(state)
     }
 
     async fn fetch_chunk(&self, view: u64, digest: Digest) -> Option<Bytes> {
         let query = peers::Query::Log(Query::Chunk { view, digest });
-        for peer in self.peers.in_turn() {
-            let chunk = self.peers.fetch::<Option<Bytes>>(peer, &query, CHUNK_LIMIT).await.flatten();
+        for peer in self.env.peers.in_turn() {
+            let chunk = self.env.peers.fetch::<Option<Bytes>>(peer, &query, CHUNK_LIMIT).await.flatten();
             if let Some(chunk) = chunk.filter(|chunk| Digest::of_bytes(chunk) == digest) {
                 return Some(chunk);
             }
         }
         None
     }
+}
+
+/// The snapshots after `view` that three peers list, oldest first.
+pub(super) fn attested_after(reports: &Reports, view: u64) -> Vec<Manifest> {
+    let lists = || reports.iter().flatten().map(|report| &report.snapshots);
+    let ahead = lists().flatten().filter(|manifest| manifest.view() > view);
+    let attested =
+        ahead.filter(|manifest| lists().filter(|list| list.contains(manifest)).count() >= WITNESSES);
+    attested
+        .map(|manifest| (manifest.view(), manifest.clone()))
+        .collect::<BTreeMap<_, _>>()
+        .into_values()
+        .collect()
 }

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use gridlock_protocol::QUORUM;
 
-use super::{Finality, Log};
+use super::env::Env;
+use super::progress::{Finality, Progress};
 
 const MAX_FACTOR: u32 = 32;
 /// So many quick blocks show that the slow spell is over.
 const QUICK_BLOCKS: u32 = 8;
 
-/// The factor by which all timeouts are stretched.
+/// The timeouts in force, as a factor by which the shortest ones are stretched.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Timeouts(u32);
 
@@ -46,24 +47,22 @@ impl Timeouts {
     fn stall(self) -> Duration {
         self.view() * 4
     }
-}
 
-impl Log {
-    /// Resolves when another timeouts would serve better than `current`.
-    pub(super) async fn better_timeouts(&self, current: Timeouts) -> Timeouts {
-        let has_quorum = || self.peers.reachable().len() + 1 >= QUORUM;
+    /// Resolves when other timeouts would serve better than these, and gives them.
+    pub(super) async fn better(self, env: &Env, progress: &Progress) -> Self {
+        let has_quorum = || env.peers.reachable().len() + 1 >= QUORUM;
         let mut quick_blocks = 0;
         loop {
-            let (since, had_quorum) = (self.platform.now(), has_quorum());
-            let view = Finality::view(&self.finality.read());
-            if self.platform.within(current.stall(), self.final_through(view + 1)).await.is_some() {
-                quick_blocks += u32::from(self.platform.since(since) < Timeouts::SHORTEST.leader());
-                if current != Timeouts::SHORTEST && quick_blocks >= QUICK_BLOCKS {
+            let (since, had_quorum) = (env.platform.now(), has_quorum());
+            let view = Finality::view(&progress.finality.read());
+            if env.platform.within(self.stall(), progress.final_through(view + 1)).await.is_some() {
+                quick_blocks += u32::from(env.platform.since(since) < Timeouts::SHORTEST.leader());
+                if self != Timeouts::SHORTEST && quick_blocks >= QUICK_BLOCKS {
                     return Timeouts::SHORTEST;
                 }
-            } else if had_quorum && has_quorum() && current.0 < MAX_FACTOR {
-                tracing::warn!(factor = 2 * current.0, "the log has stalled, so its timeouts are stretched");
-                return Timeouts(2 * current.0);
+            } else if had_quorum && has_quorum() && self.0 < MAX_FACTOR {
+                tracing::warn!(factor = 2 * self.0, "the log has stalled, so its timeouts are stretched");
+                return Timeouts(2 * self.0);
             }
         }
     }

@@ -62,12 +62,12 @@ impl Twins {
 
 /// The query with the longest answer.
 pub fn query_for_all_blocks(core: &Core) -> Query {
-    Query::Blocks { newest: core.log.position.read().tip, above_view: 0 }
+    Query::Blocks { newest: core.log.progress.position.read().tip, above_view: 0 }
 }
 
 /// The number of this server's incarnation, as far as the log has been applied.
 pub fn incarnation(core: &Core) -> u64 {
-    core.log.position.read().cursors.of(core.me).incarnation.number
+    core.log.progress.position.read().cursors.of(core.me).incarnation.number
 }
 
 /// The entries of an incarnation that says all of `payloads` at once, whatever the window.
@@ -84,7 +84,7 @@ pub fn false_certificate(core: &Core) -> Option<Gossip> {
 
 /// That certificate, somebody else's counter, and two snapshots of nothing. Both liars list the same.
 pub fn false_report(core: &Core, peer: ServerId) -> Vec<u8> {
-    let mut position = *core.log.position.read();
+    let mut position = *core.log.progress.position.read();
     let snapshot = |view| {
         position.tip = BlockId { view, digest: Digest([0; 32]) };
         (position.height, position.cursors, position.bytes_to_snapshot) = Default::default();

@@ -1,24 +1,28 @@
-//! Counting a server's writes where it cannot roll the count back: on its peers' disks.
+//! A monotonic counter that a server cannot roll back, because it is on its peers' disks. The idea is
+//! ROTE's (Matetic et al., "ROTE: Rollback protection for trusted execution", 2017).
 //!
-//! Every version of a server's `record` has a *counter*, and no vote leaves the server before four peers have
-//! synced the counter of a version that holds it. Only two of the six can then lack that counter, so any three
-//! sound peers expose a disk that lacks the vote. The idea is ROTE's (Matetic et al., 2017).
+//! Every version of a server's vote log has a counter, and no vote leaves the server before four peers have
+//! synced ("witnessed") the counter of a version that holds it. Only two of the six can then lack that
+//! counter, so any three correct peers expose a disk that lacks the vote.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_protocol::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Gossip, Log};
+use crate::log::Gossip;
+use crate::log::env::Env;
 use crate::store::Batch;
+use crate::watched::Watched;
 
 const KEY_PREFIX: &[u8] = b"stamp-";
 const RESEND_AFTER: Duration = Duration::from_millis(150);
 
-/// Orders the versions of one server's record.
+/// Orders the versions of one server's vote log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Counter {
-    /// The view in which it last recovered from amnesia, which spares it knowing the count before that.
+    /// The view in which it last recovered from losing its vote log, which spares it knowing the count before that.
     pub recovered_in_view: u64,
     /// Versions since then.
     pub count: u64,
@@ -47,7 +51,7 @@ pub struct SignedCounter {
 
 /// This server's newest counter, and who has synced it.
 #[derive(Default)]
-pub struct Witnesses {
+struct Witnesses {
     counter: Counter,
     have_synced: [bool; SERVERS],
 }
@@ -56,31 +60,43 @@ fn key(owner: ServerId) -> Vec<u8> {
     [KEY_PREFIX, &[owner.get()]].concat()
 }
 
-impl Log {
+/// This server's counter on its peers' disks, and theirs on its own.
+pub(in crate::log) struct Counters {
+    env: Arc<Env>,
+    witnesses: Watched<Witnesses>,
+    /// Each peer's newest counter that waits to be synced here.
+    to_witness: [Watched<Option<SignedCounter>>; SERVERS],
+}
+
+impl Counters {
+    pub(super) fn new(env: &Arc<Env>) -> Self {
+        Self { env: env.clone(), witnesses: Watched::default(), to_witness: Default::default() }
+    }
+
     /// Returns once four peers have synced `counter`.
-    pub(crate) async fn have_witnessed(&self, counter: Counter) {
-        let signature = self.key.sign(self.charter.id(), &counter);
-        let request = Gossip::Counter(SignedCounter { owner: self.me, counter, signature });
+    pub async fn have_witnessed(&self, counter: Counter) {
+        let signature = self.env.key.sign(self.env.charter.id(), &counter);
+        let request = Gossip::Counter(SignedCounter { owner: self.env.me, counter, signature });
         self.witnesses.update(|witnesses| *witnesses = Witnesses { counter, ..Witnesses::default() });
         loop {
             let have_synced = self.witnesses.read().have_synced;
-            self.peers.tell(self.peers.all().filter(|peer| !have_synced[peer.index()]), &request);
+            self.env.peers.tell(self.env.peers.all().filter(|peer| !have_synced[peer.index()]), &request);
             let four =
                 self.witnesses.when(|it| it.have_synced.iter().filter(|&&has| has).count() >= QUORUM - 1);
-            if self.platform.within(RESEND_AFTER, four).await.is_some() {
+            if self.env.platform.within(RESEND_AFTER, four).await.is_some() {
                 return;
             }
         }
     }
 
     /// Takes [`Gossip::Witnessed`].
-    pub(crate) fn hear_witness(&self, from: ServerId, counter: Counter) {
+    pub fn hear_witness(&self, from: ServerId, counter: Counter) {
         self.witnesses
             .update(|witnesses| witnesses.have_synced[from.index()] |= witnesses.counter == counter);
     }
 
     /// Takes [`Gossip::Counter`]. Only the newest waits, so a liar has one write under way at most.
-    pub(crate) fn hear_counter(&self, from: ServerId, signed: SignedCounter) {
+    pub fn hear_counter(&self, from: ServerId, signed: SignedCounter) {
         self.to_witness[from.index()].update(|waiting| {
             if signed.owner == from && waiting.is_none_or(|waiting| waiting.counter < signed.counter) {
                 *waiting = Some(signed);
@@ -89,37 +105,38 @@ impl Log {
     }
 
     /// Syncs the counters of `peer` and tells it so, for ever.
-    pub(crate) async fn witness(&self, peer: ServerId) {
+    pub async fn witness(&self, peer: ServerId) {
         let waiting = &self.to_witness[peer.index()];
         let mut synced = self.stored_counter(peer).map(|signed| signed.counter);
         loop {
             waiting.when(Option::is_some).await;
             let Some(signed) = waiting.update(Option::take) else { continue };
             if synced < Some(signed.counter) {
-                self.sync(Batch::put(key(peer), encode(&signed).into())).await;
+                self.env.sync(Batch::put(key(peer), encode(&signed).into())).await;
                 synced = Some(signed.counter);
             }
             // One ahead may be a version that was cut short. More means that the peer has been rolled back.
             if synced <= Some(signed.counter.next()) {
-                self.peers.tell([peer], &Gossip::Witnessed(signed.counter));
+                self.env.peers.tell([peer], &Gossip::Witnessed(signed.counter));
             }
         }
     }
 
     /// The newest counter of `peer` that is on this disk.
-    pub(crate) fn stored_counter(&self, peer: ServerId) -> Option<SignedCounter> {
-        decode(&self.store.get(&key(peer)).ok()??).ok()
+    pub fn stored_counter(&self, peer: ServerId) -> Option<SignedCounter> {
+        decode(&self.env.store.get(&key(peer)).ok()??).ok()
     }
 
     /// The counter that this server last had witnessed, or is having witnessed.
-    pub(crate) fn newest_counter(&self) -> Counter {
+    pub fn newest_counter(&self) -> Counter {
         self.witnesses.read().counter
     }
 
     /// Whether this is a counter of ours beyond `known`. Only our own signature counts, so no liar can make
     /// us sit out.
-    pub(crate) fn is_ours_and_beyond(&self, signed: &SignedCounter, known: Counter) -> bool {
-        let key = &self.charter.operator(self.me).key;
-        signed.counter > known && key.verify(self.charter.id(), &signed.counter, &signed.signature).is_ok()
+    pub fn is_ours_and_beyond(&self, signed: &SignedCounter, known: Counter) -> bool {
+        let key = &self.env.charter.operator(self.env.me).key;
+        signed.counter > known
+            && key.verify(self.env.charter.id(), &signed.counter, &signed.signature).is_ok()
     }
 }

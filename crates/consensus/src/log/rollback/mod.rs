@@ -1,8 +1,8 @@
-//! Whether this server may vote.
+//! Rollback protection: whether this server may vote.
 //!
 //! A server that has forgotten a vote may cast the opposite one, and with two liars that forks the log.
-//! So its votes are in its `record` before they leave it, and the record's `counters` are on its peers'
-//! disks. At every start it asks for those. If it has no record, or one is beyond its own, its disk is
+//! So its votes are in its [`vote_log`] before they leave it, and that log's [`counters`] are on its peers'
+//! disks. At every start it asks for those. If it has no vote log, or one is beyond its own, its disk is
 //! empty or old, and it only follows the log until that has readmitted it.
 //!
 //! That is enough. The readmission holds a fresh nonce, so the view that commits it had not ended when
@@ -18,45 +18,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridlock_protocol::{QUORUM, SERVERS, ServerId};
-use serde::{Deserialize, Serialize};
+use gridlock_protocol::{QUORUM, SERVERS};
+use parking_lot::Mutex;
 
-use self::counters::{Counter, SignedCounter};
-use self::vote_log::Version;
-use super::snapshot::{self, Manifest};
-use super::timeouts::Timeouts;
-use super::{Finality, Log, Query, Standing, simplex};
+use self::counters::{Counter, Counters};
+use self::vote_log::{Version, VoteLog};
+use super::env::Env;
+use super::progress::Progress;
+use super::reports::Reports;
 use crate::halt::Halted;
-use crate::peers;
-use crate::platform::Runtime;
 use crate::store::{Batch, Store, StoreError};
+use crate::watched::Watched;
 
 const WAIVER_KEY: &[u8] = b"waiver";
-const PROBE_LIMIT: Duration = Duration::from_secs(3);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBE_EVERY_WHILE_STARTING: Duration = Duration::from_millis(100);
 /// Five reports include three honest ones even with two liars. But two peers may be dead, so after four
 /// the fifth gets only this long. No rule can do better: see `journal/amnesia.md`.
 const FIFTH_REPORT_GRACE: Duration = Duration::from_secs(3);
 const SIXTH_REPORT_GRACE: Duration = Duration::from_millis(300);
-/// How long to give the others to finish the views that we voted in.
-const JOURNAL_GRACE: Duration = Duration::from_secs(2);
-/// Lets the library's tasks end and close their files before new ones start.
-const RESTART_PAUSE: Duration = Duration::from_millis(200);
-
-/// The newest of each peer.
-pub type Reports = [Option<Report>; SERVERS];
-
-/// A peer's answer to [`Query::Report`].
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Report {
-    /// The certificate of the newest final block that it knows.
-    pub certificate: Option<Bytes>,
-    /// The asker's newest counter that is on its disk.
-    pub your_counter: Option<SignedCounter>,
-    /// The snapshots that it can serve.
-    pub snapshots: Vec<Manifest>,
-}
 
 /// Lets the server of this empty `store` vote at its next start, although it has forgotten its votes. That
 /// makes it one of the two faulty servers, and is for when three disks are lost and nobody can be readmitted.
@@ -64,61 +42,86 @@ pub fn waive_readmission(store: &dyn Store) -> BoxFuture<'static, Result<(), Sto
     store.write(Batch::put(WAIVER_KEY, Bytes::new()))
 }
 
-impl Log {
-    /// Asks `peer` for its report, for ever.
-    pub(crate) async fn probe(&self, peer: ServerId) {
-        loop {
-            let query = peers::Query::Log(Query::Report);
-            if let Some(mut report) = self.peers.ask::<Report>(peer, &query, PROBE_LIMIT).await {
-                if let Some(certificate) = &report.certificate {
-                    self.hear_certificate(certificate);
-                }
-                report.snapshots.truncate(snapshot::KEPT);
-                self.reports.update(|reports| reports[peer.index()] = Some(report));
-            }
-            let is_settled = *self.may_vote.read() && *self.standing.read() == Standing::Readmitted;
-            self.platform.sleep(if is_settled { PROBE_EVERY } else { PROBE_EVERY_WHILE_STARTING }).await;
+/// How far a server has come since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It is asking its peers whether its disk is current.
+    Checking,
+    /// Its disk is empty or old, so it does not vote.
+    Following,
+    /// Its disk is current, so it votes while it catches up.
+    Voting,
+    /// It has caught up, and the log takes its entries.
+    Readmitted,
+}
+
+/// Decides at each start whether this server may vote, and stops it if it turns out to be rolled back.
+pub(super) struct RollbackProtection {
+    env: Arc<Env>,
+    progress: Arc<Progress>,
+    reports: Arc<Watched<Reports>>,
+    pub counters: Arc<Counters>,
+    pub vote_log: Arc<VoteLog>,
+    pub standing: Watched<Standing>,
+    /// The vote log that this start found, until it has been checked.
+    on_disk: Mutex<Option<Version>>,
+}
+
+impl RollbackProtection {
+    pub fn new(
+        env: &Arc<Env>,
+        progress: &Arc<Progress>,
+        reports: &Arc<Watched<Reports>>,
+        on_disk: Option<Version>,
+    ) -> Self {
+        let counters = Arc::new(Counters::new(env));
+        Self {
+            env: env.clone(),
+            progress: progress.clone(),
+            reports: reports.clone(),
+            vote_log: Arc::new(VoteLog::new(env, &counters)),
+            counters,
+            standing: Watched::new(Standing::Checking),
+            on_disk: Mutex::new(on_disk),
         }
     }
 
-    /// Answers [`Query::Report`].
-    pub(crate) fn report_to(&self, peer: ServerId) -> Report {
-        let certificate = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
-        Report {
-            certificate,
-            your_counter: self.stored_counter(peer),
-            snapshots: self.snapshots.lock().clone(),
-        }
+    /// Whether the start is over: this server may vote, and the log has readmitted it.
+    pub fn is_settled(&self) -> bool {
+        *self.vote_log.may_vote.read() && *self.standing.read() == Standing::Readmitted
     }
 
-    /// Votes, from the moment that it is safe. `on_disk` is the record that this start found.
-    pub(crate) async fn vote(self: Arc<Self>, on_disk: Option<Version>, runtime: impl Runtime) {
+    /// Runs `voting` from the moment that it is safe, until a peer shows a rollback. `drop_journal` is awaited
+    /// only if the old votes have to be given up.
+    pub async fn guard(&self, voting: impl Future<Output = ()>, drop_journal: impl Future<Output = ()>) {
+        let on_disk = self.on_disk.lock().take();
         let reported = |count| self.reports.when(move |reports| reports.iter().flatten().count() >= count);
         reported(QUORUM - 1).await;
-        if self.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
-            self.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
+        if self.env.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
+            self.env.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
         }
-        let record = match on_disk.filter(|record| !self.shows_beyond(&self.reports.read(), record.counter)) {
-            Some(record) => {
-                self.standing.update(|standing| *standing = Standing::Voting);
-                record
-            }
-            None if self.store.get(WAIVER_KEY).is_ok_and(|waiver| waiver.is_some()) => {
-                self.use_waiver().await
-            }
-            None => self.recover(&runtime).await,
-        };
+        let version =
+            match on_disk.filter(|version| !self.shows_beyond(&self.reports.read(), version.counter)) {
+                Some(version) => {
+                    self.standing.update(|standing| *standing = Standing::Voting);
+                    version
+                }
+                None if self.env.store.get(WAIVER_KEY).is_ok_and(|waiver| waiver.is_some()) => {
+                    self.use_waiver().await
+                }
+                None => self.recover(drop_journal).await,
+            };
         tokio::select! {
             biased;
             () = async {
-                self.have_witnessed(record.counter).await;
-                futures::join!(self.keep_record(record), self.drive_library(&runtime));
+                self.counters.have_witnessed(version.counter).await;
+                futures::join!(self.vote_log.keep(version), voting);
             } => {}
             // A peer that was not heard in time knows better, or this process was itself rolled back.
-            () = self.reports.when(|reports| self.shows_beyond(reports, self.newest_counter().next())) => {}
+            () = self.reports.when(|reports| self.shows_beyond(reports, self.counters.newest_counter().next())) => {}
         }
-        self.erase_record().await;
-        self.halt.because(Halted::RolledBack);
+        self.vote_log.erase().await;
+        self.env.halt.because(Halted::RolledBack);
     }
 
     fn shows_beyond(&self, reports: &Reports, known: Counter) -> bool {
@@ -127,64 +130,33 @@ impl Log {
 
     fn counters_beyond(&self, reports: &Reports, known: Counter) -> impl Iterator<Item = Counter> {
         let shown = reports.iter().flatten().filter_map(|report| report.your_counter);
-        shown.filter(move |signed| self.is_ours_and_beyond(signed, known)).map(|signed| signed.counter)
+        shown
+            .filter(move |signed| self.counters.is_ours_and_beyond(signed, known))
+            .map(|signed| signed.counter)
     }
 
-    /// Sits out until all views that this server can have voted in are over, and begins a new record.
-    async fn recover(&self, runtime: &impl Runtime) -> Version {
+    /// Sits out until all views that this server can have voted in are over, and begins a new vote log.
+    async fn recover(&self, drop_journal: impl Future<Output = ()>) -> Version {
         tracing::warn!("this disk is empty or old: following the log until it readmits this server");
-        self.erase_record().await;
+        self.vote_log.erase().await;
         self.standing.update(|standing| *standing = Standing::Following);
         self.standing.when(|standing| *standing == Standing::Readmitted).await;
-        self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
-        let mut record = Version::default();
-        record.counter.recovered_in_view = self.position.read().tip.view;
-        self.final_through(record.counter.recovered_in_view).await;
-        record.floor = self.finality.read().as_ref().map(|finality| finality.certificate.clone());
-        record
+        drop_journal.await;
+        let mut version = Version::default();
+        version.counter.recovered_in_view = self.progress.position.read().tip.view;
+        self.progress.final_through(version.counter.recovered_in_view).await;
+        version.floor = self.progress.certificate();
+        version
     }
 
-    /// Begins a new record beyond all that the peers know, once.
+    /// Begins a new vote log beyond all that the peers know, once.
     async fn use_waiver(&self) -> Version {
-        tracing::warn!("voting without a record, on the operator's word");
-        self.sync(Batch::remove([WAIVER_KEY.into()])).await;
+        tracing::warn!("voting without a vote log, on the operator's word");
+        self.env.sync(Batch::remove([WAIVER_KEY.into()])).await;
         self.standing.update(|standing| *standing = Standing::Voting);
-        let mut record = Version::default();
-        let newest = self.counters_beyond(&self.reports.read(), record.counter).max();
-        record.counter = newest.unwrap_or_default().next();
-        record
-    }
-
-    /// Runs the consensus library, and starts it again whenever it fails or needs other timeouts. If it was the
-    /// disk that failed, the server stops.
-    async fn drive_library(self: &Arc<Self>, runtime: &impl Runtime) {
-        self.may_vote.when(|may_vote| *may_vote).await;
-        let mut timeouts = Timeouts::SHORTEST;
-        loop {
-            let last = self.last_open_view();
-            // The library's journal matters only in views that are still open. If the others can finish
-            // those without us, we need not read it. If they cannot, as when all restart, we must.
-            if !simplex::has_journal(runtime, &self.journal).await {
-                self.final_through(last).await;
-            }
-            if self.platform.within(JOURNAL_GRACE, self.final_through(last)).await.is_some() {
-                self.halt.unless(simplex::drop_journal(runtime, &self.journal).await).await;
-            }
-            match simplex::vote(self, runtime, timeouts, self.better_timeouts(timeouts)).await {
-                Some(better) => timeouts = better,
-                None => {
-                    self.halt.unless(simplex::check_journal_disk(runtime, &self.journal).await).await;
-                    tracing::error!(
-                        "the journal of votes failed or is old, and is dropped once the others move on"
-                    )
-                }
-            }
-            self.platform.sleep(RESTART_PAUSE).await;
-        }
-    }
-
-    /// Waits until a block of `view` or a later one is known to be final.
-    pub(crate) async fn final_through(&self, view: u64) {
-        self.finality.when(|newest| Finality::view(newest) >= view).await;
+        let mut version = Version::default();
+        let newest = self.counters_beyond(&self.reports.read(), version.counter).max();
+        version.counter = newest.unwrap_or_default().next();
+        version
     }
 }

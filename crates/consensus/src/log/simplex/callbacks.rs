@@ -17,13 +17,13 @@ use commonware_utils::channel::ring;
 use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
+use super::Voter;
 use super::{Output, Vote, ballot, block_id, finality, leader_of};
-use crate::log::Log;
 
 type Context = types::Context<Payload, PublicKey>;
 
 #[derive(Clone)]
-pub(super) struct Callbacks(pub Arc<Log>);
+pub(super) struct Callbacks(pub Arc<Voter>);
 
 impl Callbacks {
     /// Works out an answer in the background, until the library no longer wants it.
@@ -32,7 +32,7 @@ impl Callbacks {
         work: impl Future<Output = T> + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (mut reply, answer) = oneshot::channel();
-        drop(self.0.platform.spawn(async move {
+        drop(self.0.env.platform.spawn(async move {
             tokio::select! {
                 biased;
                 () = reply.closed() => {}
@@ -49,25 +49,27 @@ impl Automaton for Callbacks {
 
     async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
         let view = context.view().get();
-        if leader_of(view) != self.0.me || self.0.leaders.lock().skips(view) {
+        if leader_of(view) != self.0.env.me || self.0.leaders.lock().skips(view) {
             // With no proposal to come, the library votes to skip the view.
             return oneshot::channel().1;
         }
-        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
-        self.answer(async move { Payload(log.propose(view, parent).await.0) })
+        let (voter, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(async move { Payload(voter.proposals.propose(view, parent).await.0) })
     }
 
     async fn verify(&mut self, context: Context, payload: Payload) -> oneshot::Receiver<bool> {
-        let (log, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
-        self.answer(async move { log.approve(block_id(context.view().get(), payload), parent).await })
+        let (voter, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        self.answer(
+            async move { voter.proposals.approve(block_id(context.view().get(), payload), parent).await },
+        )
     }
 }
 
 impl CertifiableAutomaton for Callbacks {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
-        let log = self.0.clone();
+        let voter = self.0.clone();
         self.answer(async move {
-            log.secure(block_id(round.view().get(), payload)).await;
+            voter.blocks.secure(block_id(round.view().get(), payload)).await;
             true
         })
     }
@@ -86,7 +88,7 @@ impl Relay for Callbacks {
 
 #[derive(Clone)]
 pub(super) struct Reports {
-    pub log: Arc<Log>,
+    pub voter: Arc<Voter>,
     pub queue: mpsc::Sender<Output>,
 }
 
@@ -106,9 +108,9 @@ impl Reporter for Reports {
             _ => return Feedback::Ok,
         };
         // The journal may hold votes of ours that never reached the record.
-        if self.log.keys.scheme.me().is_some_and(|me| me.index() == signer) {
+        if self.voter.progress.keys.scheme.me().is_some_and(|me| me.index() == signer) {
             let (view, ballot) = ballot(&vote);
-            self.log.note(view, ballot);
+            self.voter.vote_log.note(view, ballot);
         }
         Feedback::Ok
     }
@@ -120,10 +122,11 @@ impl Blocker for Callbacks {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        let server = ServerId::ALL.into_iter().find(|server| self.0.keys.servers[server.index()] == peer);
-        if let Some(server) = server.filter(|&server| !self.0.is_muted(server)) {
+        let server =
+            ServerId::ALL.into_iter().find(|server| self.0.progress.keys.servers[server.index()] == peer);
+        if let Some(server) = server.filter(|&server| !self.0.inboxes.is_muted(server)) {
             tracing::warn!(server = server.get(), "a server broke the rules of the log");
-            self.0.inboxes.muted_at.lock()[server.index()] = Some(self.0.platform.now());
+            self.0.inboxes.muted_at.lock()[server.index()] = Some(self.0.env.platform.now());
         }
         Feedback::Ok
     }

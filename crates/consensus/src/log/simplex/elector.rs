@@ -1,8 +1,10 @@
-//! Who leads a view: each server in turn, unless [`Leaders`] says to skip it.
+//! Who leads a view: each server in turn, unless [`Leaders`](crate::log::leaders::Leaders) says to skip it.
 //!
+//! **This departs from the library's contract**, which asks that all honest servers elect the same leader.
 //! The library has no call that skips a view. But it votes to skip one for which it is asked to propose
 //! and has no proposal, so we name ourselves as the leader and make none. No other server hears of that,
-//! and the safety of Simplex does not depend on who is taken for the leader.
+//! and the safety of Simplex does not depend on who is taken for the leader. `docs/resources/log.md` has
+//! the argument, which must be checked again for every new version of the library.
 
 use std::sync::Arc;
 
@@ -13,10 +15,10 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 use gridlock_protocol::{SERVERS, ServerId};
 
-use crate::log::Log;
+use super::Voter;
 
 #[derive(Clone)]
-pub(super) struct InTurn(pub Arc<Log>);
+pub(super) struct InTurn(pub Arc<Voter>);
 
 impl Config<Scheme> for InTurn {
     type Elector = Self;
@@ -35,13 +37,13 @@ impl Elector<Scheme> for InTurn {
     }
 
     fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
-        let (log, view) = (&self.0, round.view().get());
-        let mut leaders = log.leaders.lock();
-        leaders.begin(view, leader_of(view), log.platform.now());
-        let named = if leaders.skips(view) { log.me } else { leader_of(view) };
+        let (voter, view) = (&self.0, round.view().get());
+        let mut leaders = voter.leaders.lock();
+        leaders.begin(view, leader_of(view), voter.env.platform.now());
+        let named = if leaders.skips(view) { voter.env.me } else { leader_of(view) };
         // The library numbers the servers in the order of their keys.
-        let key = &log.keys.servers[named.index()];
-        Participant::new(log.keys.servers.iter().filter(|other| *other < key).count() as u32)
+        let key = &voter.progress.keys.servers[named.index()];
+        Participant::new(voter.progress.keys.servers.iter().filter(|other| *other < key).count() as u32)
     }
 }
 

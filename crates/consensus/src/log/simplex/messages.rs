@@ -13,8 +13,9 @@ use commonware_runtime::{IoBuf, IoBufs};
 use gridlock_protocol::{SERVERS, ServerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::Voter;
 use super::{Channel, Output, QUEUE, ballot_of};
-use crate::log::Log;
+use crate::platform::Platform;
 
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 /// How long nothing but votes is taken from a server that has broken the rules.
@@ -22,28 +23,27 @@ const MUTE: Duration = Duration::from_secs(5);
 
 /// Where peers' messages go while this server votes.
 pub struct Inboxes {
-    pub(super) queues: parking_lot::Mutex<Vec<mpsc::Sender<Letter>>>,
+    platform: Platform,
+    pub(super) queues: parking_lot::Mutex<Vec<mpsc::Sender<Received>>>,
     /// Each peer's share of the queues, so that none can crowd out another.
     room: [Arc<Semaphore>; SERVERS],
     pub(super) muted_at: parking_lot::Mutex<[Option<SystemTime>; SERVERS]>,
 }
 
-pub type Letter = (ServerId, Bytes, OwnedSemaphorePermit);
+pub type Received = (ServerId, Bytes, OwnedSemaphorePermit);
 
-impl Default for Inboxes {
-    fn default() -> Self {
+impl Inboxes {
+    pub(super) fn new(platform: &Platform) -> Self {
         let room = ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUEUE.get() / SERVERS)));
-        Self { queues: Default::default(), room, muted_at: Default::default() }
+        Self { platform: platform.clone(), queues: Default::default(), room, muted_at: Default::default() }
     }
-}
 
-impl Log {
     /// Hands a message to the library, or drops it.
     pub(in crate::log) fn deliver(&self, from: ServerId, channel: Channel, message: Bytes) {
         if message.len() <= MAX_MESSAGE_BYTES
             && self.listens_to(from, channel)
-            && let Ok(room) = self.inboxes.room[from.index()].clone().try_acquire_owned()
-            && let Some(inbox) = self.inboxes.queues.lock().get(channel as usize)
+            && let Ok(room) = self.room[from.index()].clone().try_acquire_owned()
+            && let Some(inbox) = self.queues.lock().get(channel as usize)
         {
             let _ = inbox.try_send((from, message, room));
         }
@@ -55,13 +55,13 @@ impl Log {
     }
 
     pub(super) fn is_muted(&self, server: ServerId) -> bool {
-        self.inboxes.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
+        self.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
     }
 }
 
 #[derive(Clone)]
 pub(super) struct Outgoing {
-    pub log: Arc<Log>,
+    pub voter: Arc<Voter>,
     pub channel: Channel,
     pub queue: mpsc::Sender<Output>,
     pub to: Vec<ServerId>,
@@ -74,10 +74,10 @@ impl LimitedSender for Outgoing {
     fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self, SystemTime> {
         let is_named = |peer: &ServerId| match &recipients {
             Recipients::All => true,
-            Recipients::Some(keys) => keys.contains(&self.log.keys.servers[peer.index()]),
-            Recipients::One(key) => *key == self.log.keys.servers[peer.index()],
+            Recipients::Some(keys) => keys.contains(&self.voter.progress.keys.servers[peer.index()]),
+            Recipients::One(key) => *key == self.voter.progress.keys.servers[peer.index()],
         };
-        Ok(Self { to: self.log.peers.all().filter(is_named).collect(), ..self.clone() })
+        Ok(Self { to: self.voter.env.peers.all().filter(is_named).collect(), ..self.clone() })
     }
 }
 
@@ -85,7 +85,7 @@ impl CheckedSender for Outgoing {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
-        self.to.iter().map(|peer| self.log.keys.servers[peer.index()].clone()).collect()
+        self.to.iter().map(|peer| self.voter.progress.keys.servers[peer.index()].clone()).collect()
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
@@ -93,7 +93,7 @@ impl CheckedSender for Outgoing {
         if self.channel == Channel::Votes
             && let Some((view, ballot)) = ballot_of(&message)
         {
-            self.log.note(view, ballot);
+            self.voter.vote_log.note(view, ballot);
         }
         match self.queue.try_send(Output::Message(self.channel, self.to, message)) {
             Ok(()) => Unreliable::new(Feedback::Ok),
@@ -103,9 +103,9 @@ impl CheckedSender for Outgoing {
 }
 
 pub(super) struct Incoming {
-    pub log: Arc<Log>,
+    pub voter: Arc<Voter>,
     pub channel: Channel,
-    pub queue: mpsc::Receiver<Letter>,
+    pub queue: mpsc::Receiver<Received>,
 }
 
 impl std::fmt::Debug for Incoming {
@@ -120,8 +120,8 @@ impl Receiver for Incoming {
 
     async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Infallible> {
         while let Some((from, message, _room)) = self.queue.recv().await {
-            if self.log.listens_to(from, self.channel) {
-                return Ok((self.log.keys.servers[from.index()].clone(), message.into()));
+            if self.voter.inboxes.listens_to(from, self.channel) {
+                return Ok((self.voter.progress.keys.servers[from.index()].clone(), message.into()));
             }
         }
         std::future::pending().await

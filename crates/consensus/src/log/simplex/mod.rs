@@ -24,6 +24,7 @@ use commonware_runtime::{Blob, WriteOptions};
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use gridlock_protocol::{Charter, Digest, SERVERS, SecretKey, ServerId};
+use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -34,11 +35,14 @@ use self::elector::InTurn;
 pub use self::elector::leader_of;
 pub use self::messages::Inboxes;
 use self::messages::{Incoming, Outgoing};
-use super::blocks::BlockId;
+use super::Gossip;
+use super::blocks::{BlockId, BlockStore};
+use super::env::Env;
 use super::leaders::Leaders;
-use super::rollback::vote_log::Ballot;
+use super::progress::{Finality, Progress};
+use super::proposals::Proposals;
+use super::rollback::vote_log::{Ballot, VoteLog};
 use super::timeouts::Timeouts;
-use super::{Finality, Gossip, Log};
 use crate::platform::{Platform, Runtime};
 use crate::store::StoreError;
 
@@ -46,6 +50,10 @@ use crate::store::StoreError;
 const PROBE_BYTES: usize = 1 << 18;
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 const QUEUE: NonZeroUsize = NZUsize!(4096);
+/// How long to give the others to finish the views that we voted in.
+const JOURNAL_GRACE: Duration = Duration::from_secs(2);
+/// Lets the library's tasks end and close their files before new ones start.
+const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
 /// One server's signed vote.
 pub type Vote = types::Vote<Scheme, Payload>;
@@ -61,6 +69,76 @@ pub enum Channel {
     Certificates,
     /// Requests for missing certificates, and their answers.
     Backfill,
+}
+
+/// This server's part in agreeing on blocks: all that the library calls back into.
+pub struct Voter {
+    env: Arc<Env>,
+    progress: Arc<Progress>,
+    blocks: Arc<BlockStore>,
+    /// Makes and checks blocks.
+    pub proposals: Proposals,
+    vote_log: Arc<VoteLog>,
+    /// The part of the runtime's storage in which the library keeps this server's votes.
+    journal: String,
+    /// Whose turns this server skips.
+    pub leaders: Mutex<Leaders>,
+    pub(super) inboxes: Inboxes,
+}
+
+impl Voter {
+    pub(super) fn new(
+        env: &Arc<Env>,
+        progress: &Arc<Progress>,
+        blocks: &Arc<BlockStore>,
+        proposals: Proposals,
+        vote_log: &Arc<VoteLog>,
+        journal: String,
+    ) -> Self {
+        Self {
+            env: env.clone(),
+            progress: progress.clone(),
+            blocks: blocks.clone(),
+            proposals,
+            vote_log: vote_log.clone(),
+            journal,
+            leaders: Mutex::new(Leaders::new(env.me, Timeouts::SHORTEST)),
+            inboxes: Inboxes::new(&env.platform),
+        }
+    }
+
+    /// Runs the consensus library, and starts it again whenever it fails or needs other timeouts. If it was the
+    /// disk that failed, the server stops.
+    pub(super) async fn run(self: &Arc<Self>, runtime: &impl Runtime) {
+        self.vote_log.may_vote.when(|may_vote| *may_vote).await;
+        let mut timeouts = Timeouts::SHORTEST;
+        loop {
+            let last = self.vote_log.last_open_view();
+            // The library's journal matters only in views that are still open. If the others can finish
+            // those without us, we need not read it. If they cannot, as when all restart, we must.
+            if !has_journal(runtime, &self.journal).await {
+                self.progress.final_through(last).await;
+            }
+            if self.env.platform.within(JOURNAL_GRACE, self.progress.final_through(last)).await.is_some() {
+                self.drop_journal(runtime).await;
+            }
+            match vote(self, runtime, timeouts, timeouts.better(&self.env, &self.progress)).await {
+                Some(better) => timeouts = better,
+                None => {
+                    self.env.halt.unless(check_journal_disk(runtime, &self.journal).await).await;
+                    tracing::error!(
+                        "the journal of votes failed or is old, and is dropped once the others move on"
+                    )
+                }
+            }
+            self.env.platform.sleep(RESTART_PAUSE).await;
+        }
+    }
+
+    /// Erases the library's journal, or stops the server.
+    pub(super) async fn drop_journal(&self, runtime: &impl Runtime) {
+        self.env.halt.unless(drop_journal(runtime, &self.journal).await).await;
+    }
 }
 
 /// The charter's keys, as the library wants them.
@@ -115,13 +193,13 @@ fn ballot(vote: &Vote) -> (u64, Ballot) {
 }
 
 /// Whether there is a journal of this server's votes.
-pub async fn has_journal(runtime: &impl Runtime, journal: &str) -> bool {
+async fn has_journal(runtime: &impl Runtime, journal: &str) -> bool {
     runtime.scan(journal).await.is_ok_and(|files| !files.is_empty())
 }
 
 /// Checks that the journal's disk still takes a write. The library does not say why it has failed, and a
 /// damaged journal is no reason to stop, whereas a full disk is.
-pub async fn check_journal_disk(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
+async fn check_journal_disk(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
     let partition = format!("{journal}-probe");
     let write = async {
         let (blob, _) = runtime.open(&partition, b"probe").await?;
@@ -133,7 +211,7 @@ pub async fn check_journal_disk(runtime: &impl Runtime, journal: &str) -> Result
 }
 
 /// Erases the journal of this server's votes.
-pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
+async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), StoreError> {
     match runtime.remove(journal, None).await {
         Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
         Err(error) => Err(StoreError::Failed(error.to_string())),
@@ -141,32 +219,32 @@ pub async fn drop_journal(runtime: &impl Runtime, journal: &str) -> Result<(), S
 }
 
 /// Votes in the views after the newest final block, until `stop` resolves. `None` if the library gives up,
-/// or contradicts the record.
-pub async fn vote<T>(
-    log: &Arc<Log>,
+/// or contradicts the vote log.
+async fn vote<T>(
+    voter: &Arc<Voter>,
     runtime: &impl Runtime,
     timeouts: Timeouts,
     stop: impl Future<Output = T>,
 ) -> Option<T> {
-    let newest = log.finality.read().clone();
-    newest.iter().for_each(|newest| log.close_views(newest));
-    log.reopen_record();
-    *log.leaders.lock() = Leaders::new(log.me, timeouts);
+    let newest = voter.progress.finality.read().clone();
+    newest.iter().for_each(|newest| voter.vote_log.close_views(newest));
+    voter.vote_log.reopen();
+    *voter.leaders.lock() = Leaders::new(voter.env.me, timeouts);
     let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
-        None => Floor::Genesis(Payload(Log::genesis(&log.charter).digest.0)),
+        None => Floor::Genesis(Payload(Progress::genesis(&voter.env.charter).digest.0)),
     };
     let config = simplex::Config {
-        scheme: log.keys.scheme.clone(),
-        elector: InTurn(log.clone()),
-        blocker: Callbacks(log.clone()),
-        automaton: Callbacks(log.clone()),
-        relay: Callbacks(log.clone()),
-        reporter: Reports { log: log.clone(), queue: outgoing.clone() },
+        scheme: voter.progress.keys.scheme.clone(),
+        elector: InTurn(voter.clone()),
+        blocker: Callbacks(voter.clone()),
+        automaton: Callbacks(voter.clone()),
+        relay: Callbacks(voter.clone()),
+        reporter: Reports { voter: voter.clone(), queue: outgoing.clone() },
         track_historical_votes: false,
         strategy: Sequential,
-        partition: log.journal.clone(),
+        partition: voter.journal.clone(),
         mailbox_size: QUEUE,
         epoch: Epoch::zero(),
         floor,
@@ -188,17 +266,17 @@ pub async fn vote<T>(
             let (inbox, incoming) = mpsc::channel(QUEUE.get());
             inboxes.push(inbox);
             (
-                Outgoing { log: log.clone(), channel, queue: outgoing.clone(), to: Vec::new() },
-                Incoming { log: log.clone(), channel, queue: incoming },
+                Outgoing { voter: voter.clone(), channel, queue: outgoing.clone(), to: Vec::new() },
+                Incoming { voter: voter.clone(), channel, queue: incoming },
             )
         });
-    *log.inboxes.queues.lock() = inboxes;
+    *voter.inboxes.queues.lock() = inboxes;
     let mut engine =
         simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, backfill);
     let stopped = tokio::select! {
         biased;
         _ = &mut engine => return None,
-        () = let_out(log, to_send) => None,
+        () = let_out(voter, to_send) => None,
         stopped = stop => Some(stopped),
     };
     engine.abort();
@@ -212,19 +290,19 @@ enum Output {
     Final(Finality),
 }
 
-/// Lets the library's output out once all votes that it had signed by then are on record. Returns if one
-/// of them contradicts the record.
-async fn let_out(log: &Log, mut queue: mpsc::Receiver<Output>) {
+/// Lets the library's output out once all votes that it had signed by then are witnessed. Returns if one
+/// of them contradicts the vote log.
+async fn let_out(voter: &Voter, mut queue: mpsc::Receiver<Output>) {
     let mut outputs = Vec::new();
-    while queue.recv_many(&mut outputs, QUEUE.get()).await > 0 && log.on_record().await.is_ok() {
+    while queue.recv_many(&mut outputs, QUEUE.get()).await > 0 && voter.vote_log.witnessed().await.is_ok() {
         for output in outputs.drain(..) {
             match output {
                 Output::Message(channel, to, message) => {
-                    log.peers.tell(to, &Gossip::Consensus(channel, message))
+                    voter.env.peers.tell(to, &Gossip::Consensus(channel, message))
                 }
                 Output::Final(finality) => {
-                    log.close_views(&finality);
-                    log.learn(finality);
+                    voter.vote_log.close_views(&finality);
+                    voter.progress.learn(finality);
                 }
             }
         }

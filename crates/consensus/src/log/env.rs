@@ -1,0 +1,32 @@
+//! What every part of the log needs of the server around it.
+
+use std::sync::Arc;
+
+use gridlock_protocol::{Charter, SecretKey, ServerId};
+
+use crate::halt::Halt;
+use crate::peers::Peers;
+use crate::platform::Platform;
+use crate::store::{Batch, Store};
+
+/// This server's identity, and its way to clock, disk and network. It holds no state of the log.
+pub struct Env {
+    /// The cooperative.
+    pub charter: Arc<Charter>,
+    /// Which of the seven this is.
+    pub me: ServerId,
+    pub(super) key: SecretKey,
+    /// Time, tasks and randomness.
+    pub platform: Platform,
+    /// The other six.
+    pub peers: Arc<Peers>,
+    pub(super) store: Arc<dyn Store>,
+    pub(super) halt: Halt,
+}
+
+impl Env {
+    /// Returns once `batch` is on the disk. If the write fails, the server stops and this never returns.
+    pub(super) async fn sync(&self, batch: Batch) {
+        self.halt.unless(self.store.write(batch).await).await;
+    }
+}

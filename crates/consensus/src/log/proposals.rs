@@ -1,0 +1,130 @@
+//! What this server proposes as a leader, and which proposals of other leaders it votes for.
+//!
+//! Both are rate limited, so that no author and no leader can make the log grow faster than it is applied.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlock_net::Rate;
+use gridlock_protocol::{Digest, SERVERS, ServerId};
+
+use super::blocks::{Block, BlockId, BlockStore, MAX_BLOCK_COST};
+use super::entry::{Cursors, Entry};
+use super::env::Env;
+use super::mempool::Mempool;
+use super::progress::{Finality, Progress};
+use super::{Gossip, simplex};
+use crate::allowance::Allowances;
+
+/// What one leader proposes of one author's entries.
+pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
+/// An author gets another entry into a block only while less than this of its own is agreed and not applied.
+/// So however slow the replicated state is, others wait behind little of a liar's.
+pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
+/// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
+/// some to spare, so that no honest leader is refused.
+pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
+/// A server whose replicated state is more views than this behind the log neither proposes entries nor votes for any.
+const MAX_UNAPPLIED_VIEWS: u64 = 12;
+/// How long a leader with nothing to say waits before it proposes an empty block.
+const IDLE_PACE: Duration = Duration::from_millis(250);
+/// The same if entries are waiting, but their authors may have no more for now.
+const THROTTLED_PACE: Duration = Duration::from_millis(20);
+
+impl Block {
+    /// Whether it would keep to [`AUTHOR_BACKLOG_COST`] if all before it had been applied.
+    fn is_within_backlogs(&self) -> bool {
+        let mut backlogs = [0; SERVERS];
+        self.entries.iter().all(|entry| {
+            let backlog = &mut backlogs[entry.author.index()];
+            std::mem::replace(backlog, *backlog + entry.cost()) < AUTHOR_BACKLOG_COST
+        })
+    }
+}
+
+/// Makes and checks blocks.
+pub struct Proposals {
+    env: Arc<Env>,
+    progress: Arc<Progress>,
+    mempool: Arc<Mempool>,
+    blocks: Arc<BlockStore>,
+    /// What is left to each server for its entries in our blocks.
+    as_author: Allowances,
+    /// What is left to each server for its own blocks.
+    as_leader: Allowances,
+}
+
+impl Proposals {
+    pub(super) fn new(
+        env: &Arc<Env>,
+        progress: &Arc<Progress>,
+        mempool: &Arc<Mempool>,
+        blocks: &Arc<BlockStore>,
+    ) -> Self {
+        Self {
+            env: env.clone(),
+            progress: progress.clone(),
+            mempool: mempool.clone(),
+            blocks: blocks.clone(),
+            as_author: Allowances::new(AUTHOR_RATE, &env.platform),
+            as_leader: Allowances::new(LEADER_RATE, &env.platform),
+        }
+    }
+
+    /// Makes this server's block for `view`.
+    pub async fn propose(&self, view: u64, parent: BlockId) -> Digest {
+        let mut cursors = self.progress.position.read().cursors;
+        let mut unapplied = self.blocks.unapplied(parent);
+        // Entries that are already on their way need not be proposed again. A wrong guess here is harmless.
+        let mut room = [AUTHOR_BACKLOG_COST; SERVERS];
+        while let Some(block) = unapplied.pop() {
+            for entry in block.entries.iter().filter(|entry| cursors.advance(entry)) {
+                room[entry.author.index()] = room[entry.author.index()].saturating_sub(entry.cost());
+            }
+        }
+        let entries =
+            self.env.platform.within(IDLE_PACE, self.gather(cursors, room)).await.unwrap_or_default();
+        let block = Arc::new(Block::new(view, parent, entries));
+        self.env.peers.tell(self.env.peers.all(), &Gossip::Block(block.bytes.clone()));
+        self.blocks.keep(&block).await;
+        block.id.digest
+    }
+
+    /// Waits for entries that follow `cursors`, and charges their authors for those that it gives.
+    async fn gather(&self, cursors: Cursors, room: [usize; SERVERS]) -> Vec<Entry> {
+        self.caught_up().await;
+        self.mempool.pending.when(|pending| pending.has_next(&cursors)).await;
+        let affordable = self.mempool.pending.until(|pending| {
+            let allowance = ServerId::ALL.map(|author| self.as_author.left(author).min(room[author.index()]));
+            Some(pending.select(cursors, self.env.me, allowance, MAX_BLOCK_COST)).filter(|it| !it.is_empty())
+        });
+        let entries = self.env.platform.within(THROTTLED_PACE, affordable).await.unwrap_or_default();
+        entries.iter().for_each(|entry| _ = self.as_author.charge(entry.author, entry.cost()));
+        entries
+    }
+
+    /// Back pressure: waits until the replicated state is close behind the log.
+    async fn caught_up(&self) {
+        let newest = Finality::view(&self.progress.finality.read());
+        self.progress.position.when(|position| position.tip.view + MAX_UNAPPLIED_VIEWS >= newest).await;
+    }
+
+    /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
+    /// those that make no sense are ignored later, by all alike.
+    pub async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
+        let block = self.blocks.obtain(id).await;
+        let cost = block.entries.iter().map(Entry::cost).sum();
+        let is_valid = block.parent == parent
+            && cost <= MAX_BLOCK_COST
+            && block.is_within_backlogs()
+            && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
+            && block.entries.iter().all(|entry| entry.is_genuine(&self.env.charter));
+        if is_valid {
+            self.blocks.keep(&block).await;
+            if cost > 0 {
+                self.caught_up().await;
+            }
+        }
+        is_valid
+    }
+}
