@@ -142,3 +142,25 @@ From a kill to the next committee took 1.1 and 2.3 s, of which 1 s is the wait f
 **A test that was wrong.** The tests with liars assumed that the first committee is a fixed one. It is the first five to
 be ready, so one of them failed with, as far as we can tell, no liar seated. They now start two honest servers late, so that both
 liars always sit.
+
+## Ten small nights on one loaded machine
+
+These come from the benchmark `faults`: seven real processes, with a culprit and its victim in the first committee.
+
+**The seconds below compare nothing.** They are single nights of 60 firms in the development profile, while the machine had eight to fifteen
+times more work than cores, and that swamped every fault. They show that each night ends, and what the log did. That a pauser costs under 10% is
+not shown by them.
+
+| Night | Seconds | Segments redone | Swapped out |
+|---|---|---|---|
+| All well | 39 | 0 | |
+| One pauses 2 s in every 10 | 25 | 0 | the pauser |
+| One after another does | 25 | 0 | |
+| One after another pauses 2 s in every 3 | 48 | 0 | one server |
+| One waits 3 ms before each message | 41 | 0 | the slow one |
+| One waits 10 ms before each message to one other | 38 | 0 | the liar |
+| One sends wrong shares | 49 | 3 | |
+| And another dies | 41 | 6 | |
+| Two send wrong shares | 19 | 3 | |
+
+The night with two one-sided drippers is left out, as that version of the benchmark did not make sure that their victim sat.

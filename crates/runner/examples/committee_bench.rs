@@ -17,7 +17,7 @@ use gridlock_mpc::{Member, PLANES, Tuning};
 use gridlock_mpc_harness::{And, Exchange};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
-use self::common::{Seat, cpu_ns, job};
+use self::common::{MemberArgs, cpu_ns, job};
 
 #[derive(Parser)]
 struct Args {
@@ -46,7 +46,7 @@ struct Args {
     #[arg(long)]
     only: Option<Part>,
     #[command(flatten)]
-    select: Seat,
+    member: MemberArgs,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -60,7 +60,7 @@ enum Part {
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
     let Some(me) = args.select.take()? else { return Ok(()) };
-    args.select.sit(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
+    args.member.join(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
         let mut bench = Bench { me, member, bytes_sent };
         let wanted = |part| args.only.is_none_or(|only| only == part);
         if wanted(Part::And) {

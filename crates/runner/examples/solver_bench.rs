@@ -16,7 +16,7 @@ use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{Member, PLANES, Tuning};
 use gridlock_protocol::{decode, encode};
 
-use self::common::{Seat, cpu_ns, job};
+use self::common::{MemberArgs, cpu_ns, job};
 
 #[derive(Parser)]
 struct Args {
@@ -39,7 +39,7 @@ struct Args {
     #[arg(long)]
     keep: Option<PathBuf>,
     #[command(flatten)]
-    select: Seat,
+    member: MemberArgs,
 }
 
 /// A cursor, and each part's name, length and words.
@@ -56,7 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job)));
-    args.select.sit(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
+    args.member.join(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
         for (part, steps, start) in trials {
             let report = measure(resume(&job, start)?, steps, SlowdownMeter::new(member, bytes_sent))?;
             println!("{part:?}, server {me}: {report}");

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Members read of their selects at different moments, and then make hundreds of connections through ports
-/// that liars may be flooding. All have only just reported ready, so patience here is cheap.
+/// that liars may be flooding. All have only just reported ready, so a long timeout costs little.
 const CONNECT_TIMEOUTS: u32 = 4;
 
 /// Returns when the log has ended the attempt. `sealed` are the parts of the checkpoint it starts from.

@@ -69,8 +69,8 @@ pub(crate) fn compute(
         // The step comes first, so that every checkpoint is further on than the one before.
         evaluator.step(&mut run)?;
         cx.report.set_step(active.attempt_number, &run);
-        let wish = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
-        if !run.is_done() && agree(&mut evaluator.control, wish)? {
+        let is_in_favour = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
+        if !run.is_done() && agree(&mut evaluator.control, is_in_favour)? {
             let checkpoint = evaluator.seal_checkpoint(&run, &keys)?;
             let next = IntervalStart::new(Instant::now(), &run, context.meter.bytes_sent());
             let timing = interval.until(&next, *cx.round_trip.lock());
@@ -86,10 +86,11 @@ pub(crate) fn compute(
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
 /// vote is caught there, before honest members can go different ways.
-fn agree(control: &mut TlsChannel, wish: bool) -> Result<bool, Complaint> {
-    let theirs = control.swap(ControlMessage::Preference.step(), &[wish.into()])?;
-    let wishes = usize::from(wish) + theirs.iter().filter(|(_, wish)| wish[0] != 0).count();
-    let is_carried = wishes >= WITNESSES;
+fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
+    let theirs = control.swap(ControlMessage::Preference.step(), &[is_in_favour.into()])?;
+    let votes_for =
+        usize::from(is_in_favour) + theirs.iter().filter(|(_, is_in_favour)| is_in_favour[0] != 0).count();
+    let is_carried = votes_for >= WITNESSES;
     let conclusions = control.swap(ControlMessage::Conclusion.step(), &[is_carried.into()])?;
     match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_carried)) {
         Some((peer, _)) => Err(RunFault::CheckFailed.by(*peer)),

@@ -14,7 +14,7 @@ use gridlock_rules::run::{ActiveRun, RunEntry};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{Host, links::Port, status::Report, store::RunStore};
+use crate::{host::Host, links::Port, status::Report, store::RunStore};
 
 /// How often a thread that waits for the log looks at it.
 const POLL: Duration = Duration::from_millis(20);
@@ -64,7 +64,7 @@ impl Context {
     }
 }
 
-/// A vote that the log may have dropped, and that is therefore repeated at a modest pace.
+/// A vote that the log may have dropped, and that is therefore repeated every few seconds.
 pub(crate) struct Ballot<'a> {
     host: &'a dyn Host,
     entry: RunEntry,

@@ -15,8 +15,8 @@ use gridlock_sharing::{HeldSeeds, Planes, Seeds};
 use rayon::prelude::*;
 
 use crate::{
-    HeldBook, Host,
     context::Context,
+    host::{HeldBook, Host},
     results::OpenResult,
     shares::{self, cut},
 };

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use gridlock_clearing::Run;
 use gridlock_rules::run::Timing;
 
-/// After an abort, an interval lasts at most this part of the time that its committee has sat. So a liar
+/// After an abort, an interval lasts at most this part of the time that its committee has worked. So a liar
 /// who aborts at once throws away one step, and one who waits has first had to do the work.
 const AGE_OVER_INTERVAL: u32 = 8;
 
-/// The pace that a committee must keep: what a link of 1 Gbit/s carries, and a layer among near servers.
+/// The speed that is expected of a committee: what a link of 1 Gbit/s carries, and a layer among near servers.
 /// The circuit fixes how many bytes and layers there are, so a liar cannot add to either.
 const EXPECTED_BYTES_A_SECOND: f64 = 110e6;
 const EXPECTED_LAYER_TIME: Duration = Duration::from_millis(4);

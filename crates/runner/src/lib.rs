@@ -1,18 +1,30 @@
 //! All that a server does between a run's close and every firm being able to fetch its result.
 //!
-//! Seven store, five compute, and any five can take over. The log decides who computes, which
-//! checkpoints count and what the result is, by the pure rules of [`gridlock_rules::run`]. A [`Runner`] acts on
-//! what the log has decided, and reaches it and the books through a [`Host`].
+//! Part of the trusted core. It turns stored values into shares, seals checkpoints and results, and decides when
+//! the seeds that unmask a result are released.
+//!
+//! A run is maliciously secure, honest-majority multi-party computation with abort, among a committee of five of
+//! the seven servers. This crate makes it finish anyway, by checkpoint and restart: after an abort, another
+//! committee resumes from the last checkpoint that all five members attested to. A checkpoint is *sealed*: it is
+//! a public masked value, whose mask comes from seeds replicated among the seven. So any five servers convert it
+//! to Shamir shares without communicating (Cramer, Damgård and Ishai, "Share conversion, pseudorandom
+//! secret-sharing and applications to secure computation", 2005). A result is committed to in a Merkle tree
+//! first and unmasked afterwards, which makes its publication atomic.
+//!
+//! The log decides who computes, which checkpoints count and what the result is, by the pure rules of
+//! [`gridlock_rules::run`]. A [`Runner`] acts on those decisions, and reaches the log and the books through a
+//! [`Host`]. No files of this crate import each other in a circle, which the test in `imports.rs` checks.
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `worker` | Gets ready, answers the selection, releases the result |
-//! | `attempt`, `intervals`, `laps`, `checkpoint writer`, `watchdog` | A member's time in one committee |
-//! | `links`, `round-trip probe` | The committee's connections, and how far apart the servers are |
-//! | `input`, `keys`, `checkpoint`, `results`, `shares` | What is unsealed and sealed, and under which seeds |
+//! | `worker` | Gets ready, votes in the selection of a committee, and releases the result |
+//! | `attempt`, `member` | Starts a committee member's threads; what they share |
+//! | `compute`, `intervals`, `checkpoint_writer`, `watchdog` | Evaluates the circuit, stores checkpoints, and detects silent or slow members |
+//! | `links`, `round_trip_probe` | The committee's TLS connections, and how far apart the servers are |
+//! | `input`, `checkpoint`, `results`, `shares`, `dealing` | What is unsealed and sealed, and under which seeds |
 //! | `archive` | The statements that outlive their runs |
-//! | `store`, `file sync`, `repair` | Files, and making them match the log |
-//! | `host`, `context`, `status` | What it gets from the server, what its threads share, and what it tells operators |
+//! | `store`, `artifact`, `file_sync`, `repair` | Files, and making them match the log |
+//! | `host`, `context`, `status` | What it gets from the server, what all its threads share, and what it tells operators |
 //! | `middleware` | The layers that a caller may wrap |
 //! | `standalone` | A committee without a log, for benchmarks |
 
@@ -26,6 +38,8 @@ mod context;
 mod dealing;
 mod file_sync;
 mod host;
+#[cfg(test)]
+mod imports;
 mod input;
 mod intervals;
 mod links;

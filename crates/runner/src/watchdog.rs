@@ -2,8 +2,8 @@
 //! computed or on what is revealed.
 //!
 //! There are three degrees. A member that is *silent* for a timeout fails its committee. So does a
-//! committee that is *crawling*, under a floor that no working network approaches. A *straggler*, who
-//! keeps pausing or sets the pace, is merely named with each checkpoint, for the log to swap out.
+//! committee that falls under a *throughput floor* that no working network approaches. A *straggler*, who
+//! keeps pausing or is the bottleneck, is merely named with each checkpoint, for the log to swap out.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,7 +25,7 @@ const CREDIT_TIMEOUTS: f64 = 6.0;
 /// The floor of a small job, which may be run on anything: 4 MB/s, or 50 ms a message.
 const LOWEST_FLOOR: Floor = Floor { bytes_a_second: 4e6, messages_a_second: 20.0 };
 /// A step is as long as its job is large, and a committee can be replaced only between steps. So from
-/// this many slots on the floor rises with the job, up to a third of what par asks for.
+/// this many slots on the floor rises with the job, up to a third of the expected speed.
 const SLOTS_OF_A_SMALL_JOB: f64 = 2.5e6;
 const HIGHEST_RISE: f64 = 10.0;
 
@@ -142,7 +142,7 @@ impl Watchdog {
     }
 
     /// Lateness alone is not enough: those whom a slow member holds up are then late themselves. But
-    /// the one who sets the pace is the only one who never has to wait.
+    /// the bottleneck is the only one who never has to wait.
     pub fn stragglers(&self) -> Servers {
         let members = self.behaviour();
         let lateness: Vec<_> = members.values().map(|member| member.lateness).collect();
@@ -232,7 +232,7 @@ mod tests {
     }
 
     #[test]
-    fn the_member_that_never_waits_sets_the_slowdown_though_all_are_late() {
+    fn the_member_that_never_waits_is_the_bottleneck_though_all_are_late() {
         let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
         for _ in 0..300 {
             let liveness = PEERS.map(|peer| {
@@ -262,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn heartbeats_and_a_drip_do_not_keep_a_committee_running() {
+    fn heartbeats_and_a_few_messages_do_not_keep_a_committee_running() {
         // A different channel is at work in each tick.
         let messages_a_second = |rate: u32| {
             let send = |meter: &Meter, tick: u32| {
@@ -274,7 +274,7 @@ mod tests {
         assert_eq!(messages_a_second(5), Err(RunFault::BelowFloor.by_someone()));
         assert_eq!(messages_a_second(25), Ok(vec![]));
 
-        // Channels that drip side by side earn no more than one.
+        // Channels that send slowly side by side earn no more than one.
         let side_by_side =
             |meter: &Meter, _| (0..8).for_each(|_| meter.message_counter().store(1, Ordering::Relaxed));
         assert_eq!(watch(1000, |_, _| false, side_by_side), Err(RunFault::BelowFloor.by_someone()));

@@ -1,4 +1,4 @@
-//! A committee's time in office: its checkpoints, and how it comes to be aborted or replaced.
+//! A committee at work: how its checkpoints and its result are attested, and when it aborts or hands over.
 
 use std::collections::BTreeMap;
 
@@ -12,15 +12,15 @@ use super::{
     slowdown::{Slowdown, SlowdownMeter},
 };
 
-/// A committee at par that misses the best pace seen may only have reached slower steps, and a member
-/// who is often last may cost nothing. Such hunches are followed until there have been this many handovers,
+/// A committee that is on time but slower than the best so far may only have reached slower steps, and a member
+/// who is often last may cost nothing. Such weak signs cause a handover only until there have been this many,
 /// which is enough to find one slow server.
 const SPECULATIVE_HANDOVERS: u32 = 3;
 /// A straggler costs a tenth or more, and a change of committee a hundredth of a run. From here on,
 /// in millionths of the run, it would not pay.
 const TOO_LATE_FOR_STRAGGLERS_PPM: u32 = 900_000;
 
-/// One committee's time in office.
+/// An attempt whose committee is computing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
     /// Every key and mask of the attempt is bound to this.

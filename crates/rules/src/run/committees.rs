@@ -18,7 +18,7 @@ use super::{
 pub(super) struct Committees {
     /// Those that have not failed since the list was last filled.
     untried: Vec<Servers>,
-    /// Those that were replaced because they lagged, and their pace then.
+    /// Those that were replaced because they lagged, and their slowdown then.
     slow_committees: BTreeMap<Servers, Slowdown>,
     /// How often each has run out of time.
     doublings: BTreeMap<Servers, u32>,
@@ -73,7 +73,7 @@ impl Committees {
         }
     }
 
-    /// The best committee to replace `sitting`, if it is likely to be faster. `lagging_at` is the pace
+    /// The best committee to replace `current`, if it is likely to be faster. `lagging_at` is the slowdown
     /// of one that lags. Otherwise it merely has a straggler.
     pub fn best_successor(
         &self,
@@ -120,7 +120,7 @@ impl Committees {
     }
 
     /// That a committee lagged is a fact about those five, and comes first: liars can arrange the
-    /// evidence so that it favours a committee in which they drip.
+    /// evidence so that it favours a committee in which they send slowly.
     fn rank(&self, committee: Servers) -> (Option<Slowdown>, Doubt) {
         (self.slow_committees.get(&committee).copied(), self.evidence.doubt(committee))
     }

@@ -70,7 +70,7 @@ impl RunState {
     }
 
     /// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a
-    /// restart, and outlives our patience: the last member can complete the five at any moment of the attempt.
+    /// restart, and outlives our timeout: the last member can complete the five at any moment of the attempt.
     pub fn worth_keeping(&self, me: ServerId) -> Vec<Artifact> {
         let attested = self.attempt().and_then(|attempt| match attempt.attested.get(&me)? {
             Vote::Checkpoint { checkpoint, .. } => Some(Artifact::Checkpoint(checkpoint.manifest)),
@@ -93,7 +93,7 @@ impl RunState {
         self.archive().map(Artifact::Archive).into_iter().chain(results).collect()
     }
 
-    /// Whether `me` sits in the committee that is computing.
+    /// Whether `me` is a member of the committee that is computing.
     pub fn is_member(&self, me: ServerId) -> bool {
         self.attempt().is_some_and(|attempt| attempt.members().contains(me))
     }

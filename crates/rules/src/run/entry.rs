@@ -22,7 +22,7 @@ pub struct RunEntry {
 /// What a server says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// I hold my shares of the last checkpoint, or of the input, and could sit in a committee.
+    /// I hold my shares of the last checkpoint, or of the input, and could serve in a committee.
     Ready {
         /// Fresh, and kept in memory only, so that no attempt outlives a restart.
         nonce: Nonce,
@@ -65,7 +65,7 @@ pub type Nonce = [u8; 32];
 /// A seed of a release pad, which is a secret no longer.
 pub type RevealedSeed = [u8; 32];
 
-/// The state of a run between two intervals.
+/// The state of a run at the end of an interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// Counts from 1 within the run.
@@ -79,9 +79,9 @@ pub struct Checkpoint {
 /// How long an interval took by one member's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
-    /// In fact.
+    /// The measured duration.
     pub took_ms: u32,
-    /// What its bytes and layers take on the links that operators are asked to have.
+    /// The expected duration: what its bytes and layers take on the links that operators are asked to have.
     pub expected_ms: u32,
 }
 

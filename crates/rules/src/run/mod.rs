@@ -1,12 +1,22 @@
-//! The runs, as the log knows them: a pure function of the entries so far, the same on every server.
+//! The part of the replicated state that concerns runs. It is a pure function of the log entries so far.
 //!
-//! A run goes through *attempts*. Each begins with a selection, which selects a committee of servers that
-//! have just shown themselves ready. The committee logs checkpoints until it finishes, is aborted, or
-//! is replaced as too slow. No clock is read here: where time matters, servers vote that it has
-//! passed, and three votes include an honest one.
+//! A run is computed by secure multi-party computation with abort, among a *committee* of five of the seven
+//! servers. It finishes in spite of aborts because it is restarted from the last checkpoint with another committee,
+//! much as in player elimination (Hirt, Maurer and Przydatek, 2000). Unlike there, a failed check need not name
+//! a suspect, so what is eliminated is a committee and not a pair of servers.
 //!
-//! An `entry` is counted by `roll_call`, `tenure` or `release`, as the attempt's [`RunStage`] has it.
-//! `committees` chooses who sits next, by the `evidence` and by each committee's `pace`.
+//! One committee's turn is an *attempt*. It begins with the selection of five servers that have just reported
+//! ready. They log a checkpoint after each *interval* of work, until they finish, abort, or hand over to a faster
+//! committee. No clock is read here: servers vote that time has passed, and three votes include an honest one.
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `entry` | The votes that a server can log |
+//! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
+//! | `committees`, `evidence`, `slowdown` | Which committee is tried next |
+//! | `setbacks` | What operators are shown of aborts and handovers |
+//! | `duty` | Which votes a server owes and which files it must keep, given this state |
+//! | `roster` | The public description of a run's input |
 
 mod attempt;
 mod committees;
@@ -60,9 +70,9 @@ pub struct RunState {
 /// A run that is closed and not yet published.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActiveRun {
-    /// Which.
+    /// Its id.
     pub run: RunId,
-    /// Counts selections, from 0.
+    /// Counts the run's attempts, from 0.
     pub attempt_number: u32,
     /// What the attempt has come to.
     pub stage: RunStage,
@@ -71,7 +81,7 @@ pub struct ActiveRun {
     /// What has gone wrong so far.
     pub setbacks: Setbacks,
     committees: Committees,
-    /// The best that any committee has kept up.
+    /// The least slowdown that any committee has sustained.
     best_slowdown: Option<Slowdown>,
     /// How often the list of committees was refilled since the last checkpoint.
     refills_in_vain: u32,

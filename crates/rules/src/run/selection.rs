@@ -27,8 +27,8 @@ impl Selection {
 }
 
 impl ActiveRun {
-    /// Selects the best committee at once, and a lesser one only when three servers are tired of waiting.
-    /// Otherwise a liar who is quick to report would sit in every committee.
+    /// Selects the best committee at once, and a lesser one only when three servers have voted to stop waiting.
+    /// Otherwise a liar who is quick to report would be in every committee.
     pub(super) fn try_to_select(&mut self, charter: &Charter) {
         let RunStage::Selecting(call) = &self.stage else { return };
         let ready = call.present();

@@ -32,7 +32,7 @@ pub struct Setbacks {
 pub struct AbortedAttempt {
     /// In which attempt.
     pub attempt_number: u32,
-    /// Who sat in it.
+    /// Its members.
     pub committee: Servers,
     /// The first member to complain.
     pub complainant: ServerId,

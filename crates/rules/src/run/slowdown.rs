@@ -1,9 +1,9 @@
 //! Whether a committee is fast enough to keep.
 //!
 //! Who slows a committee down cannot always be told: a liar may delay what it sends to one member, who
-//! is then late for the others. That it *is* slow, all five can see. So with each checkpoint they say
-//! how long the interval took, and how long it would have taken at *par*, on the links that operators
-//! are asked to have. The middle figure of five lies between two honest ones.
+//! is then late for the others. That it *is* slow, all five can see. So with each checkpoint they report
+//! how long the interval took, and its *expected duration* on the links that operators are asked to have.
+//! The ratio of the two is the *slowdown*. The median of five reports lies between two honest ones.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,13 +12,13 @@ use super::Timing;
 /// A committee is replaced when it has lost about what a change costs at full scale. Then changing in
 /// vain at most doubles the loss.
 const TOLERATED_LAG_MS: u64 = 15_000;
-/// The first interval to lose more than this counts for only this much. Setting up routes is slower than
-/// par for any committee, and to replace one for that would only make the next do the same.
+/// The first interval to lose more than this counts for only this much. Setting up permutations takes longer than
+/// expected in any committee, and to replace one for that would only make the next do the same.
 const LAG_OF_A_SET_UP_MS: u64 = 10_000;
-/// A pace is taken over about this much time, since the steps of the circuit differ.
+/// A slowdown is averaged over about this much time, since the steps of the circuit differ.
 const MEMORY_MS: u64 = 60_000;
 
-/// Time taken, in thousandths of par. Less is better.
+/// Measured duration, in thousandths of the expected duration. Less is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Slowdown(u32);
 
@@ -39,7 +39,7 @@ impl Slowdown {
         Self(self.0.saturating_mul(2))
     }
 
-    /// What to expect of a committee when some committee has kept this pace.
+    /// What to expect of a committee when some committee has sustained this slowdown.
     pub fn with_leeway(self) -> Self {
         Self(self.0.saturating_add(self.0 / 2)).min(Self::NONE)
     }
@@ -64,12 +64,12 @@ impl SlowdownMeter {
         self.lag_ms = (self.lag_ms + counted_ms).saturating_sub(allowed_ms).min(2 * TOLERATED_LAG_MS);
     }
 
-    /// Its pace, if it has sat long enough for that to mean something.
+    /// Its slowdown, if it has worked long enough for that to mean something.
     pub fn settled_slowdown(&self) -> Option<Slowdown> {
         (self.took_ms > MEMORY_MS / 2).then(|| self.slowdown())
     }
 
-    /// Its pace, if it has fallen too far behind.
+    /// Its slowdown, if it has fallen too far behind.
     pub fn lagging_at(&self) -> Option<Slowdown> {
         (self.lag_ms > TOLERATED_LAG_MS).then(|| self.slowdown())
     }

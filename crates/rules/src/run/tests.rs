@@ -81,7 +81,7 @@ impl Log {
         Vote::Checkpoint { checkpoint, stragglers, saw_pauses: false, timing: Timing::default() }
     }
 
-    /// The sitting committee logs an interval, and `volunteers` answer if successor is called for.
+    /// The current committee logs an interval, and `ready_stand_bys` answer if a handover is requested.
     fn interval(&mut self, took_s: u32, par_s: u32, stragglers: Servers, ready_stand_bys: Servers) {
         let mut vote = self.checkpoint(0, stragglers);
         if let Vote::Checkpoint { timing, .. } = &mut vote {
@@ -91,7 +91,7 @@ impl Log {
         self.cast(ready_stand_bys, Vote::ReadyToTakeOver);
     }
 
-    /// Plays 60 intervals of 20 s at par, and returns how many seconds they took. A change takes 15.
+    /// Plays 60 intervals that are expected to take 20 s each, and returns how many seconds they took. A change takes 15.
     fn run(&mut self, took_s: impl Fn(Servers, u32) -> u32) -> u32 {
         let mut clock = 0;
         for interval in 0..60 {
@@ -164,7 +164,7 @@ fn with_four_servers_it_pauses_and_a_fifth_resumes_it() {
 }
 
 #[test]
-fn a_aborted_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
+fn an_aborted_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
     let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
     log.selection(alive);
     log.complain(ServerId::ALL[0], None);
@@ -176,7 +176,7 @@ fn a_aborted_committee_returns_only_by_a_refill_which_doubles_the_timeout() {
 }
 
 #[test]
-fn stand_bys_and_old_rounds_count_for_nothing() {
+fn stand_bys_and_old_attempts_count_for_nothing() {
     let mut log = Log::new();
     let first = log.selection(Servers::ALL).unwrap();
     let complaint = log.active().entry(Vote::Complain(RunFault::Silent.by_someone()));
@@ -304,7 +304,7 @@ fn a_slow_committee_stays_until_a_stand_by_can_take_over() {
 }
 
 #[test]
-fn stand_bys_who_volunteer_and_never_come_are_soon_ignored() {
+fn stand_bys_who_report_ready_and_never_come_are_soon_ignored() {
     let (mut log, alive) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
     for _ in 0..200 {
         log.selection(alive);
@@ -347,15 +347,15 @@ fn a_pauser_stays_out_while_other_committees_are_tried() {
 }
 
 #[test]
-fn two_who_drip_unseen_cannot_hold_a_run() {
+fn two_who_send_slowly_unseen_cannot_hold_a_run() {
     for honest in Servers::committees() {
-        for drip_s in [21, 25, 30, 35, 36, 60] {
-            let took_s = Log::new().run(|committee, _| if committee == honest { 14 } else { drip_s });
+        for slow_s in [21, 25, 30, 35, 36, 60] {
+            let took_s = Log::new().run(|committee, _| if committee == honest { 14 } else { slow_s });
             // Each of 20 committees loses a change, and one interval's lag beyond the first or the tolerated.
-            let (lag_s, change_s) = (drip_s - 20, 15);
+            let (lag_s, change_s) = (slow_s - 20, 15);
             assert!(
                 took_s <= 60 * 20 + change_s + 20 * (lag_s.max(15) + lag_s + change_s),
-                "{took_s} s at {drip_s}"
+                "{took_s} s at {slow_s}"
             );
         }
     }

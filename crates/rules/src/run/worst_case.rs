@@ -15,8 +15,8 @@ use super::{AbortedAttempt, RunFault, Servers, committees::Committees, slowdown:
 enum Move {
     /// A member complains. It is a liar, or one that a liar has wronged.
     Complaint(ServerId, super::Complaint),
-    /// It drips, and nobody can tell who.
-    Drip,
+    /// It sends slowly, and nobody can tell who.
+    SendSlowly,
 }
 
 /// A server that fails once, at the worst moment.
@@ -94,7 +94,7 @@ impl Search {
                 Move::Complaint(complainant, complaint) => {
                     next.abort(&AbortedAttempt { attempt_number: 0, committee, complainant, complaint });
                 }
-                Move::Drip => {
+                Move::SendSlowly => {
                     let slowdown = Some(Slowdown::NONE.doubled());
                     next.evidence.note_lag(committee);
                     next.hand_over(committee, slowdown, next.best_successor(committee, slowdown, ready)?);
@@ -188,6 +188,6 @@ fn two_liars_spoil_twenty() {
 }
 
 #[test]
-fn one_who_drips_unseen_has_three_committees_replaced() {
-    assert_eq!(worst_of(one_liar(), |_, _| vec![Move::Drip]), 3);
+fn one_who_sends_slowly_unseen_has_three_committees_replaced() {
+    assert_eq!(worst_of(one_liar(), |_, _| vec![Move::SendSlowly]), 3);
 }

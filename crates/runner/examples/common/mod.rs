@@ -25,7 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Where the members are. By default all five start here, on loopback.
 #[derive(clap::Args)]
-pub struct Seat {
+pub struct MemberArgs {
     /// Be only this member, from 1 to 5.
     #[arg(long)]
     member: Option<u8>,
@@ -38,7 +38,7 @@ pub struct Seat {
     threads: Option<usize>,
 }
 
-impl Seat {
+impl MemberArgs {
     /// Says who this process is. If it is nobody, it runs all five members to their end.
     pub fn take(&self) -> Result<Option<ServerId>, Box<dyn Error>> {
         let Some(number) = self.member else { return start_members().map(|()| None) };
@@ -49,7 +49,7 @@ impl Seat {
     }
 
     /// Joins the other four. `work` gets the member, and a way to ask how many bytes it has sent.
-    pub fn sit(
+    pub fn join(
         &self,
         me: ServerId,
         tuning: Tuning,

@@ -167,7 +167,7 @@ fn a_two_faced_dealer_is_caught_by_all() {
 }
 
 #[test]
-fn strangers_get_nothing_and_keep_nobody_out() {
+fn unauthenticated_callers_get_nothing_and_keep_nobody_out() {
     let ((charter, ports), is_open) = (ports(), AtomicBool::new(true));
     let deadline = Instant::now() + Duration::from_secs(60);
     let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));

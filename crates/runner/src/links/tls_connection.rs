@@ -190,7 +190,7 @@ impl TlsConnection {
     }
 }
 
-/// Sleeps until one of the sockets is ready, or for `patience` at most.
+/// Sleeps until one of the sockets is ready, or for `timeout` at most.
 pub(super) fn wait_for_any(sockets: &mut [PollFd<'_>], timeout: Duration) -> io::Result<()> {
     match poll(sockets, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
         Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),

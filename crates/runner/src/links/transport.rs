@@ -7,7 +7,7 @@ use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use super::{Meter, TlsChannel};
+use super::{channel::TlsChannel, meter::Meter};
 
 /// The circuit's channels, until its threads take them.
 pub(crate) struct TlsTransport {

@@ -21,11 +21,11 @@ use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunS
 use gridlock_runner::{Config, HeldBook, Host, Middleware, Runner};
 use parking_lot::Mutex;
 
-use crate::night::{Night, Shelved};
+use crate::night::{Night, StoredBook};
 use crate::testing;
 
 /// Only a hung test waits this long.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIME_LIMIT: Duration = Duration::from_secs(600);
 
 /// Sees each entry before it is committed, and may change it or the state. `false` drops the entry.
 pub type Meddler = Box<dyn FnMut(&Charter, &mut RunState, ServerId, &mut RunEntry) -> bool + Send>;
@@ -37,10 +37,10 @@ pub struct Log {
     pub meddler: Option<Meddler>,
     up: Servers,
     roster: Option<Roster>,
-    books: BTreeMap<BookId, Shelved>,
+    books: BTreeMap<BookId, StoredBook>,
 }
 
-struct Seat {
+struct TestHost {
     me: ServerId,
     charter: Arc<Charter>,
     log: Arc<Mutex<Log>>,
@@ -48,7 +48,7 @@ struct Seat {
     tamper: Mutex<Option<Tamper>>,
 }
 
-impl Middleware for Seat {
+impl Middleware for TestHost {
     fn transport(&self, links: Arc<dyn Transport>) -> Arc<dyn Transport> {
         match self.tamper.lock().clone() {
             Some(tamper) => tampered(links, tamper, |_, _, _| {}),
@@ -57,7 +57,7 @@ impl Middleware for Seat {
     }
 }
 
-impl Host for Seat {
+impl Host for TestHost {
     fn state(&self) -> Option<Arc<RunState>> {
         self.is_alive.load(Ordering::Relaxed).then(|| self.log.lock().state.clone())
     }
@@ -79,7 +79,7 @@ impl Host for Seat {
     }
 
     fn book(&self, _: FirmTag, book: BookId) -> io::Result<HeldBook> {
-        let Shelved { blob, seeds, .. } = &self.log.lock().books[&book];
+        let StoredBook { blob, seeds, .. } = &self.log.lock().books[&book];
         Ok(HeldBook { blob: blob.clone(), seeds: seeds.held_by(self.me) })
     }
 }
@@ -87,7 +87,7 @@ impl Host for Seat {
 pub struct Cooperative {
     pub charter: Arc<Charter>,
     pub log: Arc<Mutex<Log>>,
-    running: BTreeMap<ServerId, (Arc<Seat>, Runner)>,
+    running: BTreeMap<ServerId, (Arc<TestHost>, Runner)>,
     interval: Duration,
     dir: tempfile::TempDir,
 }
@@ -112,7 +112,7 @@ impl Cooperative {
     pub fn start(&mut self, me: ServerId) {
         let charter = self.charter.clone();
         let listener = TcpListener::bind(&charter.operator(me).run_address).unwrap();
-        let seat = Arc::new(Seat {
+        let host = Arc::new(TestHost {
             me,
             charter: charter.clone(),
             log: self.log.clone(),
@@ -127,14 +127,14 @@ impl Cooperative {
             interval: Some(self.interval),
         };
         self.log.lock().up.insert(me);
-        self.running.insert(me, (seat.clone(), Runner::start_with(config, seat.clone(), seat).unwrap()));
+        self.running.insert(me, (host.clone(), Runner::start_with(config, host.clone(), host).unwrap()));
     }
 
     /// The servers get no last word in the log, and their memory is gone.
     pub fn crash(&mut self, servers: Servers) {
         let mut log = self.log.lock();
         let crashed: Vec<_> = servers.iter().filter_map(|server| self.running.remove(&server)).collect();
-        crashed.iter().for_each(|(seat, _)| seat.is_alive.store(false, Ordering::Relaxed));
+        crashed.iter().for_each(|(host, _)| host.is_alive.store(false, Ordering::Relaxed));
         log.up = self.running.keys().copied().collect();
         drop(log);
     }
@@ -178,7 +178,7 @@ impl Cooperative {
             if let Some(outcome) = outcome() {
                 return outcome;
             }
-            assert!(began.elapsed() < PATIENCE, "stuck at {:#?}", self.state());
+            assert!(began.elapsed() < TIME_LIMIT, "stuck at {:#?}", self.state());
             thread::sleep(Duration::from_millis(5));
         }
     }

@@ -13,7 +13,7 @@ fn liars() -> Servers {
     ServerId::ALL[..2].to_vec().into()
 }
 
-/// Servers 6 and 7 start late, so that both liars sit in the first committee.
+/// Servers 6 and 7 start late, so that both liars are in the first committee.
 fn begun_with(interval: Duration, corrupt: impl FnOnce(&Cooperative)) -> (Cooperative, Night) {
     let first: Servers = ServerId::ALL[..5].to_vec().into();
     let (mut cooperative, night) = (Cooperative::new(first, interval), Night::first(FIRMS, Mode::Fixed));
@@ -127,7 +127,7 @@ fn false_files_do_not_stop_a_rebuild() {
 
 #[test]
 #[ignore = "waits half a minute for each committee to fall under the floor"]
-fn a_member_that_drips_does_not_hold_the_run() {
+fn a_member_that_sends_slowly_does_not_hold_the_run() {
     let slow_sender = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
         cooperative.tamper(slow_sender, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(500))));

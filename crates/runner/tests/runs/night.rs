@@ -11,7 +11,7 @@ use gridlock_sharing::Seeds;
 const ONE_LEVEL_ROWS: usize = 128;
 
 #[derive(Clone)]
-pub struct Shelved {
+pub struct StoredBook {
     pub blob: Vec<u8>,
     pub seeds: Seeds,
     id: BookId,
@@ -24,12 +24,12 @@ pub struct Night {
     pub run: RunId,
     pub roster: Roster,
     pub expected: Rehearsal,
-    books: Vec<Shelved>,
+    books: Vec<StoredBook>,
     input: Vec<u8>,
 }
 
 /// `firms` firms with about four invoices each, which form many circles.
-fn books(firms: usize, invoices: usize) -> Vec<Shelved> {
+fn books(firms: usize, invoices: usize) -> Vec<StoredBook> {
     let mut tags: Vec<_> = (0..firms).map(|firm| FirmTag::of(&firm.to_string())).collect();
     tags.sort();
     let mut entries = vec![Vec::new(); firms];
@@ -41,18 +41,18 @@ fn books(firms: usize, invoices: usize) -> Vec<Shelved> {
         entries[debtor].push(entry(Side::Payable, creditor));
         entries[creditor].push(entry(Side::Receivable, debtor));
     }
-    let shelve = |(tag, entries): (FirmTag, Vec<Entry>)| {
+    let store = |(tag, entries): (FirmTag, Vec<Entry>)| {
         let Book { shape, bytes: plain, .. } = Book::lay_out(&entries, Padding::default()).unwrap();
         let (seeds, mut blob) = (Seeds::deal(), plain.clone());
         seeds.seal(&BookHeader::blob_label(), &mut blob);
-        Shelved { id: BookId(Digest::of_bytes(&blob).0), blob, seeds, tag, shape, plain }
+        StoredBook { id: BookId(Digest::of_bytes(&blob).0), blob, seeds, tag, shape, plain }
     };
-    tags.into_iter().zip(entries).map(shelve).collect()
+    tags.into_iter().zip(entries).map(store).collect()
 }
 
 impl Night {
     pub fn first(firms: usize, mode: Mode) -> Self {
-        let new = |book: Shelved| (book, History::New { missed: Vec::new() }, Vec::new(), Vec::new());
+        let new = |book: StoredBook| (book, History::New { missed: Vec::new() }, Vec::new(), Vec::new());
         Self::of(RunId::FIRST, mode, books(firms, 4 * firms).into_iter().map(new))
     }
 
@@ -76,7 +76,7 @@ impl Night {
     fn of(
         run: RunId,
         mode: Mode,
-        firms: impl Iterator<Item = (Shelved, History, Vec<RunId>, Vec<u8>)>,
+        firms: impl Iterator<Item = (StoredBook, History, Vec<RunId>, Vec<u8>)>,
     ) -> Self {
         let mut roster = Roster {
             archived: Vec::new(),
@@ -94,7 +94,7 @@ impl Night {
         Self { run, expected: rehearse(&roster.job, &input, |_| {}).unwrap(), roster, books, input }
     }
 
-    pub fn books(&self) -> impl Iterator<Item = (BookId, Shelved)> {
+    pub fn books(&self) -> impl Iterator<Item = (BookId, StoredBook)> {
         self.books.iter().map(|book| (book.id, book.clone()))
     }
 
