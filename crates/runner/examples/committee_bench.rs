@@ -59,7 +59,7 @@ enum Part {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let Some(me) = args.select.take()? else { return Ok(()) };
+    let Some(me) = args.member.take()? else { return Ok(()) };
     args.member.join(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
         let mut bench = Bench { me, member, bytes_sent };
         let wanted = |part| args.only.is_none_or(|only| only == part);

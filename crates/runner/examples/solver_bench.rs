@@ -47,7 +47,7 @@ type Checkpoint = (Vec<u8>, Vec<(PartId, usize, Vec<u64>)>);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let Some(me) = args.select.take()? else { return Ok(()) };
+    let Some(me) = args.member.take()? else { return Ok(()) };
     let job = job(args.firms);
     let mut trials = Vec::new();
     for (part, steps) in [(Landmark::Pdhg, args.descent), (Landmark::PushRelabel, args.settlement)] {

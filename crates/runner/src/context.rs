@@ -14,7 +14,7 @@ use gridlock_rules::run::{ActiveRun, RunEntry};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{host::Host, links::Port, status::Report, store::RunStore};
+use crate::{host::Host, links::Port, middleware::Middleware, status::Report, store::RunStore};
 
 /// How often a thread that waits for the log looks at it.
 const POLL: Duration = Duration::from_millis(20);
@@ -36,7 +36,7 @@ pub(crate) struct Context {
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
     pub stopping: AtomicBool,
-    pub middleware: Arc<dyn crate::Middleware>,
+    pub middleware: Arc<dyn Middleware>,
 }
 
 impl Context {

@@ -125,7 +125,9 @@ impl Runner {
         middleware: Arc<dyn Middleware>,
     ) -> io::Result<Self> {
         let Config { charter, key, listener, dir, interval } = config;
-        let port = Port::new(charter.clone(), &key, listener)?.with(middleware.clone());
+        let sessions = middleware.clone();
+        let port =
+            Port::new(charter.clone(), &key, listener)?.with(Box::new(move |tls| sessions.session(tls)));
         let cx = Arc::new(Context {
             me: port.me,
             charter,

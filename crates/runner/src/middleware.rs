@@ -6,7 +6,7 @@ use gridlock_clearing::{Error, Run};
 use gridlock_mpc::{Member, Transport};
 use gridlock_sharing::ServerId;
 
-use crate::{Session, TlsConnection, Wanted};
+use crate::links::{Session, TlsConnection, Wanted};
 
 /// Answers an authenticated peer's request for a file.
 pub type FileServer<'a> = &'a dyn Fn(ServerId, Wanted, TlsConnection) -> io::Result<()>;

@@ -22,8 +22,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
-use super::tls_connection::{TlsConnection, wait_for_any};
-use crate::Middleware;
+use super::tls_connection::{Session, TlsConnection, wait_for_any};
 
 /// How long a caller has to say who it is and what it wants.
 const GREETING_TIME: Duration = Duration::from_secs(20);
@@ -74,6 +73,9 @@ struct Unauthenticated {
     socket: Weak<TcpStream>,
 }
 
+/// Makes the session that a new connection will use.
+type WrapSession = Box<dyn Fn(rustls::Connection) -> Box<dyn Session> + Send + Sync>;
+
 pub(crate) struct Port {
     pub me: ServerId,
     charter: Arc<Charter>,
@@ -85,7 +87,7 @@ pub(crate) struct Port {
     /// Links may arrive before this server has read in the log that it is selected.
     unclaimed: Mutex<[VecDeque<(Digest, usize, TlsConnection)>; ServerId::COUNT]>,
     arrival: Condvar,
-    middleware: Arc<dyn Middleware>,
+    wrap_session: WrapSession,
 }
 
 impl Port {
@@ -103,12 +105,12 @@ impl Port {
             calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
-            middleware: Arc::new(()),
+            wrap_session: Box::new(|tls| Box::new(tls)),
         })
     }
 
-    pub fn with(self, middleware: Arc<dyn Middleware>) -> Self {
-        Self { middleware, ..self }
+    pub fn with(self, wrap_session: WrapSession) -> Self {
+        Self { wrap_session, ..self }
     }
 
     /// Connects to a peer, which has proved who it is when this returns.
@@ -120,7 +122,7 @@ impl Port {
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
         TlsConnection::establish(
             Arc::new(socket?),
-            self.middleware.session(tls.map_err(io::Error::other)?.into()),
+            (self.wrap_session)(tls.map_err(io::Error::other)?.into()),
             deadline,
         )
     }
@@ -217,8 +219,7 @@ impl Port {
     fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, TlsConnection)> {
         let deadline = Instant::now() + GREETING_TIME;
         let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
-        let mut wire =
-            TlsConnection::establish(socket.clone(), self.middleware.session(tls.into()), deadline)?;
+        let mut wire = TlsConnection::establish(socket.clone(), (self.wrap_session)(tls.into()), deadline)?;
         let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
         // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
         if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
