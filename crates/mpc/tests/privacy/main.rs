@@ -20,6 +20,10 @@ use gridlock_sharing::{Pair, Prg, ServerId};
 use nights::{SLOTS, night, squares};
 use world::{Keyring, Kind, World};
 
+/// The allocator of the program itself. Building circuits is mostly small allocations.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A script, and a reference run of it for each of its two inputs.
 struct Game {
     script: Box<dyn Fn(bool, Keyring) -> World + Send + Sync>,

@@ -16,6 +16,10 @@ use gridlock_rules::run::{RunFault, RunStage, Servers, Vote};
 
 use self::{cooperative::Cooperative, night::Night};
 
+/// The allocator of the program itself. Building circuits is mostly small allocations.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FIRMS: usize = 8;
 /// Short enough for many checkpoints in a run of a few firms.
 const SHORT: Duration = Duration::from_millis(20);

@@ -1,14 +1,13 @@
 //! No cent is set off twice, however far behind a book is.
 
-mod common;
-
 use std::collections::HashMap;
 
-use common::*;
 use gridlock_book::{Book, Entry, Side};
 use gridlock_clearing::{History, Mode, rehearse};
 use proptest::collection::vec;
 use proptest::prelude::*;
+
+use crate::common::*;
 
 const FIRMS: usize = 5;
 

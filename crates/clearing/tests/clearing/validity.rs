@@ -1,13 +1,12 @@
 //! The result is valid for every input.
 
-mod common;
-
-use common::*;
 use gridlock_book::{Book, MAX_AMOUNT_CENTS, Side};
 use gridlock_clearing::{Mode, rehearse};
 use gridlock_economies::{Economy, Row};
 use proptest::collection::vec;
 use proptest::prelude::*;
+
+use crate::common::*;
 
 fn clear_books(books: &[Book], mode: Mode) -> (u128, u128) {
     let (job, input) = first_night(books, mode);

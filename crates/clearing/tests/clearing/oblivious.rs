@@ -1,18 +1,17 @@
 //! What the backend is asked to do depends on the public shape alone, and the result does not depend
 //! on the backend.
 
-mod common;
-
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use common::*;
 use gridlock_book::{Book, Padding, read_book};
 use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
 };
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
 use gridlock_economies::generate::{Kind, Recipe};
+
+use crate::common::*;
 
 const FIRMS: usize = 24;
 

@@ -1,5 +1,4 @@
 //! Books as raw slots, and a plain model of what the circuit must make of them.
-#![allow(dead_code, reason = "each test file uses its own part")]
 
 use std::collections::HashMap;
 

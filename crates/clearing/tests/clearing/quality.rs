@@ -1,12 +1,11 @@
 //! How much is cleared. `tools/quality.py` does the same at full size, against OR-Tools.
 
-mod common;
-
-use common::*;
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::{Audit, Mode};
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_economies::{Economy, Row};
+
+use crate::common::*;
 
 fn economy(kind: Kind, firms: u32, seed: u64) -> Economy {
     Recipe::plain(kind, firms, 30 * firms as usize, seed).generate()

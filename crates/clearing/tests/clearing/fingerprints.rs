@@ -1,14 +1,13 @@
 //! The join compares fingerprints of keys. A firm that could predict them could aim at a collision, and so
 //! keep another firm's invoice out of a run or pass off a false match.
 
-mod common;
-
 use std::collections::BTreeSet;
 
-use common::*;
 use gridlock_book::Side;
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, PermutationQueue, RouteId};
 use gridlock_clearing::{Mode, Run};
+
+use crate::common::*;
 
 /// The bits of a fingerprint: 72 that are sorted by, and 48 that confirm a match.
 const FINGERPRINT_BITS: usize = 120;

@@ -1,13 +1,12 @@
 //! Random sparse economies with uneven amounts, which are harder than our models of trade.
 
-mod common;
-
 use std::ops::RangeInclusive;
 
-use common::*;
 use gridlock_clearing::Mode;
 use gridlock_economies::{Economy, Row};
 use rayon::prelude::*;
+
+use crate::common::*;
 
 /// From 1.2 to 8 invoices a firm, with amounts spread evenly over 3 to 32 powers of two. Firms trade
 /// with anybody, or mostly with a few hubs, or mostly with their neighbours on a circle.

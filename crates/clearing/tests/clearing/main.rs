@@ -1,0 +1,14 @@
+//! The clearing circuit, evaluated in the clear. The tests are one program, so that all can run side by side.
+
+mod common;
+mod fingerprints;
+mod nights;
+mod oblivious;
+mod quality;
+mod shapes;
+mod sparse;
+mod validity;
+
+/// The allocator of the program itself. Building circuits is mostly small allocations.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
