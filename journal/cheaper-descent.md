@@ -129,3 +129,16 @@ The worst `circle` is on our limit, and so is its balance. On that `market` the 
 - **A position in its own account's scale.** A shifter at each end costs what the narrower words save.
 - **Steps as counts by class.** Adding the counts up at each firm eats the gain.
 - **Narrow words for small firms**, apart from the hubs: about 2%, for running the Newton step twice.
+
+## Against our aims
+
+These remarks go with [the table of losses](../docs/clearing.md#how-much-it-clears), which was measured at 42e7200. The sparse economies were measured at 37e15fd.
+
+- Our aims were a loss of 1e-5 on the first four and Sarafu, 1e-3 on the others, 90,000 ANDs and 60,000 layers. A [sum of products](sums-of-products.md)
+  counts as one AND, as it does on the wire. Counted apart, market has 94,236, which would miss that aim. Sarafu costs more for each invoice because its books are mostly padding.
+- With the settlement cut off after 172 of its 230 rounds, circle, deep, wild, the twisted markets, Sarafu and the four at 400,000 firms all lost just as much, so they balance with a quarter to spare.
+- **Circle has no margin.** In a simulation of 32 seeds, one lost 1.0e-3 and one balanced in round 173.
+- **Large ordinary economies lose more than they did** before the descent was made cheaper. On other seeds, market lost 9e-9 and regions 5e-7, and Sarafu 8.5e-7.
+  The worst cases of deep and circle became smaller.
+
+With the earlier solver, `until-optimal` was exact and certified at 400,000 firms (3 to 10 blocks, which is 2 to 5 times the gates), and with a chain or a ring of 200 firms added.
