@@ -49,3 +49,40 @@ A readmission makes the ledger look at every firm, and a lying leader could have
 now has at most 256 entries, and one readmission for each server.
 
 That was not enough. [Bounding the log](bounding-the-log.md) replaces both rules by a cost for each entry, and shortens the idle wait to 250 ms.
+
+## Intake and recovery, measured
+
+Seven servers and all firms on one 32-core machine, release build of 0676f64, one run each. Other work kept the load
+average between 80 and 125 throughout. Votes have since come to wait for their witnesses.
+
+| | |
+|---|---|
+| 398,955 books (market, 12 million invoices, no backup) | saved in 69 s; 0.8 GB of memory and 1.5 GB of disk a server |
+| Restarting a server that holds them | serving after 9 s |
+| Rebuilding it from an empty disk | 52 s; two damaged servers at once, 44 s |
+| 29,923 firms in a minute, each on its own connections | five receipts in 72 ms (median), 0.58 s (99%), 0.80 s (worst) |
+| The same, one server killed after 20 s and another after 40 s | 63 ms, 1.35 s, 1.86 s |
+
+```sh
+gridlock local --dir c
+gridlock simulate --charter c/charter.toml --invoices market-400000.csv --steps enrol,send --no-backup --at-once 8192
+gridlock simulate --charter c/charter.toml --invoices market-30000.csv --steps enrol,send --rate 500 --own-connections --at-once 2000
+```
+
+## A crate of its own, in parts
+
+The log began as a module of the server. Its one struct, `Log`, grew to over thirty fields with methods in a dozen files, so any file could touch any field, and a reader
+who wanted to check rollback protection had to read them all.
+
+| Option | Verdict |
+|---|---|
+| An actor for each part, with mailboxes | Rejected on paper. It changes the order of events, and adds queues that each need a bound. |
+| A struct for each part, which holds the parts below it | Chosen. The methods moved as they were, and each constructor lists what its part can reach. |
+
+Two calls went upward, and had to change. Restoring a snapshot used to move the log's position; it now returns, and the follower moves. Rollback protection used to
+start the consensus library; it now takes the voting as a future, and so knows nothing of the library.
+
+The library is generic over its runtime, so its code is compiled in whichever crate names a runtime. `Engine` erases that type. The real runtime is named once, in a
+function of the consensus crate that is not generic, and the deterministic one once, in the simulator. The server crate compiles neither. We did not measure what that saves.
+
+The price is that the simulator, now a crate of its own, needs some of the parts to be public, since its tests offer blocks and read positions directly.

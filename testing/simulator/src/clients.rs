@@ -21,7 +21,7 @@ async fn insist(
     let ask = async |server| loop {
         match world.call(server, request(server)).await {
             Some(Response::Refused(refusal)) if !refusal.is_temporary() => return Err(refusal),
-            Some(Response::Refused(_)) | None => world.dice.pause(200..600).await,
+            Some(Response::Refused(_)) | None => world.rng.pause(200..600).await,
             Some(Response::Receipt(receipt)) => {
                 world.checker.saw_receipt(world, &receipt);
                 return Ok(());
@@ -63,12 +63,12 @@ pub async fn close(world: &World, run: RunId) {
 
 /// Operators ask once to abandon the run in progress, of a server that may be down or behind.
 pub async fn abandon(world: &World) {
-    let server = world.dice.pick(&world.honest().collect::<Vec<_>>());
+    let server = world.rng.pick(&world.honest().collect::<Vec<_>>());
     let active = world.api(server).and_then(|api| Some(api.node.core.replica.runs.read().active()?.run));
     if let Some(run) = active {
         world.checker.saw_wish_to_abandon(run);
         let request = Request::Abandon(fixtures::abandonment(&world.charter, run));
-        world.dice.0.within(std::time::Duration::from_millis(100), world.call(server, request)).await;
+        world.rng.0.within(std::time::Duration::from_millis(100), world.call(server, request)).await;
     }
 }
 
@@ -85,22 +85,22 @@ pub fn runs(world: &World) -> (RunId, Option<RunId>) {
 /// A firm that sends book after book, some stale, and now and then loses its key. Firm 0 is hostile: it
 /// sends each book to some servers only, and different books under one sequence number.
 pub async fn be_a_firm(world: Arc<World>, firm: u8) {
-    let (dice, mut generation) = (&world.dice, 0);
+    let (rng, mut generation) = (&world.rng, 0);
     for attempt in 1.. {
-        dice.pause(0..if firm == FIRMS - 1 { 30_000 } else { 4_000 }).await;
-        if dice.one_in(20) {
+        rng.pause(0..if firm == FIRMS - 1 { 30_000 } else { 4_000 }).await;
+        if rng.one_in(20) {
             generation += 1;
             enrol(&world, generation, [firm].into_iter()).await;
         }
         let accounts_for =
-            runs(&world).1.map(|run| RunId(run.0.saturating_sub(dice.below(3)))).filter(|run| run.0 > 0);
+            runs(&world).1.map(|run| RunId(run.0.saturating_sub(rng.below(3)))).filter(|run| run.0 > 0);
         let sequence = if firm == 0 { attempt / 2 + 1 } else { attempt };
         let owner = fixtures::firm(firm, generation).1;
         let book =
-            fixtures::book(&world.charter, &owner, sequence, accounts_for, 4 + 4 * dice.below(3) as u32);
+            fixtures::book(&world.charter, &owner, sequence, accounts_for, 4 + 4 * rng.below(3) as u32);
         if firm == 0 {
-            let some: Vec<_> = ServerId::ALL.into_iter().filter(|_| !dice.one_in(4)).collect();
-            dice.0.within(std::time::Duration::from_secs(1), save(&world, &some, &book)).await;
+            let some: Vec<_> = ServerId::ALL.into_iter().filter(|_| !rng.one_in(4)).collect();
+            rng.0.within(std::time::Duration::from_secs(1), save(&world, &some, &book)).await;
         } else {
             let _ = save(&world, &ServerId::ALL, &book).await;
         }
@@ -110,7 +110,7 @@ pub async fn be_a_firm(world: Arc<World>, firm: u8) {
 /// Operators who close a run every few seconds, whether or not the last is done.
 pub async fn be_operators(world: Arc<World>) {
     loop {
-        world.dice.pause(2_000..8_000).await;
+        world.rng.pause(2_000..8_000).await;
         close(&world, runs(&world).0).await;
     }
 }

@@ -23,7 +23,7 @@ fn time(seconds_after_cutoff: i64) -> Timestamp {
 
 /// Sets these servers' clocks to so many seconds after the first cutoff.
 fn set_clocks(world: &World, servers: &[ServerId], seconds: i64) {
-    let skew_s = CUTOFF + seconds - world.dice.0.unix_ms() / 1000;
+    let skew_s = CUTOFF + seconds - world.rng.0.unix_ms() / 1000;
     servers.iter().for_each(|&server| world.set_skew(server, skew_s));
 }
 
@@ -97,7 +97,7 @@ fn a_book_that_arrives_as_the_servers_come_back_is_late_for_every_cutoff_that_th
         simulate(seed, liars, async |world| {
             let honest = start(world).await;
             world.shut_down();
-            world.dice.pause(50..60).await;
+            world.rng.pause(50..60).await;
             set_clocks(world, &honest, days * DAY + HOUR);
             set_clocks(world, &world.liars, 0);
             world.start_all();
@@ -146,10 +146,10 @@ fn clocks_that_are_wrong_one_after_another_neither_close_a_run_nor_move_a_cutoff
             set_clocks(world, &world.liars, error);
             for &server in &honest {
                 set_clocks(world, &[server], error);
-                world.dice.pause(2_000..2_100).await;
+                world.rng.pause(2_000..2_100).await;
                 if server.get() % 2 == 0 {
                     world.crash(server);
-                    world.dice.pause(50..60).await;
+                    world.rng.pause(50..60).await;
                 }
                 set_clocks(world, &[server], -HOUR);
                 world.start(server);
@@ -158,7 +158,7 @@ fn clocks_that_are_wrong_one_after_another_neither_close_a_run_nor_move_a_cutoff
             assert!(calendars(world).all(|calendar| calendar == (1, Some(time(0)))));
             set_clocks(world, &honest[..1], error);
             set_clocks(world, &honest[1..], 0);
-            world.dice.pause(2_000..2_100).await;
+            world.rng.pause(2_000..2_100).await;
             set_clocks(world, &honest[..1], 0);
             until_calendar_is(world, 2, DAY).await;
             expect_run(world, 1, 0, 1).await;
@@ -174,14 +174,14 @@ fn clocks_that_were_wrong_while_the_log_was_stalled_do_not_close_a_run() {
         let delay_syncs = |ms| world.honest().for_each(|server| world.disks(server)[0].lock().delay_ms = ms);
         delay_syncs(20_000);
         for server in ServerId::ALL {
-            world.dice.pause(1_000..1_100).await;
+            world.rng.pause(1_000..1_100).await;
             set_clocks(world, &[server], YEAR);
-            world.dice.pause(1_000..1_100).await;
+            world.rng.pause(1_000..1_100).await;
             set_clocks(world, &[server], -HOUR);
         }
         delay_syncs(0);
         assert_eq!(save(world, 2).await, 1);
-        world.dice.pause(3_000..3_100).await;
+        world.rng.pause(3_000..3_100).await;
         assert!(calendars(world).all(|calendar| calendar == (1, Some(time(0)))));
     });
 }
@@ -230,7 +230,7 @@ fn five_operators_put_the_calendar_right_and_a_replay_does_not_undo_it() {
                 Some(Response::Refused(Refusal::CannotReschedule | Refusal::Invalid(_)))
             ));
         }
-        world.dice.pause(1_000..1_100).await;
+        world.rng.pause(1_000..1_100).await;
         until_calendar_is(world, 2, 0).await;
         set_clocks(world, &honest, 0);
         until_calendar_is(world, 3, DAY).await;

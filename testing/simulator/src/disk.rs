@@ -9,13 +9,13 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Dice;
+use super::Rng;
 use gridlock_consensus::platform::Platform;
 use gridlock_server::store::{Batch, Failure, Store, StoreError};
 
 /// What survives a crash.
 #[derive(Clone, Default)]
-pub struct Platter {
+pub struct DiskState {
     pub records: BTreeMap<Vec<u8>, Bytes>,
     pub is_full: bool,
     /// Whether it has refused a write since its server last started.
@@ -24,14 +24,14 @@ pub struct Platter {
     pub delay_ms: u64,
 }
 
-pub type Disk = Arc<Mutex<Platter>>;
+pub type Disk = Arc<Mutex<DiskState>>;
 
-impl Platter {
+impl DiskState {
     /// Flips a bit in about half of the bulk records. The real store's checksums guard the small ones.
-    pub fn rot(&mut self, dice: &Dice) {
+    pub fn rot(&mut self, rng: &Rng) {
         let bulk = self.records.iter_mut().filter(|(key, _)| key.contains(&b'/'));
-        for (_, value) in bulk.filter(|_| dice.one_in(2)) {
-            *value = dice.garble(value);
+        for (_, value) in bulk.filter(|_| rng.one_in(2)) {
+            *value = rng.garble(value);
         }
     }
 }
@@ -46,30 +46,30 @@ pub struct Mounted {
 impl Mounted {
     pub fn new(disk: &Disk, platform: &Platform) -> Arc<Self> {
         let (queue, mut queued) = mpsc::unbounded_channel();
-        let (disk, failure, dice) = (disk.clone(), Failure::default(), Dice(platform.clone()));
+        let (disk, failure, rng) = (disk.clone(), Failure::default(), Rng(platform.clone()));
         let mounted = Self { disk: disk.clone(), failure: failure.clone(), queue };
         drop(platform.spawn(async move {
             let mut group = Vec::new();
             while queued.recv_many(&mut group, 64).await > 0 {
-                let slowest_ms = if dice.one_in(100) { 300 } else { 6 };
+                let slowest_ms = if rng.one_in(100) { 300 } else { 6 };
                 let delay_ms = disk.lock().delay_ms;
-                dice.pause(delay_ms + 1..delay_ms + slowest_ms).await;
+                rng.pause(delay_ms + 1..delay_ms + slowest_ms).await;
                 let mut replies = Vec::new();
                 for (batch, done) in group.drain(..) {
-                    let mut platter = disk.lock();
-                    platter.has_refused |= platter.is_full;
+                    let mut disk_state = disk.lock();
+                    disk_state.has_refused |= disk_state.is_full;
                     let no_space = || Err(StoreError::Failed("no space left".into()));
-                    let outcome = failure.guard(|| if platter.is_full { no_space() } else { Ok(()) });
+                    let outcome = failure.guard(|| if disk_state.is_full { no_space() } else { Ok(()) });
                     for (key, value) in batch.0.into_iter().filter(|_| outcome.is_ok()) {
                         match value {
-                            Some(value) => platter.records.insert(key, value),
-                            None => platter.records.remove(&key),
+                            Some(value) => disk_state.records.insert(key, value),
+                            None => disk_state.records.remove(&key),
                         };
                     }
                     replies.push((done, outcome));
                 }
                 // A crash now leaves writes on the disk of which the server never heard.
-                dice.pause(0..3).await;
+                rng.pause(0..3).await;
                 replies.into_iter().for_each(|(done, outcome)| drop(done.send(outcome)));
             }
         }));

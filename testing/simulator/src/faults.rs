@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use gridlock_protocol::ServerId;
 
-use super::world::{Image, Part, Weather, World};
+use super::world::{Image, NetworkFaults, Part, World};
 
 #[derive(Default)]
 pub struct Faults {
@@ -16,13 +16,13 @@ pub struct Faults {
 
 impl Faults {
     /// Does one thing to the world, and waits a little.
-    pub async fn strike(&mut self, world: &Arc<World>) {
-        let dice = &world.dice;
+    pub async fn inject(&mut self, world: &Arc<World>) {
+        let rng = &world.rng;
         let honest: Vec<_> = world.honest().collect();
-        let victim = dice.pick(&honest);
+        let victim = rng.pick(&honest);
         let may_forget = self.may_forget(world, victim);
 
-        let fault = dice.below(16);
+        let fault = rng.below(16);
         tracing::info!(fault, %victim, may_forget, "striking");
         match fault {
             0 => world.crash(victim),
@@ -40,47 +40,47 @@ impl Faults {
                 self.stop(world, &[victim]).await;
                 match (fault, old) {
                     (4 | 5, Some(old)) => world.restore(victim, old).await,
-                    (6, _) => world.disks(victim).iter().for_each(|disk| disk.lock().rot(dice)),
+                    (6, _) => world.disks(victim).iter().for_each(|disk| disk.lock().rot(rng)),
                     _ => world.restore(victim, Image::default()).await,
                 }
                 world.start(victim);
             }
-            8 => world.disks(victim)[dice.below(2) as usize].lock().is_full = true,
+            8 => world.disks(victim)[rng.below(2) as usize].lock().is_full = true,
             9 => {
-                let (side, is_one_way) = (ServerId::ALL.map(|_| dice.one_in(3)), dice.one_in(2));
+                let (side, is_one_way) = (ServerId::ALL.map(|_| rng.one_in(3)), rng.one_in(2));
                 let pairs = ServerId::ALL.into_iter().flat_map(|from| ServerId::ALL.map(|to| (from, to)));
                 let is_cut = |&(from, to): &(ServerId, ServerId)| {
                     side[from.index()] != side[to.index()] && (side[from.index()] || !is_one_way)
                 };
-                world.weather.lock().cuts = pairs.filter(is_cut).collect();
+                world.network_faults.lock().cuts = pairs.filter(is_cut).collect();
             }
-            10 => _ = world.weather.lock().slow.insert(victim),
-            11 => world.weather.lock().loss_percent = dice.below(25),
+            10 => _ = world.network_faults.lock().slow.insert(victim),
+            11 => world.network_faults.lock().loss_percent = rng.below(25),
             _ => heal(world),
         }
-        dice.pause(0..3_000).await;
+        rng.pause(0..3_000).await;
     }
 
     /// Puts back a snapshot that was taken while the server ran, or a part of one. It may be moments old,
     /// and the others may lose power too, so that the log cannot move on without this server.
     pub async fn roll_back(&mut self, world: &Arc<World>) {
-        let (dice, honest) = (&world.dice, world.honest().collect::<Vec<_>>());
-        let (victim, part) = (dice.pick(&honest), dice.pick(&Part::EACH));
+        let (rng, honest) = (&world.rng, world.honest().collect::<Vec<_>>());
+        let (victim, part) = (rng.pick(&honest), rng.pick(&Part::EACH));
         let snapshot = world.back_up(victim).await;
-        let oldest_ms = dice.pick(&[100, 600, 4_000]);
-        dice.pause(0..oldest_ms).await;
-        if dice.one_in(3) {
-            self.strike(world).await;
+        let oldest_ms = rng.pick(&[100, 600, 4_000]);
+        rng.pause(0..oldest_ms).await;
+        if rng.one_in(3) {
+            self.inject(world).await;
         }
         if self.may_forget(world, victim) {
             tracing::info!(?part, %victim, "rolling back");
             self.forgetful.insert(victim);
-            let stopped = if dice.one_in(2) { honest } else { vec![victim] };
+            let stopped = if rng.one_in(2) { honest } else { vec![victim] };
             self.stop(world, &stopped).await;
             world.restore(victim, self.backups[&victim].clone().with(part, snapshot)).await;
             stopped.into_iter().for_each(|server| world.start(server));
         }
-        dice.pause(0..3_000).await;
+        rng.pause(0..3_000).await;
     }
 
     fn may_forget(&mut self, world: &World, victim: ServerId) -> bool {
@@ -91,7 +91,7 @@ impl Faults {
     /// Cuts the power of `servers` at one moment, and keeps a copy of their disks.
     async fn stop(&mut self, world: &World, servers: &[ServerId]) {
         servers.iter().for_each(|&server| world.crash(server));
-        world.dice.pause(20..500).await;
+        world.rng.pause(20..500).await;
         for &server in servers {
             self.backups.insert(server, world.back_up(server).await);
         }
@@ -100,6 +100,6 @@ impl Faults {
 
 /// Ends all faults but the lying.
 pub fn heal(world: &Arc<World>) {
-    *world.weather.lock() = Weather::default();
+    *world.network_faults.lock() = NetworkFaults::default();
     world.start_all();
 }

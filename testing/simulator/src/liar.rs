@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gridlock_protocol::{Abandonment, EarlyClose, Enrolment, ScheduleMode, decode, encode};
 
-use super::Dice;
+use super::Rng;
 use super::world::World;
 use gridlock_consensus::log::{self, Gossip};
 use gridlock_consensus::peers::Query;
@@ -14,19 +14,19 @@ use gridlock_rules::state::{Command, Summary};
 use gridlock_server::node::Node;
 
 /// The garbler: bad votes, bad blocks, bad snapshots, bad books and bad seeds.
-pub fn maybe_garble(dice: &Dice, message: Bytes) -> Bytes {
-    if dice.one_in(8) { dice.garble(&message) } else { message }
+pub fn maybe_garble(rng: &Rng, message: Bytes) -> Bytes {
+    if rng.one_in(8) { rng.garble(&message) } else { message }
 }
 
-/// The accomplice of an old disk: it has never seen a stamp.
-pub fn hide_stamp(query: &[u8], answer: Bytes) -> Bytes {
+/// The accomplice of an old disk: it has never seen a rollback counter.
+pub fn hide_counter(query: &[u8], answer: Bytes) -> Bytes {
     let Ok(Query::Log(log::Query::Report)) = decode(query) else { return answer };
     encode(&log::Report { your_counter: None, ..decode(&answer).unwrap() }).into()
 }
 
-/// The saboteur, who now and then vouches for a wrong checkpoint or result.
-pub fn spoils_a_segment(dice: &Dice) -> bool {
-    dice.one_in(8)
+/// A liar now and then attests to a wrong checkpoint or result.
+pub fn spoils_a_segment(rng: &Rng) -> bool {
+    rng.one_in(8)
 }
 
 /// The censor: as a leader it has heard of no entry from an odd-numbered server.
@@ -36,12 +36,12 @@ pub fn censors(message: &[u8]) -> bool {
 
 /// The forger: books that nobody holds, a stolen enrolment, an early close, an abandonment and a false time.
 pub async fn make_false_commands(world: Arc<World>, node: Node) {
-    let (charter, dice) = (&world.charter, &world.dice);
+    let (charter, rng) = (&world.charter, &world.rng);
     loop {
-        dice.pause(200..1500).await;
+        rng.pause(200..1500).await;
         let run = node.core.replica.state.read().open_run();
         let (stolen, _) = fixtures::firm(0, u8::MAX);
-        let command = match dice.below(4) {
+        let command = match rng.below(4) {
             0 => {
                 let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
                 Command::Stored(vec![Summary::of(phantom.header(), 0)], 0)
@@ -53,11 +53,11 @@ pub async fn make_false_commands(world: Arc<World>, node: Node) {
                 let close = EarlyClose { run, mode: ScheduleMode::UntilOptimal };
                 Command::Close(fixtures::endorsed(charter, close, &world.liars))
             }
-            _ => Command::Clock(dice.pick(&[i64::MIN, 0, i64::MAX])),
+            _ => Command::Clock(rng.pick(&[i64::MIN, 0, i64::MAX])),
         };
         node.core.submit(&command);
         let active = node.core.replica.runs.read().active().map(|active| active.run);
-        if let Some(run) = active.filter(|_| dice.one_in(8)) {
+        if let Some(run) = active.filter(|_| rng.one_in(8)) {
             node.core.submit(&Command::Abandon(fixtures::endorsed(
                 charter,
                 Abandonment { run },

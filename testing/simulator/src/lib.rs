@@ -1,3 +1,5 @@
+//! Deterministic simulation testing, as in FoundationDB (Zhou et al., 2021).
+//!
 //! The real log, replicated state, intake, repair and API of seven servers, in one thread and in simulated time,
 //! under faults drawn from a seed. A failure names its seed, and replays from it:
 //!
@@ -37,8 +39,8 @@ use gridlock_fixtures as fixtures;
 
 /// Twenty seconds before a midnight, which is the charter's cutoff.
 const START: Duration = Duration::from_secs(20_000 * 86_400 - 20);
-const STRIKES: usize = 24;
-/// They come after the strikes, so as not to use up the servers that those may make forget.
+const FAULTS: usize = 24;
+/// They come after the other faults, so as not to use up the servers that those may make forget.
 const ROLLBACKS: usize = 4;
 /// In simulated time, so it says nothing of the machine that runs the test.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
@@ -76,7 +78,7 @@ fn simulate_on(
             loop {
                 let running = world.honest().filter_map(|server| world.api(server));
                 running.for_each(|api| world.checker.saw_state(&api.node));
-                world.dice.pause(100..200).await;
+                world.rng.pause(100..200).await;
             }
         };
         tokio::select! {
@@ -89,27 +91,27 @@ fn simulate_on(
     })
 }
 
-/// A seed's two storms. The second goes on where the first ends, and cannot stand in for it: its restarts and
-/// abandoned runs would cure a run that the strikes had left stuck.
-fn storms(seed: u64) -> [String; 2] {
-    [0, ROLLBACKS].map(|rollbacks| storm(seed, rollbacks))
+/// A seed's two trials. The second goes on where the first ends, and cannot stand in for it: its restarts and
+/// abandoned runs would cure a run that the other faults had left stuck.
+fn trials(seed: u64) -> [String; 2] {
+    [0, ROLLBACKS].map(|rollbacks| trial(seed, rollbacks))
 }
 
-/// Firms send and operators close while faults strike. Then the faults end, and all must come right.
-fn storm(seed: u64, rollbacks: usize) -> String {
+/// Firms send and operators close while faults are injected. Then the faults end, and all must come right.
+fn trial(seed: u64, rollbacks: usize) -> String {
     simulate(seed, [0, 0, 1, 2][seed as usize % 4], async |world| {
         world.start_all();
         within_limit(world, "the enrolment", clients::enrol(world, 0, 0..clients::FIRMS)).await;
         let firms = futures::future::join_all(
             (0..clients::FIRMS).map(|firm| clients::be_a_firm(world.clone(), firm)),
         );
-        let strikes = async {
+        let injections = async {
             let mut faults = faults::Faults::default();
-            for _ in 0..STRIKES {
-                faults.strike(world).await;
+            for _ in 0..FAULTS {
+                faults.inject(world).await;
             }
             for _ in 0..rollbacks {
-                if world.dice.one_in(3) {
+                if world.rng.one_in(3) {
                     clients::abandon(world).await;
                 }
                 faults.roll_back(world).await;
@@ -117,7 +119,7 @@ fn storm(seed: u64, rollbacks: usize) -> String {
         };
         tokio::select! {
             biased;
-            () = strikes => {}
+            () = injections => {}
             _ = firms => {}
             () = clients::be_operators(world.clone()) => {}
         }
@@ -153,14 +155,14 @@ async fn settle(world: &Arc<World>) {
 async fn until(world: &World, what: &str, holds: impl Fn() -> bool) {
     let poll = async {
         while !holds() {
-            world.dice.pause(100..200).await;
+            world.rng.pause(100..200).await;
         }
     };
     within_limit(world, what, poll).await;
 }
 
 async fn within_limit<T>(world: &World, what: &str, future: impl Future<Output = T>) -> T {
-    world.dice.0.within(RECOVERY_LIMIT, future).await.unwrap_or_else(|| {
+    world.rng.0.within(RECOVERY_LIMIT, future).await.unwrap_or_else(|| {
         let statuses: Vec<_> =
             world.honest().map(|server| (server, world.api(server).map(|api| api.status()))).collect();
         panic!("waited in vain for {what}: {statuses:?}")
@@ -169,9 +171,9 @@ async fn within_limit<T>(world: &World, what: &str, future: impl Future<Output =
 
 /// The seed's randomness.
 #[derive(Clone)]
-pub struct Dice(Platform);
+pub struct Rng(Platform);
 
-impl Dice {
+impl Rng {
     fn below(&self, bound: u64) -> u64 {
         u64::from_le_bytes(self.0.random()) % bound
     }

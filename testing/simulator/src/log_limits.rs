@@ -9,9 +9,11 @@ use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 
 use super::{World, clients, simulate};
 use gridlock_consensus::log::blocks::BlockId;
-use gridlock_consensus::log::entry::{Cursors, ENTRY_COST, Entry, Incarnation};
+use gridlock_consensus::log::entry::{Cursor, Cursors, ENTRY_COST, Entry, Incarnation};
+use gridlock_consensus::log::leaders::Leaders;
 use gridlock_consensus::log::mempool::Pending;
 use gridlock_consensus::log::proposals::{AUTHOR_BACKLOG_COST, AUTHOR_RATE, LEADER_RATE};
+use gridlock_consensus::log::timeouts::Timeouts;
 use gridlock_consensus::log::{Finality, Gossip, Log, MAX_PAYLOAD_BYTES, Query};
 use gridlock_consensus::peers;
 use gridlock_fixtures as fixtures;
@@ -75,9 +77,7 @@ fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allo
                     let logs = ServerId::ALL.into_iter().filter_map(|server| world.api(server));
                     logs.for_each(|api| api.node.hear(LIAR, &encode(&gossip)));
                 }
-                let is_in = |it: gridlock_consensus::log::entry::Cursor| {
-                    it.incarnation.number == incarnation && it.next == 200
-                };
+                let is_in = |it: Cursor| it.incarnation.number == incarnation && it.next == 200;
                 log.progress.position.when(|position| is_in(position.cursors.of(LIAR))).await;
                 applied += 200;
             }
@@ -189,7 +189,7 @@ fn the_room_in_a_block_is_shared_fairly() {
 fn two_leaders_in_a_row_stall_the_log_only_once() {
     simulate(5, 0, async |world| {
         let log = start(world).await;
-        world.weather.lock().withholding.extend(&ServerId::ALL[5..]);
+        world.network_faults.lock().withholding.extend(&ServerId::ALL[5..]);
         assert!(slowest_save(world, &log, 1..6).await > 2 * SECOND);
         let slowest = slowest_save(world, &log, 6..40).await;
         assert!(slowest < 2 * SECOND, "{slowest:?}");
@@ -203,13 +203,7 @@ fn an_author_whose_entry_waits_ends_its_suspensions() {
         log.readmitted().await;
         ServerId::ALL.into_iter().filter(|&it| it != log.env.me).for_each(|server| world.crash(server));
         // Far beyond the library's views, so that it changes nothing here.
-        let (view, mut leaders) = (
-            1 << 40,
-            gridlock_consensus::log::leaders::Leaders::new(
-                log.env.me,
-                gridlock_consensus::log::timeouts::Timeouts::SHORTEST,
-            ),
-        );
+        let (view, mut leaders) = (1 << 40, Leaders::new(log.env.me, Timeouts::SHORTEST));
         for (turn, at) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
             leaders.begin(view + turn, LIAR, std::time::SystemTime::UNIX_EPOCH + at * SECOND);
         }

@@ -81,7 +81,7 @@ impl Model {
         let nonce: Nonce = platform.random();
         let mut last: Option<(Moment, SystemTime)> = None;
         loop {
-            self.world.dice.pause(150..300).await;
+            self.world.rng.pause(150..300).await;
             let Some(state) = self.node.state() else { continue };
             if !state.is_member(me) {
                 *self.pinned.lock() = Some(Vec::new());
@@ -129,7 +129,7 @@ impl Model {
     /// One segment. Like a sealed one, its file differs from attempt to attempt.
     async fn compute(&self, active: &ActiveRun, attempt: &Attempt, start: Digest, took: Duration) -> Vote {
         let (world, me, number) = (&self.world, self.node.core.me, active.next_checkpoint());
-        let is_lie = world.liars.contains(&me) && liar::spoils_a_segment(&world.dice);
+        let is_lie = world.liars.contains(&me) && liar::spoils_a_segment(&world.rng);
         let state = if is_lie { start } else { step(start) };
         let bytes = Bytes::from(encode(&(attempt.id, state)));
         let manifest = BlobRef { digest: Digest::of_bytes(&bytes), bytes: bytes.len() as u64 };
@@ -138,7 +138,7 @@ impl Model {
         if number > checkpoints_of(active.run) {
             return Vote::Finish(Outcome { manifest, ..*fixtures::outcome(active.run, state) }.into());
         }
-        let stragglers: Servers = world.weather.lock().slow.iter().copied().collect();
+        let stragglers: Servers = world.network_faults.lock().slow.iter().copied().collect();
         Vote::Checkpoint {
             checkpoint: Checkpoint { number, manifest, progress_ppm: number * 250_000 },
             stragglers: stragglers.without(me),
@@ -171,7 +171,7 @@ impl Model {
     async fn keep(&self) {
         let (core, world) = (&self.node.core, &self.world);
         loop {
-            world.dice.pause(100..200).await;
+            world.rng.pause(100..200).await;
             let Some(state) = self.node.state() else { continue };
             if let Some(pinned) = self.pinned.lock().clone() {
                 let needed = state.worth_keeping(core.me).into_iter().map(|artifact| artifact.manifest());
@@ -185,7 +185,7 @@ impl Model {
             for file in
                 state.artifacts().iter().map(Artifact::manifest).filter(|&file| self.read(file).is_none())
             {
-                let peer = world.dice.pick(&core.peers.all().collect::<Vec<_>>());
+                let peer = world.rng.pick(&core.peers.all().collect::<Vec<_>>());
                 if let Some(bytes) = world.copy_file(core.me, peer, file).await {
                     self.files.write(Batch::put(key(file), bytes)).await.unwrap();
                 }

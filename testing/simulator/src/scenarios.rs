@@ -1,4 +1,4 @@
-//! The tests: storms by the seed, and a few stories that a storm would seldom tell.
+//! The tests: random trials by the seed, and a few scenarios that a random trial would seldom reach.
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -14,20 +14,20 @@ use gridlock_protocol::{
 
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
-use super::{ROLLBACKS, clients, settle, simulate, simulate_on, storm, storms, until, within_limit};
+use super::{ROLLBACKS, clients, settle, simulate, simulate_on, trial, trials, until, within_limit};
 use gridlock_consensus::log;
 use gridlock_fixtures as fixtures;
 use gridlock_server::books::Books;
 use gridlock_server::store::{Batch, Store, StoreError};
 
-/// The seeds whose storms fail.
+/// The seeds whose trials fail.
 fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mine = std::iter::from_fn(|| {
             Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         });
-        mine.filter(|&seed| catch_unwind(|| storms(seed)).is_err())
+        mine.filter(|&seed| catch_unwind(|| trials(seed)).is_err())
             .inspect(|seed| eprintln!("seed {seed} failed"))
             .collect()
     };
@@ -42,7 +42,7 @@ fn cores() -> usize {
 }
 
 #[test]
-fn a_few_storms() {
+fn a_few_seeds() {
     assert_eq!(failures(0..12, cores()), [0; 0]);
 }
 
@@ -59,7 +59,7 @@ fn campaign() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(storm(14, ROLLBACKS), storm(14, ROLLBACKS));
+    assert_eq!(trial(14, ROLLBACKS), trial(14, ROLLBACKS));
 }
 
 pub async fn serving(world: &World, servers: &[ServerId]) {
@@ -82,7 +82,7 @@ fn all_seven_disks_are_replaced_two_at_a_time() {
         start_with_books(world).await;
         for pair in ServerId::ALL.chunks(2) {
             pair.iter().for_each(|&server| world.crash(server));
-            world.dice.pause(10_000..20_000).await;
+            world.rng.pause(10_000..20_000).await;
             for &server in pair {
                 world.restore(server, Image::default()).await;
                 world.start(server);
@@ -101,19 +101,19 @@ fn a_server_with_an_empty_or_old_disk_neither_votes_nor_answers() {
             let [victim, a, b, ..] = ServerId::ALL;
             start_with_books(world).await;
             world.crash(victim);
-            world.dice.pause(50..60).await;
+            world.rng.pause(50..60).await;
             let old = if is_rolled_back { world.back_up(victim).await } else { Image::default() };
             world.start(victim);
             serving(world, &[victim]).await;
-            world.dice.pause(2_000..3_000).await;
+            world.rng.pause(2_000..3_000).await;
 
             [victim, a, b].into_iter().for_each(|server| world.crash(server));
-            world.dice.pause(1_000..1_100).await;
+            world.rng.pause(1_000..1_100).await;
             let height = || world.api(ServerId::ALL[6]).unwrap().status().log_height;
             let stalled_at = height();
             world.restore(victim, old).await;
             world.start(victim);
-            world.dice.pause(20_000..21_000).await;
+            world.rng.pause(20_000..21_000).await;
             assert_eq!(height(), stalled_at);
             let close = Request::Close(fixtures::early_close(&world.charter, RunId::FIRST));
             assert!(matches!(
@@ -132,15 +132,15 @@ fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved()
         let (five, [victim, follower, ..]) = (&ServerId::ALL[..5], ServerId::ALL);
         start_with_books(world).await;
         world.shut_down();
-        world.dice.pause(50..60).await;
+        world.rng.pause(50..60).await;
         let old = world.back_up(victim).await;
         world.restore(follower, Image::default()).await;
         for disk in [old.clone(), old] {
             world.restore(victim, disk).await;
             five.iter().for_each(|&server| world.start(server));
-            world.dice.pause(8_000..8_100).await;
+            world.rng.pause(8_000..8_100).await;
             world.shut_down();
-            world.dice.pause(50..60).await;
+            world.rng.pause(50..60).await;
         }
         assert!(!world.disks(victim)[0].lock().records.contains_key(&b"record"[..]), "it trusts its disk");
         settle(world).await;
@@ -149,15 +149,15 @@ fn a_disk_from_before_the_last_start_is_noticed_although_the_log_has_not_moved()
 
 /// Takes a snapshot of `victim` as it runs, and cuts all honest servers' power a vote or two later.
 async fn roll_back_a_moment(world: &Arc<World>, victim: ServerId, part: Part) {
-    world.dice.pause(0..1_000).await;
+    world.rng.pause(0..1_000).await;
     let (snapshot, votes) = (world.back_up(victim).await, world.checker.votes_of(victim));
     // The next vote may be on the disk already.
-    let goal = votes + 1 + world.dice.below(2) as usize;
+    let goal = votes + 1 + world.rng.below(2) as usize;
     while world.checker.votes_of(victim) < goal {
-        world.dice.pause(1..2).await;
+        world.rng.pause(1..2).await;
     }
     world.honest().for_each(|server| world.crash(server));
-    world.dice.pause(50..60).await;
+    world.rng.pause(50..60).await;
     world.restore(victim, world.back_up(victim).await.with(part, snapshot)).await;
 }
 
@@ -171,7 +171,7 @@ fn a_server_rolled_back_in_mid_incarnation_never_votes_twice_although_two_liars_
             serving(world, &honest).await;
             roll_back_a_moment(world, honest[0], part).await;
             world.start_all();
-            world.dice.pause(8_000..8_100).await;
+            world.rng.pause(8_000..8_100).await;
         });
     }
 }
@@ -182,9 +182,9 @@ fn five_servers_come_back_from_a_power_cut_without_the_other_two() {
         let five = &ServerId::ALL[2..];
         start_with_books(world).await;
         for _ in 0..4 {
-            world.dice.pause(0..1_000).await;
+            world.rng.pause(0..1_000).await;
             world.shut_down();
-            world.dice.pause(50..60).await;
+            world.rng.pause(50..60).await;
             five.iter().for_each(|&server| world.start(server));
             serving(world, five).await;
         }
@@ -199,19 +199,19 @@ fn three_lost_disks_stop_the_log_until_one_operator_waives_readmission() {
         until(world, "the repairs", || world.honest().all(|it| world.disks(it)[1].lock().records.len() == 6))
             .await;
         lost.iter().for_each(|&server| world.crash(server));
-        world.dice.pause(1_000..1_100).await;
+        world.rng.pause(1_000..1_100).await;
         let height = || world.api(kept[0]).unwrap().status().log_height;
         for &server in lost {
             world.restore(server, Image::default()).await;
             world.start(server);
         }
         let stalled_at = height();
-        world.dice.pause(20_000..21_000).await;
+        world.rng.pause(20_000..21_000).await;
         assert_eq!(height(), stalled_at);
 
         world.crash(lost[0]);
         world.checker.excuse_votes_of(lost[0]);
-        log::waive_readmission(&*Mounted::new(&world.disks(lost[0])[0], &world.dice.0)).await.unwrap();
+        log::waive_readmission(&*Mounted::new(&world.disks(lost[0])[0], &world.rng.0)).await.unwrap();
         settle(world).await;
     });
 }
@@ -231,11 +231,11 @@ fn a_recovery_survives_a_crash_at_the_moment_that_it_is_announced() {
         for server in ServerId::ALL.into_iter().take(3) {
             serving(world, &ServerId::ALL).await;
             world.crash(server);
-            world.dice.pause(50..60).await;
+            world.rng.pause(50..60).await;
             world.restore(server, Image::default()).await;
             world.start(server);
             while !world.api(server).is_some_and(|api| api.node.books.is_complete()) {
-                world.dice.pause(1..2).await;
+                world.rng.pause(1..2).await;
             }
             assert!(world.disks(server)[0].lock().records.contains_key(&b"record"[..]));
         }
@@ -248,7 +248,7 @@ fn four_servers_pause_and_say_why_and_a_fifth_resumes() {
         start_with_books(world).await;
         let (down, up) = ServerId::ALL.split_at(3);
         down.iter().for_each(|&server| world.crash(server));
-        world.dice.pause(10_000..11_000).await;
+        world.rng.pause(10_000..11_000).await;
         let Health::Paused(why) = world.api(up[0]).unwrap().status().health else { panic!("not paused") };
         assert!(why.contains("only 4"), "{why}");
         world.start(down[0]);
@@ -306,7 +306,7 @@ fn bad_requests_are_refused_and_change_nothing() {
     simulate(5, 0, async |world| {
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
-        world.dice.pause(2_000..2_100).await;
+        world.rng.pause(2_000..2_100).await;
         let ([me, other, ..], charter) = (ServerId::ALL, &world.charter);
         let state = || world.api(me).unwrap().node.core.replica.state.read().firms().clone();
         let before = (state(), world.disks(me)[1].lock().records.clone());
@@ -355,7 +355,7 @@ fn accounts_are_alike_whatever_signature_a_server_holds() {
         let ([one, other, ..], owner) = (ServerId::ALL, fixtures::firm(1, 0).1);
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
-        world.dice.pause(2_000..2_100).await;
+        world.rng.pause(2_000..2_100).await;
         for stored in world.disks(other)[1].lock().records.values_mut() {
             let mut deposit: Deposit = decode(stored).unwrap();
             deposit.signed.signature.0[0] ^= 1;
@@ -413,7 +413,7 @@ fn a_peer_has_one_large_book_read_for_it_at_a_time() {
         let key = (owner.tag, book.id());
         world.call(me, Request::Save(book.deposit(me).into())).await;
 
-        let store = Mounted::new(&world.disks(me)[1], &world.dice.0);
+        let store = Mounted::new(&world.disks(me)[1], &world.rng.0);
         let store = Arc::new(Crowded { store, readers: 0.into(), most_readers: 0.into() });
         let books = Books::open(world.api(me).unwrap().node.core, store.clone()).unwrap();
         store.most_readers.store(0, Ordering::SeqCst);
@@ -427,11 +427,11 @@ fn a_peer_has_one_large_book_read_for_it_at_a_time() {
 #[test]
 fn the_cutoff_closes_a_run_although_two_lie_about_the_time() {
     simulate(6, 2, async |world| {
-        let started = world.dice.0.now();
+        let started = world.rng.0.now();
         start_with_books(world).await;
         until(world, "the cutoff", || clients::runs(world).0 > RunId::FIRST).await;
         // Honest clocks are up to ten seconds off.
-        assert!(world.dice.0.since(started).as_secs() >= 10);
+        assert!(world.rng.0.since(started).as_secs() >= 10);
         settle(world).await;
     });
 }
@@ -442,7 +442,7 @@ fn an_idle_log_does_not_fill_the_disk() {
         world.start_all();
         let server = ServerId::ALL[0];
         serving(world, &[server]).await;
-        within_limit(world, "time to pass", world.dice.pause(100_000..100_001)).await;
+        within_limit(world, "time to pass", world.rng.pause(100_000..100_001)).await;
         assert!(world.api(server).unwrap().status().log_height > 150);
         assert!(world.disks(server)[0].lock().records.len() < 60);
     });
@@ -463,21 +463,21 @@ fn a_book_admitted_across_a_change_of_key_can_be_repaired() {
             for &server in servers {
                 let (mut deposit, world) = (book.deposit(server), world.clone());
                 deposit.signed.signature = owner.key.sign(world.charter.id(), book.header());
-                drop(world.dice.0.clone().spawn(async move {
+                drop(world.rng.0.clone().spawn(async move {
                     world.call(server, Request::Save(deposit.into())).await;
                 }));
             }
         };
         send(&old, &[a, b, c]);
-        world.dice.pause(2_000..2_001).await;
+        world.rng.pause(2_000..2_001).await;
 
         // A friend's large upload keeps their disks busy, so a repeat pins the book while the key is replaced.
         let set_delay = |ms| [a, b, c].map(|server| world.disks(server)[1].lock().delay_ms = ms);
         set_delay(3_000);
         send(&old, &[a, b, c]);
-        world.dice.pause(100..101).await;
+        world.rng.pause(100..101).await;
         clients::enrol(world, 1, 1..2).await;
-        world.dice.pause(300..301).await;
+        world.rng.pause(300..301).await;
         send(&new, &[a, b, c, y, z]);
         set_delay(0);
         let key = (old.tag, book.id());
@@ -487,7 +487,7 @@ fn a_book_admitted_across_a_change_of_key_can_be_repaired() {
         until(world, "the book to be admitted", is_admitted).await;
         [y, z].into_iter().for_each(|server| world.crash(server));
 
-        world.dice.pause(20_000..20_001).await;
+        world.rng.pause(20_000..20_001).await;
         let holds = |server| world.api(server).unwrap().node.books.holds(key);
         world.crash(left_out);
         world.start(left_out);
@@ -520,7 +520,7 @@ fn the_smallest_firm_and_a_peer_are_both_rate_limited() {
         let [server, peer, other_peer, ..] = ServerId::ALL;
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
-        world.dice.pause(2_000..2_001).await;
+        world.rng.pause(2_000..2_001).await;
         let api = world.api(server).unwrap();
         let is_answered = async |firm| {
             let (owner, session) = (fixtures::firm(firm, 0).1, Session([0; 32]));

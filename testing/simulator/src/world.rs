@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::checker::Checker;
-use super::disk::{Disk, Mounted, Platter};
-use super::{Dice, liar, model};
+use super::disk::{Disk, DiskState, Mounted};
+use super::{Rng, liar, model};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::{self, Gossip};
 use gridlock_consensus::peers::{Query, Transport};
@@ -30,18 +30,18 @@ const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
 
 pub struct World {
     context: Context,
-    pub dice: Dice,
+    pub rng: Rng,
     pub charter: Arc<Charter>,
     pub liars: Vec<ServerId>,
     pub checker: Checker,
-    pub weather: Mutex<Weather>,
+    pub network_faults: Mutex<NetworkFaults>,
     /// The seven, and then a second machine for each liar, with the same key.
     machines: Vec<Mutex<Machine>>,
 }
 
 /// The state of the network.
 #[derive(Default)]
-pub struct Weather {
+pub struct NetworkFaults {
     /// Nothing gets from the first to the second.
     pub cuts: BTreeSet<(ServerId, ServerId)>,
     /// What these send and receive takes seconds.
@@ -63,7 +63,7 @@ struct Machine {
 /// A copy of all that a server stores.
 #[derive(Clone, Default)]
 pub struct Image {
-    platters: [Platter; 3],
+    disk_states: [DiskState; 3],
     journal: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -84,13 +84,13 @@ impl Part {
 impl Image {
     /// This image, with `part` of an older one.
     pub fn with(mut self, part: Part, old: Self) -> Self {
-        let [log, books, runs] = old.platters.clone();
+        let [log, books, runs] = old.disk_states.clone();
         match part {
             Part::All => self = old,
             Part::Journal => self.journal = old.journal,
-            Part::Log => self.platters[0] = log,
-            Part::Books => self.platters[1] = books,
-            Part::Runs => self.platters[2] = runs,
+            Part::Log => self.disk_states[0] = log,
+            Part::Books => self.disk_states[1] = books,
+            Part::Runs => self.disk_states[2] = runs,
         }
         self
     }
@@ -99,12 +99,12 @@ impl Image {
 impl World {
     /// Founds the servers, and starts none.
     pub async fn new(context: Context, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
-        let dice = Dice(Platform::new(context.child("world")));
+        let rng = Rng(Platform::new(context.child("world")));
         let mut machines = Vec::new();
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
             let disks: [Disk; 3] = Default::default();
-            log::found(&*Mounted::new(&disks[0], &dice.0)).await.unwrap();
-            let skew_s = Arc::new(AtomicI64::new(dice.below(21) as i64 - 10));
+            log::found(&*Mounted::new(&disks[0], &rng.0)).await.unwrap();
+            let skew_s = Arc::new(AtomicI64::new(rng.below(21) as i64 - 10));
             machines.push(Mutex::new(Machine {
                 server,
                 skew_s,
@@ -114,8 +114,8 @@ impl World {
                 api: None,
             }));
         }
-        let (checker, weather) = Default::default();
-        Arc::new(Self { context, dice, charter: Arc::new(charter), liars, checker, weather, machines })
+        let (checker, network_faults) = Default::default();
+        Arc::new(Self { context, rng, charter: Arc::new(charter), liars, checker, network_faults, machines })
     }
 
     pub fn honest(&self) -> impl Iterator<Item = ServerId> {
@@ -161,8 +161,8 @@ impl World {
         machine.incarnations += 1;
         let (world, me, disks, skew_s) =
             (self.clone(), machine.server, machine.disks.clone(), machine.skew_s.clone());
-        for mut platter in disks.iter().map(|disk| disk.lock()) {
-            (platter.is_full, platter.has_refused) = (false, false);
+        for mut disk_state in disks.iter().map(|disk| disk.lock()) {
+            (disk_state.is_full, disk_state.has_refused) = (false, false);
         }
         let context = self
             .context
@@ -227,7 +227,7 @@ impl World {
         let names = self.context.scan(&partition).await.unwrap_or_default();
         let copy = |name: Vec<u8>| self.context.logical_blob(&partition, &name).map(|bytes| (name, bytes));
         let journal = names.into_iter().filter_map(copy).collect();
-        Image { platters: self.disks(server).map(|disk| disk.lock().clone()), journal }
+        Image { disk_states: self.disks(server).map(|disk| disk.lock().clone()), journal }
     }
 
     /// Overwrites the disks of a server that is down.
@@ -238,12 +238,15 @@ impl World {
             let (blob, _) = self.context.open(&partition, &name).await.unwrap();
             blob.write_at(0, bytes, WriteOptions::SYNC).await.unwrap();
         }
-        self.disks(server).iter().zip(image.platters).for_each(|(disk, platter)| *disk.lock() = platter);
+        self.disks(server)
+            .iter()
+            .zip(image.disk_states)
+            .for_each(|(disk, disk_state)| *disk.lock() = disk_state);
     }
 
     /// A client's request. `None` if the server is down or goes down.
     pub async fn call(&self, server: ServerId, request: Request) -> Option<Response> {
-        self.dice.pause(1..40).await;
+        self.rng.pause(1..40).await;
         let (api, (reply, response)) = (self.api(server)?, oneshot::channel());
         let platform = api.node.core.platform.clone();
         drop(platform.spawn(async move { drop(reply.send(api.handle(Session([0; 32]), request).await)) }));
@@ -261,11 +264,12 @@ impl World {
     /// Waits while a message travels. False if it is lost.
     async fn travel(&self, from: ServerId, to: ServerId) -> bool {
         let (is_lost, is_slow) = {
-            let weather = self.weather.lock();
-            let is_lost = weather.cuts.contains(&(from, to)) || self.dice.below(100) < weather.loss_percent;
-            (is_lost, weather.slow.contains(&from) || weather.slow.contains(&to))
+            let network_faults = self.network_faults.lock();
+            let is_lost = network_faults.cuts.contains(&(from, to))
+                || self.rng.below(100) < network_faults.loss_percent;
+            (is_lost, network_faults.slow.contains(&from) || network_faults.slow.contains(&to))
         };
-        self.dice.pause(if is_slow { 300..2500 } else { 10..40 }).await;
+        self.rng.pause(if is_slow { 300..2500 } else { 10..40 }).await;
         !is_lost
     }
 
@@ -292,7 +296,7 @@ struct Wires {
 impl Transport for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
-        if world.weather.lock().withholding.contains(&from)
+        if world.network_faults.lock().withholding.contains(&from)
             && matches!(decode(&message), Ok(Gossip::Block(_)))
         {
             return;
@@ -306,12 +310,12 @@ impl Transport for Wires {
             if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
                 world.checker.saw_liars_vote(from, view, vote);
             }
-            message = liar::maybe_garble(&world.dice, message);
+            message = liar::maybe_garble(&world.rng, message);
         } else if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
             world.checker.saw_vote(from, view, vote);
         }
-        drop(world.dice.0.clone().spawn(async move {
-            for _ in 0..1 + u32::from(world.dice.one_in(50)) {
+        drop(world.rng.0.clone().spawn(async move {
+            for _ in 0..1 + u32::from(world.rng.one_in(50)) {
                 if world.travel(from, to).await
                     && !(world.liars.contains(&to) && liar::censors(&message))
                     && let Some(node) = world.receiver(place, from, to)
@@ -326,14 +330,14 @@ impl Transport for Wires {
         let (world, place, from) = (self.world.upgrade(), self.place, self.me);
         async move {
             let world = world?;
-            let is_withheld = world.weather.lock().withholding.contains(&to)
+            let is_withheld = world.network_faults.lock().withholding.contains(&to)
                 && matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { .. })));
             if !is_withheld && world.travel(from, to).await {
                 // Both twins may ask anybody, or they would not hear from enough peers to vote.
                 let peer = world.receiver(place, from, to).or_else(|| Some(world.api(to)?.node))?;
                 let mut answer = Bytes::from(peer.answer(from, &query));
                 if world.liars.contains(&to) {
-                    answer = liar::maybe_garble(&world.dice, liar::hide_stamp(&query, answer));
+                    answer = liar::maybe_garble(&world.rng, liar::hide_counter(&query, answer));
                 }
                 world.checker.saw_answer(from, &query, &answer);
                 if world.travel(to, from).await {

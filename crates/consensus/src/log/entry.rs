@@ -1,7 +1,7 @@
 //! Entries, and the rule that applies each exactly once and in its author's order.
 //!
-//! Every start of a server begins a new *incarnation*, named by a fresh nonce. Entry 0 of an incarnation readmits the
-//! server, and voids whatever its earlier incarnations still had under way.
+//! Every start of a server begins a new *incarnation*, named by a fresh nonce. Entry 0 of an incarnation
+//! readmits the server, and voids whatever its earlier incarnations still had under way.
 
 use bytes::Bytes;
 use gridlock_protocol::{Charter, Digest, SERVERS, SecretKey, ServerId, Signable, Signature};
@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 /// The most that one entry can say.
 pub const MAX_PAYLOAD_BYTES: usize = 1536 << 10;
 /// What any entry costs on top of its payload. It covers the envelope, the author's signature, and the
-/// seven more that the replicated state may check.
+/// seven more that applying it may check.
 pub const ENTRY_COST: usize = 16 << 10;
-/// A readmission makes the replicated state look at every firm.
+/// A readmission makes the state machine look at every firm.
 const READMISSION_COST: usize = 256 << 10;
 
 /// Names one incarnation of one server.

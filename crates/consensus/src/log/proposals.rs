@@ -19,12 +19,12 @@ use crate::allowance::Allowances;
 /// What one leader proposes of one author's entries.
 pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
 /// An author gets another entry into a block only while less than this of its own is agreed and not applied.
-/// So however slow the replicated state is, others wait behind little of a liar's.
+/// So however slowly entries are applied, others wait behind little of a liar's.
 pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 /// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
 /// some to spare, so that no honest leader is refused.
 pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
-/// A server whose replicated state is more views than this behind the log neither proposes entries nor votes for any.
+/// A server whose state is more views than this behind the log neither proposes entries nor votes for any.
 const MAX_UNAPPLIED_VIEWS: u64 = 12;
 /// How long a leader with nothing to say waits before it proposes an empty block.
 const IDLE_PACE: Duration = Duration::from_millis(250);

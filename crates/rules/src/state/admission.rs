@@ -1,4 +1,4 @@
-//! Which books the state takes. A server asks before it stores one, and the log asks again at each word.
+//! Which books the state takes. A server asks before it stores one, and the log asks again at each attestation.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use super::{BookKey, Changed, Firm, SMALL_BOOK_BYTES, State, Summary};
 /// How many of the latest runs a new book may leave out. Each adds an old book and a statement to the run.
 const MAX_BRIDGED_RUNS: u32 = 10;
 
-/// A server's word on a large book lapses once it has attested to this many bytes of later large ones.
+/// A server's attestation to a large book lapses once it has attested to this many bytes of later large ones.
 pub(super) const PENDING_LARGE_BYTES: u64 = 1 << 30;
 /// Beyond a cap, a book may take one part in this many of what is left. See [`Room::admits`].
 const PARTS_OF_THE_RESERVE: u64 = 256;
@@ -41,7 +41,8 @@ impl Attested {
 }
 
 impl State {
-    /// Counts `author`'s word that it has stored a book. Gives the firms for which that admits or displaces one.
+    /// Counts `author`'s attestation that it has stored a book. Gives the firms for which that admits or
+    /// displaces one.
     pub(super) fn count_stored(
         &mut self,
         charter: &Charter,
@@ -66,8 +67,8 @@ impl State {
         if undecided.is_empty() { Changed::Runs } else { Changed::Everything }
     }
 
-    /// Five servers' word on one book is its availability certificate. It admits the book, for the run that
-    /// their clocks show it to be in time for. Gives the firm if it has such a book.
+    /// Five attestations to one book are its availability certificate. It admits the book, for the run
+    /// that their clocks show it to be in time for. Gives the firm if it has such a book.
     fn try_to_admit(&mut self, charter: &Charter, tag: FirmTag) -> Option<FirmTag> {
         let firm = self.firms.get(&tag)?;
         let (book, period, run) = firm.held_by_five().into_iter().find_map(|(book, readings_ms)| {
@@ -113,7 +114,7 @@ impl State {
         self.firms.values_mut().fold(false, |any, firm| firm.void_pending(waits) | any)
     }
 
-    /// Where a book stands: admitted, `None` if five servers' word would admit it now, or refused.
+    /// Where a book stands: admitted, `None` if five attestations would admit it now, or refused.
     pub fn verdict(&self, charter: &Charter, book: &Summary) -> Result<Option<Admission>, Refusal> {
         self.verdict_for(charter, book, self.firm(book.firm)?.earliest_run(self.open))
     }

@@ -1,4 +1,4 @@
-//! One firm's page in the state: its key, its books, and which runs each of them is for.
+//! What the state holds of one firm: its key, its books, and which runs each of them is for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -138,12 +138,12 @@ impl Firm {
         self.books.iter().rev().find(|book| book.summary.id == id)
     }
 
-    /// Whether `server`'s word that it has stored this book is still waiting for others.
+    /// Whether `server`'s attestation that it has stored this book is still waiting for others.
     pub fn is_pending_at(&self, server: ServerId, id: BookId) -> bool {
         self.stored_at_ms(server, id).is_some()
     }
 
-    /// The time that `server` gave with such a word.
+    /// The time that `server` gave with such an attestation.
     pub fn stored_at_ms(&self, server: ServerId, id: BookId) -> Option<i64> {
         let alike = self.pending.iter().filter(|(summary, _)| summary.id == id);
         alike.filter_map(|(_, holders)| holders.get(&server).copied()).next()
@@ -226,7 +226,7 @@ impl Firm {
         if self.books.last().is_some_and(|newest| newest.first_run == run) { self.replacements } else { 0 }
     }
 
-    /// Counts one server's word that it has stored a book. It replaces an earlier one on that book.
+    /// Counts one server's attestation that it has stored a book. It replaces an earlier one on that book.
     pub(super) fn count_holder(&mut self, server: ServerId, summary: Summary, now_ms: i64) {
         let place = self.pending.iter().position(|(pending, _)| *pending == summary).unwrap_or_else(|| {
             self.pending.push((summary, Holders::new()));
@@ -252,8 +252,8 @@ impl Firm {
         });
     }
 
-    /// Forgets all words on books that are not admitted, unless five hold the book and `spares` their times.
-    /// True if there were any.
+    /// Forgets all attestations to books that are not admitted, unless five hold the book and `spares` their
+    /// times. True if there were any.
     pub(super) fn void_pending(&mut self, spares: impl Fn(Vec<i64>) -> bool) -> bool {
         let before = self.pending.len();
         self.pending

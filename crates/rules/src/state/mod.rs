@@ -49,7 +49,7 @@ pub enum Command {
 /// What an entry may have changed.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Changed {
-    /// The pages of these firms.
+    /// The records of these firms.
     Firms(Vec<FirmTag>),
     /// Which runs are closed, or how far one has come.
     Runs,
@@ -70,7 +70,7 @@ pub struct State {
     slots_in_open: u64,
     /// What all admitted books take on a server's disk.
     kept_bytes: u64,
-    /// For each server, the large books that it may be holding for want of five words.
+    /// For each server, the large books that it may be holding for want of five attestations.
     attested: [admission::Attested; ServerId::COUNT],
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, Cutoff>,
@@ -164,8 +164,8 @@ impl State {
         }
     }
 
-    /// A server that has restarted may have lost its disk, so its word on pending books no longer counts.
-    /// Nor does its word on the time.
+    /// A server that has restarted may have lost its disk, so its attestation to a pending book no longer
+    /// counts. Nor does its reading of the clock.
     pub fn readmit(&mut self, server: ServerId) {
         self.calendar.withdraw(server);
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
@@ -176,7 +176,7 @@ impl State {
         member.follows(self.firms.get(&member.id.tag()).map(|firm| &firm.member))
     }
 
-    /// A firm's page.
+    /// What is known of a firm.
     pub fn firm(&self, tag: FirmTag) -> Result<&Firm, Refusal> {
         self.firms.get(&tag).ok_or(Refusal::UnknownFirm)
     }

@@ -22,7 +22,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(150);
 /// Orders the versions of one server's vote log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Counter {
-    /// The view in which it last recovered from losing its vote log, which spares it knowing the count before that.
+    /// The view in which it last recovered from losing its vote log, which spares it knowing the count before
+    /// that.
     pub recovered_in_view: u64,
     /// Versions since then.
     pub count: u64,

@@ -99,8 +99,9 @@ impl VoteLog {
     /// Goes on from `version`, whose counter has been witnessed, and syncs every change of it, for ever.
     ///
     /// A version is written only once the one before has been witnessed. So no copy of the disk, from
-    /// whichever forgotten incarnation, is more than one ahead of the `version` that has passed the check at this
-    /// start. The first version here holds nothing new, so that all votes leave under counters beyond those.
+    /// whichever forgotten incarnation, is more than one ahead of the `version` that has passed the check at
+    /// this start. The first version here holds nothing new, so that all votes leave under counters beyond
+    /// those.
     pub async fn keep(&self, version: Version) {
         self.draft.update(|draft| draft.version = version);
         loop {

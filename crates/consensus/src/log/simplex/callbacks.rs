@@ -107,7 +107,7 @@ impl Reporter for Reports {
             }
             _ => return Feedback::Ok,
         };
-        // The journal may hold votes of ours that never reached the record.
+        // The journal may hold votes of ours that never reached the vote log.
         if self.voter.progress.keys.scheme.me().is_some_and(|me| me.index() == signer) {
             let (view, ballot) = ballot(&vote);
             self.voter.vote_log.note(view, ballot);
