@@ -20,7 +20,7 @@ use gridlock_server::Settings;
 use tokio::time::sleep;
 
 const RUN: RunId = RunId::FIRST;
-const PATIENCE: Duration = Duration::from_secs(3600);
+const TIMEOUT: Duration = Duration::from_secs(3600);
 const PAUSE: Duration = Duration::from_secs(2);
 /// Servers 1 and 2 are at fault, and server 3 is the one whom they wrong.
 const CULPRITS: [ServerId; 2] = [ServerId::ALL[0], ServerId::ALL[1]];
@@ -117,7 +117,7 @@ async fn main() -> anyhow::Result<()> {
         };
         check(&economy, &setoffs)?;
         ensure!(*first_setoffs.get_or_insert_with(|| setoffs.clone()) == setoffs, "the results differ");
-        println!("{scenario:?}: {took:.1?}, {} segments redone", status.segments_redone);
+        println!("{scenario:?}: {took:.1?}, {} intervals redone", status.segments_redone);
         status.strikes.iter().for_each(|setback| println!("    {setback}"));
     }
     Ok(())
@@ -135,9 +135,9 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
     cluster.start_all()?;
     let (operators, simulated) = (cluster.operators(), SimulatedFirms::everyone(books));
     let client =
-        Client::with_options(operators.charter().clone(), Options { timeout: PATIENCE, connections: 4 });
+        Client::with_options(operators.charter().clone(), Options { timeout: TIMEOUT, connections: 4 });
     let mut watch = Watch::start(&client);
-    ensure!(watch.until_serving(PATIENCE).await.is_ok(), "the servers did not start");
+    ensure!(watch.until_serving(TIMEOUT).await.is_ok(), "the servers did not start");
     operators.enrol(&client, &simulated.members(client.charter())?).await?;
     simulated.send(&client, |_| {}).await?;
     client.linger(Duration::from_secs(5)).await;
@@ -169,6 +169,6 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
 
 /// As the last server sees it, which is honest.
 async fn run_status(client: &Client) -> anyhow::Result<RunStatus> {
-    let status = client.status(ServerId::ALL[ServerId::COUNT - 1], PATIENCE).await?;
+    let status = client.status(ServerId::ALL[ServerId::COUNT - 1], TIMEOUT).await?;
     Ok(status.run.unwrap_or(RunStatus::new(RUN)))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use clap::Parser;
-use gridlock_adversary::liar::{Abuse, Drag, Lie, Plot};
+use gridlock_adversary::liar::{Abuse, Lie, Plot, Slowdown};
 use gridlock_adversary::tap::{self, Leak};
 use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_protocol::ServerId;
@@ -55,9 +55,9 @@ struct Args {
     /// Plant the leaks that the privacy test must find.
     #[arg(long, requires = "tap")]
     leak: bool,
-    /// Never vouch for this checkpoint of a run, for a later one, or for a result.
-    #[arg(long)]
-    balks_at_checkpoint: Option<u32>,
+    /// Never attest to this checkpoint of a run, for a later one, or for a result.
+    #[arg(long, alias = "balks-at-checkpoint")]
+    withholds_from_checkpoint: Option<u32>,
     /// Exit when stdin closes.
     #[arg(long)]
     exit_with_stdin: bool,
@@ -77,7 +77,7 @@ fn main() -> anyhow::Result<()> {
         accomplice,
         tap,
         leak,
-        balks_at_checkpoint,
+        withholds_from_checkpoint,
         exit_with_stdin,
         ..
     } = Args::parse_from(env::args().chain(plot.split_whitespace().map(String::from)));
@@ -93,15 +93,15 @@ fn main() -> anyhow::Result<()> {
     if tap {
         let folder = dir.join(TAP_FOLDER);
         fs::create_dir_all(&folder)?;
-        let life = fs::read_dir(&folder)?.count();
+        let incarnation = fs::read_dir(&folder)?.count();
         let leaks = if leak { vec![Leak::BookSeeds, Leak::RunSeeds] } else { Vec::new() };
-        tap::install(fs::File::create(folder.join(life.to_string()))?, leaks);
+        tap::install(fs::File::create(folder.join(incarnation.to_string()))?, leaks);
     }
     let server = |number: u8| ServerId::ALL[usize::from(number) - 1];
-    let drag =
-        delay_ms.map(|ms| Drag { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
+    let slowdown =
+        delay_ms.map(|ms| Slowdown { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
     let abuse =
         Abuse { costly_entries, reincarnates, block_delay: block_delay_ms.map(Duration::from_millis), pulls };
-    let plot = Plot { lies, abuse, drag, accomplice: accomplice.map(server), balks_at_checkpoint };
+    let plot = Plot { lies, abuse, slowdown, accomplice: accomplice.map(server), withholds_from_checkpoint };
     match plot.run(&ServerDir::new(dir))? {}
 }

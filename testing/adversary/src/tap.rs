@@ -20,11 +20,11 @@ static TAP: OnceLock<(Mutex<File>, Vec<Leak>)> = OnceLock::new();
 /// Something that a server saw.
 #[derive(Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
-pub enum Sight {
+pub enum Observation {
     /// Bytes that came in, decrypted.
     Heard { source: Source, bytes: Vec<u8> },
-    /// It took its select in a committee. The next three belong to the last select that it took.
-    Seated,
+    /// It joined a committee. The next three belong to the last one that it joined.
+    Joined,
     /// The outline of a message of the circuit. Its bytes have been heard.
     Message { from: ServerId, code: u8, bytes: usize },
     /// Another member's contribution to a key.
@@ -70,7 +70,7 @@ pub enum Leak {
     RunSeeds,
 }
 
-/// From now on, all sights of this process go to `file`.
+/// From now on, all observations of this process go to `file`.
 ///
 /// # Panics
 /// If it is called twice.
@@ -78,13 +78,13 @@ pub fn install(file: File, leaks: Vec<Leak>) {
     TAP.set((Mutex::new(file), leaks)).expect("a process has one tap");
 }
 
-/// The sights in such a file. A kill may have cut the last one short.
-pub fn read(mut file: &[u8]) -> impl Iterator<Item = Sight> {
+/// The observations in such a file. A kill may have cut the last one short.
+pub fn read(mut file: &[u8]) -> impl Iterator<Item = Observation> {
     std::iter::from_fn(move || {
         let (length, rest) = file.split_first_chunk()?;
-        let sight;
-        (sight, file) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some(decode(sight).expect("the tap wrote it"))
+        let observation;
+        (observation, file) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(decode(observation).expect("the tap wrote it"))
     })
 }
 
@@ -100,26 +100,26 @@ pub fn has(leak: Leak) -> bool {
 
 /// Notes bytes that came in.
 pub fn heard(source: Source, bytes: &[u8]) {
-    see(|| Sight::Heard { source, bytes: bytes.into() });
+    see(|| Observation::Heard { source, bytes: bytes.into() });
 }
 
 /// Nothing is buffered, since the process may be killed at any moment.
-pub(crate) fn see(sight: impl FnOnce() -> Sight) {
+pub(crate) fn see(observation: impl FnOnce() -> Observation) {
     if let Some((file, _)) = TAP.get() {
-        let bytes = encode(&sight());
+        let bytes = encode(&observation());
         let record = [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat();
         file.lock().write_all(&record).expect("a view with gaps would be worthless");
     }
 }
 
 pub(crate) fn received(from: ServerId, tag: Tag, message: &[u8]) {
-    see(|| Sight::Message { from, code: tag.code(), bytes: message.len() });
+    see(|| Observation::Message { from, code: tag.code(), bytes: message.len() });
     if tag.step == Step::KeyContribution {
-        see(|| Sight::Contribution { from, secret: message.into() });
+        see(|| Observation::Contribution { from, secret: message.into() });
     }
 }
 
-/// Notes what a vote vouches for. Its files are on the disk, and stay there for as long as it can count.
+/// Notes what a vote attests to. Its files are on the disk, and stay there for as long as it can count.
 pub(crate) fn sealed(store: &RunStore, host: &dyn Host, entry: &RunEntry) {
     static LAST: Mutex<Vec<u8>> = Mutex::new(Vec::new());
     let is_sealing = matches!(entry.vote, Vote::Checkpoint { .. } | Vote::Finish(_));
@@ -138,7 +138,12 @@ fn read_sealed(store: &RunStore, host: &dyn Host, entry: &RunEntry) -> io::Resul
             let is_new = |part: &SealedPart| before.iter().all(|old| old.id != part.id);
             for part in parts(checkpoint.manifest)?.into_iter().filter(is_new) {
                 let (seeds, blob) = (store.seeds.read(&part.keys)?.into(), store.read_blob(part.blob)?);
-                see(|| Sight::Part { name: format!("{:?}", part.id), label: part.label(), seeds, blob });
+                see(|| Observation::Part {
+                    name: format!("{:?}", part.id),
+                    label: part.label(),
+                    seeds,
+                    blob,
+                });
             }
         }
         Vote::Finish(outcome) => {
@@ -148,7 +153,7 @@ fn read_sealed(store: &RunStore, host: &dyn Host, entry: &RunEntry) -> io::Resul
             let audit_seeds = store.seeds.read(&manifest.audit_seeds(publication.run))?;
             let slices = (store.read_blob(manifest.slices)?, release_seeds.into());
             let audit = (manifest.audit.blob, audit_seeds.into());
-            see(|| Sight::Result {
+            see(|| Observation::Result {
                 run: publication.run,
                 attempt: Digest(publication.attempt),
                 slices,
@@ -208,7 +213,7 @@ impl Backend for TappedMember<'_> {
 
     fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
         let (route, opened) = self.0.open_route(destination)?;
-        see(|| Sight::Opened(opened));
+        see(|| Observation::Opened(opened));
         Ok(route)
     }
 
@@ -217,7 +222,7 @@ impl Backend for TappedMember<'_> {
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        self.0.open(column).inspect(|words| see(|| Sight::Opened(words.clone())))
+        self.0.open(column).inspect(|words| see(|| Observation::Opened(words.clone())))
     }
 
     fn coin(&mut self) -> Result<[u8; 32], Abort> {

@@ -22,7 +22,7 @@ use gridlock_consensus::log;
 /// The parts of `data/`.
 #[derive(Clone, Copy)]
 pub(super) enum Data {
-    /// Blocks, snapshots, the record of this server's votes, and its peers' stamps.
+    /// Blocks, snapshots, this server's vote log, and its peers' rollback counters.
     Log,
     /// The consensus library's journal.
     Votes,

@@ -23,9 +23,9 @@ const ASK: u8 = 1;
 /// What may be on its way to one peer. Beyond that, messages are dropped: the log sends them again.
 const UNSENT_BYTES: usize = 32 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 8 << 10;
-const TELL_PATIENCE: Duration = Duration::from_secs(4);
+const TELL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Whoever asks sets a shorter limit of its own.
-const ASK_PATIENCE: Duration = Duration::from_secs(3600);
+const ASK_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Queries of one peer that are worked on at once.
 const QUERIES_A_PEER: usize = 12;
 /// The longest answer about the log: blocks up to their limit and one more, with room to spare.
@@ -81,7 +81,7 @@ impl Transport for Links {
         let bytes = (message.len() + MESSAGE_OVERHEAD_BYTES) as u32;
         if let Ok(room) = peer.room.clone().try_acquire_many_owned(bytes) {
             self.runtime.spawn(async move {
-                let _ = peer.gossip.call(TELL_PATIENCE, [&[TELL], &message[..]].concat()).await;
+                let _ = peer.gossip.call(TELL_TIMEOUT, [&[TELL], &message[..]].concat()).await;
                 drop(room);
             });
         }
@@ -94,7 +94,7 @@ impl Transport for Links {
                 if Query::about_the_log(&query).is_some() { &peer.about_the_log } else { &peer.about_books };
             let link = route.current.lock().clone();
             let mut unanswered = Unanswered(Some((route, &link)));
-            let answer = link.call(ASK_PATIENCE, [&[ASK], &query[..]].concat()).await;
+            let answer = link.call(ASK_TIMEOUT, [&[ASK], &query[..]].concat()).await;
             unanswered.0 = None;
             answer.ok().map(Bytes::from)
         }

@@ -18,6 +18,6 @@ pub struct Settings {
     pub monitor: Option<SocketAddr>,
     /// How many threads compute. By default, one for each core.
     pub threads: Option<usize>,
-    /// How long this server would like a segment of a run to take.
+    /// The time between a run's checkpoints that this server would like.
     pub segment_ms: Option<u64>,
 }

@@ -261,7 +261,7 @@ async fn night(
     };
     let costs = costs?;
     println!(
-        "published after {:.0?}, with {} segments redone",
+        "published after {:.0?}, with {} intervals redone",
         costs.published_at - began,
         costs.segments_redone
     );

@@ -22,7 +22,7 @@ use gridlock_rules::run::Servers;
 use gridlock_runner::{Config, Runner};
 
 pub use self::abuse::Abuse;
-pub use self::tapped::BALKED;
+pub use self::tapped::WITHHELD;
 use gridlock_consensus::peers::Transport;
 use gridlock_server::node::{Node, Tasks};
 use gridlock_server::{Handler, Middleware, ServerDir, ServerError};
@@ -38,15 +38,15 @@ pub enum Lie {
     WrongShares,
     /// As a king, tells one honest member something else than the others.
     TwoFaced,
-    /// Vouches for false checkpoints and results, also early ones; hands in false seeds and signatures;
+    /// Attests to false checkpoints and results, also early ones; hands in false seeds and signatures;
     /// moves to admit phantom books and to close early; and gives firms false statements and accounts.
     Forger,
-    /// Complains of an honest member in every committee, hurries roll calls, and shows operators false strikes.
+    /// Complains of an honest member in every committee, hurries committee selections, and shows operators false aborts.
     Framer,
-    /// Vouches only once an honest member has given up waiting, and races its complaint into the log.
-    Sandbagger,
+    /// Attests only once an honest member has given up waiting, and races its complaint into the log.
+    LateVoter,
     /// Sends the circuit's messages slowly, and answers peers just before they would give up.
-    Dripper,
+    SlowSender,
     /// Signs a false receipt for every book at once, and later hands peers nothing of it.
     FalseReceipts,
     /// Proposes and votes for one block to some peers and for another to the rest.
@@ -76,8 +76,8 @@ impl Lie {
         (Self::TwoFaced, "two-faced"),
         (Self::Forger, "forger"),
         (Self::Framer, "framer"),
-        (Self::Sandbagger, "sandbagger"),
-        (Self::Dripper, "dripper"),
+        (Self::LateVoter, "sandbagger"),
+        (Self::SlowSender, "dripper"),
         (Self::FalseReceipts, "false-receipts"),
         (Self::Equivocator, "equivocator"),
         (Self::Censor, "censor"),
@@ -102,9 +102,9 @@ impl FromStr for Lie {
     }
 }
 
-/// A wait before messages of the circuit. Unlike a [`Lie::Dripper`]'s, it can be too short to fail a committee.
+/// A wait before messages of the circuit. Unlike a [`Lie::SlowSender`]'s, it can be too short to fail a committee.
 #[derive(Clone, Copy, Debug)]
-pub struct Drag {
+pub struct Slowdown {
     /// How long.
     pub delay: Duration,
     /// To whom, if not to all.
@@ -119,11 +119,11 @@ pub struct Plot {
     /// How it makes the others spend.
     pub abuse: Abuse,
     /// How it slows the circuit down, besides.
-    pub drag: Option<Drag>,
+    pub slowdown: Option<Slowdown>,
     /// The other liar. It is never accused or censored, and both pick on the same victim.
     pub accomplice: Option<ServerId>,
-    /// It never vouches for this checkpoint of a run, for a later one, or for a result.
-    pub balks_at_checkpoint: Option<u32>,
+    /// It never attests to this checkpoint of a run, for a later one, or for a result.
+    pub withholds_from_checkpoint: Option<u32>,
 }
 
 impl Plot {
@@ -142,8 +142,8 @@ fn as_a(lie: Lie) -> Option<&'static Node> {
     NODE.get().filter(|_| PLOT.get().is_some_and(|plot| plot.lies.contains(&lie)))
 }
 
-fn drag() -> Option<Drag> {
-    PLOT.get()?.drag
+fn slowdown() -> Option<Slowdown> {
+    PLOT.get()?.slowdown
 }
 
 /// The five who are not in the plot, or six if the liar is alone.

@@ -123,7 +123,7 @@ fn cares_to_hear(from: ServerId, message: &[u8]) -> bool {
 }
 
 async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
-    let patience_ms = match query {
+    let timeout_ms = match query {
         // Reports are never late, so that it counts as reachable and is asked for more.
         Query::Log(log::Query::Report) => return false_report(peer, answer),
         Query::Books { .. } if as_a(Lie::FalseReceipts).is_some() => return encode(&Vec::<()>::new()),
@@ -139,8 +139,8 @@ async fn falsify(peer: ServerId, query: Query, mut answer: Vec<u8>) -> Vec<u8> {
         // Enough to spoil most items of a long answer, and few enough that it often still decodes.
         (0..=answer.len() / 1000).for_each(|_| flip_a_bit(&mut answer));
     }
-    if as_a(Lie::Dripper).is_some_and(|node| honest(node).contains(peer)) {
-        sleep(Duration::from_millis(patience_ms - 300)).await;
+    if as_a(Lie::SlowSender).is_some_and(|node| honest(node).contains(peer)) {
+        sleep(Duration::from_millis(timeout_ms - 300)).await;
     }
     answer
 }
@@ -163,7 +163,7 @@ pub fn start() {
         tokio::spawn(flood_the_peers(node));
     }
     if let Some(node) = as_a(Lie::Hog) {
-        tokio::spawn(vouch_for_phantoms(node));
+        tokio::spawn(attest_to_phantoms(node));
         honest(node).iter().for_each(|peer| drop(tokio::spawn(pull_blocks(node, peer))));
     }
     as_a(Lie::Snoop).map(|node| tokio::spawn(snoop(node)));
@@ -196,7 +196,7 @@ async fn flood_the_log(node: &Node) {
 }
 
 /// It takes a real book for its pattern, so that the phantoms pass for books that could be admitted.
-async fn vouch_for_phantoms(node: &Node) {
+async fn attest_to_phantoms(node: &Node) {
     let core = &node.core;
     let pattern = core
         .replica

@@ -13,7 +13,7 @@ use gridlock_server::node::Node;
 use gridlock_sharing::{Pair, random_bytes};
 
 use super::{Lie, NODE, as_a, runs};
-use crate::tap::{self, Leak, Sight, TappedMember, TappedSession};
+use crate::tap::{self, Leak, Observation, TappedMember, TappedSession};
 
 /// A peer waits 3 s for a file.
 const FILE_DELAY: Duration = Duration::from_millis(2700);
@@ -31,7 +31,7 @@ impl Middleware for RunPort {
         if !runs::tampers() && !tap::is_installed() {
             return links;
         }
-        tap::see(|| Sight::Seated);
+        tap::see(|| Observation::Joined);
         tampered(
             links,
             Arc::new(|to, tag, message| runs::tamper(NODE.wait(), to, tag, message)),
@@ -50,7 +50,7 @@ impl Middleware for RunPort {
         mut wire: TlsConnection,
         files: FileServer<'_>,
     ) -> io::Result<()> {
-        if as_a(Lie::Dripper).is_some() {
+        if as_a(Lie::SlowSender).is_some() {
             thread::sleep(FILE_DELAY);
         }
         let (forges, deadline) = (as_a(Lie::Poisoner).is_some(), Instant::now() + TIMEOUT);

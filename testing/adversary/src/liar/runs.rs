@@ -15,19 +15,19 @@ use gridlock_runner::{HeldBook, Host};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
-use super::{Lie, as_a, drag, flip_a_bit, honest, tapped, victim};
+use super::{Lie, as_a, flip_a_bit, honest, slowdown, tapped, victim};
 use gridlock_rules::state::Command;
 use gridlock_server::node::Node;
 
 const POLL: Duration = Duration::from_millis(20);
 /// Far under the throughput floor, with all heartbeats on time.
-const DRIP: Duration = Duration::from_millis(500);
+const SEND_DELAY: Duration = Duration::from_millis(500);
 /// A wrong share is among the first so many messages of a committee.
-const LONGEST_FUSE: i64 = 3000;
+const MAX_TRUE_MESSAGES: i64 = 3000;
 
 /// How many more messages of the circuit stay true.
-static FUSE: AtomicI64 = AtomicI64::new(0);
-/// The vote that a sandbagger holds back.
+static TRUE_MESSAGES_LEFT: AtomicI64 = AtomicI64::new(0);
+/// The vote that a late voter holds back.
 static HELD_BACK: Mutex<Option<RunEntry>> = Mutex::new(None);
 
 struct LyingHost(Arc<Node>);
@@ -45,15 +45,15 @@ impl Host for LyingHost {
         if crate::tap::is_installed() {
             crate::tap::sealed(super::RUNNER.wait().store(), &*self.0, &entry);
         }
-        if tapped::balks(&self.0, &entry) {
+        if tapped::withholds(&self.0, &entry) {
             return;
         }
         if let Some(node) = as_a(Lie::Forger) {
             forge(node, &mut entry.vote);
         }
         match &mut entry.vote {
-            Vote::Ready { .. } => FUSE.store(fastrand::i64(0..LONGEST_FUSE), Relaxed),
-            Vote::Checkpoint { .. } | Vote::Finish(_) if as_a(Lie::Sandbagger).is_some() => {
+            Vote::Ready { .. } => TRUE_MESSAGES_LEFT.store(fastrand::i64(0..MAX_TRUE_MESSAGES), Relaxed),
+            Vote::Checkpoint { .. } | Vote::Finish(_) if as_a(Lie::LateVoter).is_some() => {
                 return *HELD_BACK.lock() = Some(entry);
             }
             Vote::Checkpoint { stragglers, .. } if as_a(Lie::Framer).is_some() => {
@@ -76,7 +76,7 @@ impl Host for LyingHost {
 }
 
 fn is_spoiling() -> bool {
-    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper, Lie::Sandbagger]
+    [Lie::WrongShares, Lie::TwoFaced, Lie::SlowSender, Lie::LateVoter]
         .into_iter()
         .any(|lie| as_a(lie).is_some())
 }
@@ -100,7 +100,7 @@ fn forge(node: &Node, vote: &mut Vote) {
 
 /// Called when an honest server's vote is on its way to the log.
 pub fn overhear(entry: &RunEntry) {
-    if let (Some(node), Vote::Complain(_)) = (as_a(Lie::Sandbagger), &entry.vote)
+    if let (Some(node), Vote::Complain(_)) = (as_a(Lie::LateVoter), &entry.vote)
         && let Some(vote) = HELD_BACK.lock().take()
     {
         node.submit(vote);
@@ -109,8 +109,8 @@ pub fn overhear(entry: &RunEntry) {
 
 /// Whether any lie touches the messages of the circuit.
 pub fn tampers() -> bool {
-    [Lie::WrongShares, Lie::TwoFaced, Lie::Dripper].into_iter().any(|lie| as_a(lie).is_some())
-        || drag().is_some()
+    [Lie::WrongShares, Lie::TwoFaced, Lie::SlowSender].into_iter().any(|lie| as_a(lie).is_some())
+        || slowdown().is_some()
 }
 
 pub fn start(node: &'static Node) {
@@ -123,21 +123,21 @@ pub fn start(node: &'static Node) {
 }
 
 pub fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
-    if as_a(Lie::Dripper).is_some() {
-        thread::sleep(DRIP);
+    if as_a(Lie::SlowSender).is_some() {
+        thread::sleep(SEND_DELAY);
     }
-    if let Some(drag) = drag().filter(|drag| drag.only_to.is_none_or(|only| only == to)) {
-        thread::sleep(drag.delay);
+    if let Some(slowdown) = slowdown().filter(|slowdown| slowdown.only_to.is_none_or(|only| only == to)) {
+        thread::sleep(slowdown.delay);
     }
-    let fuse = FUSE.fetch_sub((tag.step == Step::And).into(), Relaxed);
-    let is_wrong = as_a(Lie::WrongShares).is_some() && fuse <= 0 && tag.step == Step::And && !tag.from_king;
+    let left = TRUE_MESSAGES_LEFT.fetch_sub((tag.step == Step::And).into(), Relaxed);
+    let is_wrong = as_a(Lie::WrongShares).is_some() && left <= 0 && tag.step == Step::And && !tag.from_king;
     // Kings answer only in exchanges and in wide layers, which a small run does not have.
     let is_two_faced =
-        as_a(Lie::TwoFaced).is_some() && fuse <= 0 && tag.from_king && honest(node).contains(to);
+        as_a(Lie::TwoFaced).is_some() && left <= 0 && tag.from_king && honest(node).contains(to);
     if (is_wrong || is_two_faced) && !message.is_empty() {
         // The first bit is never padding, so the lie always counts.
         message[0] ^= 1;
-        FUSE.store(i64::MAX, Relaxed);
+        TRUE_MESSAGES_LEFT.store(i64::MAX, Relaxed);
     }
 }
 

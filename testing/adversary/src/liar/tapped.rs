@@ -15,8 +15,8 @@ use gridlock_consensus::peers::Query;
 use gridlock_server::TELL;
 use gridlock_server::node::Node;
 
-/// What a server logs when it [balks](super::Plot::balks_at_checkpoint).
-pub const BALKED: &str = "refusing to vouch, as the plot says";
+/// What a server logs when it [withholds its attestation](super::Plot::withholds_from_checkpoint).
+pub const WITHHELD: &str = "refusing to attest, as the plot says";
 
 pub fn from_a_client(request: &Request) {
     if tap::is_installed() {
@@ -36,10 +36,10 @@ pub fn from_a_peer(caller: &mut Caller, bytes: &[u8]) {
     }
 }
 
-/// Whether to hold this vote back. [`BALKED`] is logged once the other four have vouched, so that what
+/// Whether to hold this vote back. [`WITHHELD`] is logged once the other four have attested, so that what
 /// the five sealed is on their disks, and never counts.
-pub fn balks(node: &Node, entry: &RunEntry) -> bool {
-    let Some(first) = PLOT.get().and_then(|plot| plot.balks_at_checkpoint) else { return false };
+pub fn withholds(node: &Node, entry: &RunEntry) -> bool {
+    let Some(first) = PLOT.get().and_then(|plot| plot.withholds_from_checkpoint) else { return false };
     match &entry.vote {
         Vote::Checkpoint { checkpoint, .. } if checkpoint.number >= first => {}
         Vote::Finish(_) => {}
@@ -54,6 +54,6 @@ pub fn balks(node: &Node, entry: &RunEntry) -> bool {
     }) {
         thread::sleep(Duration::from_millis(10));
     }
-    tracing::warn!("{BALKED}");
+    tracing::warn!("{WITHHELD}");
     true
 }

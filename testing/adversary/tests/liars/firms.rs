@@ -14,7 +14,7 @@ use gridlock_protocol::{
 };
 use tokio::task::JoinSet;
 
-use crate::PATIENCE;
+use crate::TIMEOUT;
 
 const HONEST_FIRMS: u32 = 6;
 const INVOICES: usize = 48;
@@ -111,7 +111,7 @@ impl Firms {
         let mut receipts = offer(&book, three);
         junk.saved = Some(book);
 
-        // Two books under one number. The liars vouch for both, so only the first can reach five.
+        // Two books under one number. The liars attest to both, so only the first can reach five.
         let (book, twin) = (twins.seal(charter, twins.book.bytes.clone()), twins.seal(charter, twins.junk()));
         offer(&twin, two);
         receipts.extend(offer(&book, three));
@@ -159,7 +159,7 @@ impl Firms {
 async fn offer(charter: Charter, server: ServerId, deposit: Deposit) -> bool {
     let link = Link::to_api(&charter, server);
     loop {
-        match link.request(PATIENCE, |_| Request::Save(deposit.clone().into())).await {
+        match link.request(TIMEOUT, |_| Request::Save(deposit.clone().into())).await {
             Ok(Response::Receipt(_)) => return true,
             Ok(Response::Refused(refusal)) if !refusal.is_temporary() => return false,
             _ => tokio::time::sleep(Duration::from_millis(500)).await,

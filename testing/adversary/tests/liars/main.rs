@@ -1,5 +1,5 @@
 //! Two of seven real processes lie together, with firms on their side. Every statement must equal the
-//! clear circuit's, and a run must end within twenty strikes.
+//! clear circuit's, and a run must end within twenty aborts.
 //!
 //! `cargo test -p gridlock-adversary -- --include-ignored --nocapture` runs them all.
 
@@ -19,7 +19,7 @@ use gridlock_server::ServerDir;
 use self::trial::{Trial, corrupt_cluster};
 
 /// Only there to turn a hang into a failure. Twenty committees that drip take ten minutes.
-const PATIENCE: Duration = Duration::from_secs(900);
+const TIMEOUT: Duration = Duration::from_secs(900);
 
 /// Operators must be told why.
 fn assert_says(status: &RunStatus, reason: &str) {
@@ -93,7 +93,7 @@ alone! {
     framers: "framer" => "a check failed",
     sandbaggers: "sandbagger",
     // Without a checkpoint they cannot be relieved, so the floor must end them.
-    drippers_who_never_vouch: "dripper,sandbagger" => "throughput floor",
+    drippers_who_never_attest: "dripper,sandbagger" => "throughput floor",
     false_receipts: "false-receipts",
     equivocators: "equivocator",
     censors: "censor",
@@ -186,7 +186,7 @@ async fn keep_the_promises(plots: [(usize, &str); 2]) {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, liars) = corrupt_cluster(dir.path(), plots);
     let (load, path) =
-        (Load { nights: 2, patience_s: PATIENCE.as_secs(), ..Load::SMALL }, dir.path().join("history"));
+        (Load { nights: 2, patience_s: TIMEOUT.as_secs(), ..Load::SMALL }, dir.path().join("history"));
     let recording = Recording::start(cluster.operators(), &load, &liars, &path).await.unwrap();
     let played = recording.play(Duration::from_secs(2), None).await;
     let verdict = check::check(&history::read(&path).unwrap()).unwrap();

@@ -17,11 +17,11 @@ use gridlock_server::Settings;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
-use crate::PATIENCE;
+use crate::TIMEOUT;
 use crate::firms::{Expected, Firms, check};
 
 /// Twenty of the 21 committees have a liar in them.
-const MAX_STRIKES: u64 = 20;
+const MAX_ABORTS: u64 = 20;
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Trial {
@@ -66,7 +66,7 @@ impl Trial {
     pub async fn with(plots: [(usize, &str); 2]) -> Self {
         let dir = TempDir::new().unwrap();
         let (cluster, liars) = corrupt_cluster(dir.path(), plots);
-        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
         let mut trial = Self {
             client: Client::with_options(cluster.operators().charter().clone(), options),
             cluster,
@@ -86,17 +86,17 @@ impl Trial {
         trial
     }
 
-    /// A whole night, within the bound on strikes. Gives what the honest servers tell their operators.
+    /// A whole night, within the bound on aborts. Gives what the honest servers tell their operators.
     pub async fn night(&mut self) -> RunStatus {
         let began = Instant::now();
         self.close().await;
         let status = self.finish().await;
-        println!("{}: {} strikes in {:.0?}", self.lies, status.segments_redone, began.elapsed());
-        assert!(status.segments_redone <= MAX_STRIKES, "{:#?}", status.strikes);
+        println!("{}: {} aborts in {:.0?}", self.lies, status.segments_redone, began.elapsed());
+        assert!(status.segments_redone <= MAX_ABORTS, "{:#?}", status.strikes);
         status
     }
 
-    /// Closes the next run. One honest server sleeps through the first roll call, so that a liar is seated.
+    /// Closes the next run. One honest server sleeps through the first committee selection, so that a liar is chosen.
     pub async fn close(&mut self) {
         (self.run, self.expected) = (self.run.next(), self.firms.close());
         self.cluster.pause(self.honest[4]);
@@ -113,7 +113,7 @@ impl Trial {
     pub async fn finish(&mut self) -> RunStatus {
         let (began, mut results) = (Instant::now(), BTreeSet::new());
         while !self.try_fetching().await {
-            assert!(began.elapsed() < PATIENCE, "stuck at {:#?}", self.status(self.honest[3]).await);
+            assert!(began.elapsed() < TIMEOUT, "stuck at {:#?}", self.status(self.honest[3]).await);
             self.firms.send(&self.client, self.run.next()).await;
         }
         self.until_all(|status| status.published == Some(self.run) && status.books_missing == 0).await;
@@ -160,12 +160,12 @@ impl Trial {
         let link = Link::to_api(charter, server);
         loop {
             let sign = |session| SignedQuestion::new(charter.id(), server, session, question, &owner.key);
-            match link.request(PATIENCE, |session| Request::Ask(sign(session))).await {
+            match link.request(TIMEOUT, |session| Request::Ask(sign(session))).await {
                 Ok(Response::Refused(refusal)) if refusal.is_temporary() => {}
                 Ok(answer) => return answer,
                 Err(_) => {}
             }
-            assert!(began.elapsed() < PATIENCE, "server {server} does not answer");
+            assert!(began.elapsed() < TIMEOUT, "server {server} does not answer");
             sleep(POLL).await;
         }
     }
@@ -178,7 +178,7 @@ impl Trial {
         let began = Instant::now();
         while !self.status(server).await.is_some_and(|status| test(&status)) {
             assert!(
-                began.elapsed() < PATIENCE,
+                began.elapsed() < TIMEOUT,
                 "server {server} is stuck at {:#?}",
                 self.status(server).await
             );

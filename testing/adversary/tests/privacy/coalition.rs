@@ -68,12 +68,12 @@ impl<'a> View<'a> {
             exhibits.entry(sealed.name.clone()).or_insert_with(|| (self.residue(sealed), u32::MAX));
         }
         for member in self.coalition.iter() {
-            let seats = self.world.seats[member.index()].iter().rev().enumerate();
-            for (age, seat) in seats {
-                for (place, words) in seat.opened.iter().enumerate() {
+            let memberships = self.world.memberships[member.index()].iter().rev().enumerate();
+            for (age, membership) in memberships {
+                for (place, words) in membership.opened.iter().enumerate() {
                     let bytes = words.iter().flat_map(|word| word.to_le_bytes()).collect();
                     exhibits.insert(
-                        format!("opening {place} to {member}, {age} seats ago"),
+                        format!("opening {place} to {member}, {age} memberships ago"),
                         (bytes, SLOTS as u32),
                     );
                 }

@@ -85,9 +85,11 @@ fn the_taps_miss_nothing_that_a_server_should_have() {
             // Server 1 deals all the seeds that it holds.
             assert_eq!(places(server, "audit 2").contains(&Place::RunPort), server.get() > 1);
             assert!(places(server, "audit 2").contains(&Place::Disk));
-            assert!(world.seats[server.index()].iter().any(|seat| !seat.messages.is_empty()));
+            assert!(
+                world.memberships[server.index()].iter().any(|membership| !membership.messages.is_empty())
+            );
         }
-        assert!(!world.seats[0].last().unwrap().opened.is_empty());
+        assert!(!world.memberships[0].last().unwrap().opened.is_empty());
         assert!(world.released.iter().all(|&mark| world.holders(mark) == Servers::ALL));
     }
     assert!(WORLDS[0].cleared_cents[0] > 1 << 44 && WORLDS[1].cleared_cents == [0, 0]);
@@ -106,13 +108,15 @@ fn no_server_ever_has_a_seed_that_it_must_lack_or_a_figure_in_the_clear() {
 fn the_keys_of_a_committee_are_fresh_and_stay_with_their_holders() {
     for world in &*WORLDS {
         let holders = |from, mark| world.holders(mark).iter().chain([from]).collect::<Servers>();
-        for (member, seats) in ServerId::ALL.into_iter().zip(&world.seats) {
-            let (mut given, mut known) = (seats.iter().flat_map(|seat| &seat.contributions), BTreeSet::new());
+        for (member, memberships) in ServerId::ALL.into_iter().zip(&world.memberships) {
+            let (mut given, mut known) =
+                (memberships.iter().flat_map(|membership| &membership.contributions), BTreeSet::new());
             assert!(given.all(|(_, mark)| known.insert(mark)), "{member} was given a contribution twice");
-            for seat in seats.iter().filter(|seat| !seat.opened.is_empty()) {
-                let committee = seat.contributions.iter().map(|&(from, _)| from).chain([member]).collect();
+            for membership in memberships.iter().filter(|membership| !membership.opened.is_empty()) {
+                let committee =
+                    membership.contributions.iter().map(|&(from, _)| from).chain([member]).collect();
                 let due = groups(committee).filter(|it| it.contains(member) && (2..=4).contains(&it.len()));
-                let had = seat.contributions.iter().map(|&(from, mark)| holders(from, mark));
+                let had = membership.contributions.iter().map(|&(from, mark)| holders(from, mark));
                 assert_eq!(had.collect::<BTreeSet<_>>(), due.collect(), "the keys of {member}");
             }
         }
@@ -126,7 +130,8 @@ fn kinds_and_sizes_follow_from_the_shape() {
     for other in others {
         assert_eq!(first.deposit_bytes, other.deposit_bytes);
         for member in [1, 2, 3, 6, 7].map(server) {
-            let [ours, theirs] = [first, other].map(|world| world.seats[member.index()].last().unwrap());
+            let [ours, theirs] =
+                [first, other].map(|world| world.memberships[member.index()].last().unwrap());
             assert!(ours.messages == theirs.messages, "the messages to {member} differ");
             assert!(ours.opened.iter().map(Vec::len).eq(theirs.opened.iter().map(Vec::len)));
         }

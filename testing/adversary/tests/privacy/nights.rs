@@ -13,8 +13,8 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use gridlock_adversary::liar::BALKED;
-use gridlock_adversary::tap::{self, Sight};
+use gridlock_adversary::liar::WITHHELD;
+use gridlock_adversary::tap::{self, Observation};
 use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_book::{Book, FirmTag};
 use gridlock_client::{Client, Draft, Options, Owner, SealedBook};
@@ -28,11 +28,11 @@ use tokio::time::sleep;
 use crate::economy::{Economy, FIRMS, id};
 
 /// Only there to turn a hang into a failure.
-const PATIENCE: Duration = Duration::from_secs(900);
+const TIMEOUT: Duration = Duration::from_secs(900);
 const POLL: Duration = Duration::from_millis(20);
 /// It takes three members to ask for a checkpoint.
-const SHORT_SEGMENT_MS: u64 = 100;
-const ENDLESS_SEGMENT_MS: u64 = 1 << 40;
+const SHORT_INTERVAL_MS: u64 = 100;
+const ENDLESS_INTERVAL_MS: u64 = 1 << 40;
 
 pub struct Nights {
     cluster: Cluster,
@@ -48,9 +48,9 @@ pub struct Record {
     pub economy: Economy,
     /// Every book that was sent, with its seeds.
     pub books: Vec<(SealedBook, Seeds)>,
-    /// What each server saw, in all its lives.
-    pub sights: [Vec<Sight>; SERVERS],
-    /// Each server's data and logs, as they were at the end of each of its lives.
+    /// What each server saw, in all its incarnations.
+    pub observations: [Vec<Observation>; SERVERS],
+    /// Each server's data and logs, as they were at the end of each of its incarnations.
     pub disks: [Vec<u8>; SERVERS],
     /// The seeds of the release pads of the published results.
     pub released: Vec<Seeds>,
@@ -69,18 +69,20 @@ impl Nights {
         Cluster::found(dir.path(), &Founding { audited: true, ..Founding::default() }).unwrap();
         let binary = env!("CARGO_BIN_EXE_liar").as_ref();
         let cluster = Cluster::open(binary, dir.path(), Lifetime::WithUs).unwrap();
-        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
         let client = Client::with_options(cluster.operators().charter().clone(), options);
         let owner = |firm| Owner { tag: FirmTag::of(&id(firm)), key: SecretKey::generate() };
-        let (books, sights, disks, released, cleared_cents) = Default::default();
-        let record = Record { economy, books, sights, disks, released, cleared_cents };
+        let (books, observations, disks, released, cleared_cents) = Default::default();
+        let record = Record { economy, books, observations, disks, released, cleared_cents };
         Self { cluster, client, owners: (0..FIRMS).map(owner).collect(), flags, record, _dir: dir }
     }
 
     /// Plays the script until server 1 is rebuilt.
     pub async fn until_the_rebuild(mut self) -> Self {
-        for (number, balks_at) in (1..=7).zip([Some(1), Some(3), Some(u32::MAX), None, None, None, None]) {
-            self.start(number, SHORT_SEGMENT_MS, balks_at);
+        for (number, withholds_from) in
+            (1..=7).zip([Some(1), Some(3), Some(u32::MAX), None, None, None, None])
+        {
+            self.start(number, SHORT_INTERVAL_MS, withholds_from);
         }
         self.until_whole(&[1, 2, 3, 4, 5, 6, 7], None).await;
         self.enrol().await;
@@ -89,15 +91,15 @@ impl Nights {
         }
         self.kill(&[6, 7]);
         self.close(1).await;
-        self.until_it_balks(1).await;
+        self.until_it_withholds(1).await;
         self.kill(&[1]);
-        self.start(6, SHORT_SEGMENT_MS, None);
-        self.until_it_balks(2).await;
+        self.start(6, SHORT_INTERVAL_MS, None);
+        self.until_it_withholds(2).await;
         self.kill(&[2]);
-        self.start(7, SHORT_SEGMENT_MS, None);
-        self.until_it_balks(3).await;
+        self.start(7, SHORT_INTERVAL_MS, None);
+        self.until_it_withholds(3).await;
         self.cluster.wipe(server(1)).unwrap();
-        self.start(1, ENDLESS_SEGMENT_MS, None);
+        self.start(1, ENDLESS_INTERVAL_MS, None);
         self.until_whole(&[1], None).await;
         self
     }
@@ -108,12 +110,12 @@ impl Nights {
         self.until_whole(&[1, 4, 5, 6, 7], Some(RunId(1))).await;
         self.fetch(1).await;
         self.send(0, 2, Some(RunId(1))).await;
-        [2, 3].into_iter().for_each(|number| self.start(number, ENDLESS_SEGMENT_MS, None));
+        [2, 3].into_iter().for_each(|number| self.start(number, ENDLESS_INTERVAL_MS, None));
         self.until_whole(&[1, 2, 3, 6, 7], Some(RunId(1))).await;
         self.kill(&[4, 5]);
         self.close(2).await;
         self.until_whole(&[1, 2, 3, 6, 7], Some(RunId(2))).await;
-        [4, 5].into_iter().for_each(|number| self.start(number, SHORT_SEGMENT_MS, None));
+        [4, 5].into_iter().for_each(|number| self.start(number, SHORT_INTERVAL_MS, None));
         self.until_whole(&[4, 5], Some(RunId(2))).await;
         self.fetch(2).await;
         self
@@ -124,19 +126,22 @@ impl Nights {
         self.kill(&[1, 2, 3, 4, 5, 6, 7]);
         for server in ServerId::ALL {
             let folder = self.cluster.server_dir(server).join(TAP_FOLDER);
-            for life in (0..).map_while(|life: u32| fs::read(folder.join(life.to_string())).ok()) {
-                self.record.sights[server.index()].extend(tap::read(&life));
+            for incarnation in
+                (0..).map_while(|incarnation: u32| fs::read(folder.join(incarnation.to_string())).ok())
+            {
+                self.record.observations[server.index()].extend(tap::read(&incarnation));
             }
         }
         self.record
     }
 
-    fn start(&self, number: u8, segment_ms: u64, balks_at: Option<u32>) {
+    fn start(&self, number: u8, segment_ms: u64, withholds_from: Option<u32>) {
         let dir = self.cluster.server_dir(server(number));
         let settings = Settings { threads: Some(2), segment_ms: Some(segment_ms), ..Settings::default() };
         ServerDir::new(&dir).write_settings(&settings).unwrap();
-        let balk = balks_at.map(|at| format!("--balks-at-checkpoint {at}")).unwrap_or_default();
-        fs::write(dir.join(PLOT_FILE), format!("{} {balk}", self.flags)).unwrap();
+        let withhold =
+            withholds_from.map(|at| format!("--withholds-from-checkpoint {at}")).unwrap_or_default();
+        fs::write(dir.join(PLOT_FILE), format!("{} {withhold}", self.flags)).unwrap();
         self.cluster.start(server(number)).unwrap();
     }
 
@@ -185,9 +190,9 @@ impl Nights {
         self.record.cleared_cents.push(both_sides_cents / 2);
     }
 
-    async fn until_it_balks(&self, number: u8) {
+    async fn until_it_withholds(&self, number: u8) {
         let log = self.cluster.server_dir(server(number)).join("log");
-        self.until(async || fs::read_to_string(&log).is_ok_and(|log| log.contains(BALKED))).await;
+        self.until(async || fs::read_to_string(&log).is_ok_and(|log| log.contains(WITHHELD))).await;
     }
 
     async fn until_whole(&self, numbers: &[u8], published: Option<RunId>) {
@@ -195,14 +200,14 @@ impl Nights {
             status.health == Health::Serving && status.books_missing == 0 && status.published >= published
         };
         for &number in numbers {
-            self.until(async || self.client.status(server(number), PATIENCE).await.is_ok_and(is_whole)).await;
+            self.until(async || self.client.status(server(number), TIMEOUT).await.is_ok_and(is_whole)).await;
         }
     }
 
     async fn until(&self, is_so: impl AsyncFn() -> bool) {
         let began = Instant::now();
         while !is_so().await {
-            assert!(began.elapsed() < PATIENCE, "the script is stuck:{}", self.cluster.last_words(8));
+            assert!(began.elapsed() < TIMEOUT, "the script is stuck:{}", self.cluster.last_words(8));
             sleep(POLL).await;
         }
     }

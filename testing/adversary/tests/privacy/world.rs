@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use gridlock_adversary::tap::{Sight, Source};
+use gridlock_adversary::tap::{Observation, Source};
 use gridlock_protocol::{BookHeader, Publication, Request, RunId, SERVERS, ServerId, decode};
 use gridlock_rules::run::Servers;
 use gridlock_sharing::{HeldSeeds, Label, Pair, Seeds};
@@ -37,7 +37,7 @@ pub struct Sealed {
 
 /// One member's time in one committee.
 #[derive(Default)]
-pub struct Seat {
+pub struct Membership {
     /// How many messages came from each sender, of each step and length.
     pub messages: BTreeMap<(ServerId, u8, usize), usize>,
     pub contributions: Vec<(ServerId, Mark)>,
@@ -51,7 +51,7 @@ pub struct World {
     pub released: BTreeSet<Mark>,
     /// The firms' amounts and references.
     pub figures: BTreeSet<Mark>,
-    pub seats: [Vec<Seat>; SERVERS],
+    pub memberships: [Vec<Membership>; SERVERS],
     /// The lengths of the requests that brought books.
     pub deposit_bytes: BTreeSet<usize>,
     /// Every seed, contribution and figure that each server had, and where.
@@ -68,8 +68,8 @@ impl World {
             blob: book.deposit(ServerId::ALL[0]).body.blob.clone(),
             masks: vec![(BookHeader::blob_label(), seeds.clone())],
         };
-        let deposit = |sight: &Sight| match sight {
-            Sight::Heard { source: Source::Client, bytes } => {
+        let deposit = |observation: &Observation| match observation {
+            Observation::Heard { source: Source::Client, bytes } => {
                 matches!(decode(bytes), Ok(Request::Save(_))).then_some(bytes.len())
             }
             _ => None,
@@ -78,8 +78,8 @@ impl World {
             sealed: record.books.iter().map(book).collect(),
             released: record.released.iter().flat_map(marks).collect(),
             figures: entries.flat_map(|entry| [entry.amount_cents, entry.reference.0]).collect(),
-            seats: record.sights.each_ref().map(|sights| seats(sights)),
-            deposit_bytes: record.sights.iter().flatten().filter_map(deposit).collect(),
+            memberships: record.observations.each_ref().map(|observations| memberships(observations)),
+            deposit_bytes: record.observations.iter().flatten().filter_map(deposit).collect(),
             finds: Default::default(),
             searched_bytes: 0,
             cleared_cents: record.cleared_cents.clone(),
@@ -101,11 +101,13 @@ impl World {
     /// Each member tells of each sealing, with its 15 seeds. A blob that one member tells of twice was
     /// sealed twice.
     fn add_what_committees_sealed(&mut self, record: &Record) {
-        let mut sealings = Vec::<((&[u8], usize), Vec<&Sight>)>::new();
-        for sights in &record.sights {
+        let mut sealings = Vec::<((&[u8], usize), Vec<&Observation>)>::new();
+        for observations in &record.observations {
             let mut times = HashMap::new();
-            for sight in sights {
-                let (Sight::Part { blob, .. } | Sight::Result { slices: (blob, _), .. }) = sight else {
+            for observation in observations {
+                let (Observation::Part { blob, .. } | Observation::Result { slices: (blob, _), .. }) =
+                    observation
+                else {
                     continue;
                 };
                 // A part of a few bits is no evidence, and equals others by chance.
@@ -114,27 +116,28 @@ impl World {
                 }
                 let key = (&blob[..], *times.entry(blob).and_modify(|times| *times += 1).or_insert(0));
                 match sealings.iter_mut().find(|(known, _)| *known == key) {
-                    Some((_, tellings)) => tellings.push(sight),
-                    None => sealings.push((key, vec![sight])),
+                    Some((_, reports)) => reports.push(observation),
+                    None => sealings.push((key, vec![observation])),
                 }
             }
         }
-        for (_, tellings) in sealings {
+        for (_, reports) in sealings {
             // A committee that timed out on a busy machine may have left too few witnesses.
-            self.sealed.extend(piece_together(record, &tellings).into_iter().flatten());
+            self.sealed.extend(piece_together(record, &reports).into_iter().flatten());
         }
     }
 
     fn search(&mut self, record: &Record) {
         let seeds = self.sealed.iter().flat_map(|sealed| &sealed.masks).flat_map(|(_, seeds)| marks(seeds));
-        let contributions = self.seats.iter().flatten().flat_map(|seat| &seat.contributions);
+        let contributions =
+            self.memberships.iter().flatten().flat_map(|membership| &membership.contributions);
         let wanted: BTreeSet<Mark> =
             seeds.chain(contributions.map(|&(_, mark)| mark)).chain(self.figures.clone()).collect();
         let mut may_be_wanted = vec![false; 1 << 20];
         let sieve = |mark: Mark| mark as usize % (1 << 20);
         wanted.iter().for_each(|&mark| may_be_wanted[sieve(mark)] = true);
         for server in ServerId::ALL {
-            let streams = streams(&record.sights[server.index()]);
+            let streams = streams(&record.observations[server.index()]);
             let disk = (Place::Disk, &record.disks[server.index()]);
             for (place, bytes) in streams.iter().map(|(&source, bytes)| (place(source), bytes)).chain([disk])
             {
@@ -151,25 +154,25 @@ pub fn marks(seeds: &Seeds) -> impl Iterator<Item = Mark> {
     Pair::all().map(|pair| mark(seeds.expose(pair)))
 }
 
-fn piece_together(record: &Record, tellings: &[&Sight]) -> Option<Vec<Sealed>> {
+fn piece_together(record: &Record, reports: &[&Observation]) -> Option<Vec<Sealed>> {
     let seeds = |pick: usize| {
-        let held = |sight: &&Sight| -> Box<HeldSeeds> {
-            match sight {
-                Sight::Part { seeds, .. } => seeds.clone(),
-                Sight::Result { slices, audit, .. } => [slices, audit][pick].1.clone(),
+        let held = |observation: &&Observation| -> Box<HeldSeeds> {
+            match observation {
+                Observation::Part { seeds, .. } => seeds.clone(),
+                Observation::Result { slices, audit, .. } => [slices, audit][pick].1.clone(),
                 _ => unreachable!(),
             }
         };
-        let held: Vec<_> = tellings.iter().map(held).collect();
+        let held: Vec<_> = reports.iter().map(held).collect();
         Seeds::collect(|pair| held.iter().find_map(|held| held.get(pair)).cloned())
     };
-    match tellings[0] {
-        Sight::Part { name, label, blob, .. } => Some(vec![Sealed {
+    match reports[0] {
+        Observation::Part { name, label, blob, .. } => Some(vec![Sealed {
             name: format!("part {name}"),
             blob: blob.clone(),
             masks: vec![(*label, seeds(0)?)],
         }]),
-        Sight::Result { run, attempt, slices, audit } => {
+        Observation::Result { run, attempt, slices, audit } => {
             let mut sealed = statements(record, *run, &attempt.0, &slices.0, &seeds(0)?);
             let masks = vec![(Publication::audit_label(&attempt.0), seeds(1)?)];
             sealed.push(Sealed { name: format!("audit {run}"), blob: audit.0.clone(), masks });
@@ -200,29 +203,29 @@ fn statements(
     by_firm.into_iter().map(statement).collect()
 }
 
-fn seats(sights: &[Sight]) -> Vec<Seat> {
-    let mut seats = Vec::new();
-    for sight in sights {
-        match (sight, seats.last_mut()) {
-            (Sight::Seated, _) => seats.push(Seat::default()),
-            (&Sight::Message { from, code, bytes }, Some(seat)) => {
-                *seat.messages.entry((from, code, bytes)).or_default() += 1;
+fn memberships(observations: &[Observation]) -> Vec<Membership> {
+    let mut memberships = Vec::new();
+    for observation in observations {
+        match (observation, memberships.last_mut()) {
+            (Observation::Joined, _) => memberships.push(Membership::default()),
+            (&Observation::Message { from, code, bytes }, Some(membership)) => {
+                *membership.messages.entry((from, code, bytes)).or_default() += 1;
             }
-            (Sight::Contribution { from, secret }, Some(seat)) => {
-                seat.contributions.extend(secret.chunks(32).map(|secret| (*from, mark(secret))));
+            (Observation::Contribution { from, secret }, Some(membership)) => {
+                membership.contributions.extend(secret.chunks(32).map(|secret| (*from, mark(secret))));
             }
-            (Sight::Opened(words), Some(seat)) => seat.opened.push(words.clone()),
+            (Observation::Opened(words), Some(membership)) => membership.opened.push(words.clone()),
             _ => {}
         }
     }
-    seats
+    memberships
 }
 
 /// All that came from each source, end to end.
-fn streams(sights: &[Sight]) -> BTreeMap<Source, Vec<u8>> {
+fn streams(observations: &[Observation]) -> BTreeMap<Source, Vec<u8>> {
     let mut streams = BTreeMap::<_, Vec<u8>>::new();
-    for sight in sights {
-        if let Sight::Heard { source, bytes } = sight {
+    for observation in observations {
+        if let Observation::Heard { source, bytes } = observation {
             streams.entry(*source).or_default().extend(bytes);
         }
     }
