@@ -1,0 +1,61 @@
+# Checks of the promises
+
+The results of each campaign of the [checks](../docs/promises.md), newest first. `Largest` and `GoesOn` were each kept only after three fixes.
+
+## On 42cb030
+
+**That code, 42cb030, kept every promise at the first try.** A checker who wrote none of the system listed the promises afresh,
+[read every changed test](bugs-found-by-faults.md#the-tests-that-changed-since-c4b40b9), and ran all of this after the last fix.
+
+| On one overloaded machine | Passed |
+|---|---|
+| Schedules 1 to 100, each with 20 firms and three nights | 100 of 100 |
+| `--snapshots`, 1 to 12 | 12 of 12 |
+| Simulator seeds 0 to 1999 | 2,000 of 2,000 |
+| [The liars' campaign](../docs/lying-servers.md#the-tests), and the privacy of whole servers | 23 of 23, and 8 of 8 |
+
+The 112 schedules had 1,923,948 answers and 109,870 saved books. Their 336 runs fell short of the optimum by 84 cents in 1,701 million.
+
+On seven two-core machines and an eighth for 3,000 uneven firms, with power cuts that drop unsynced writes, and real partitions:
+
+- **Liars.** Two lie as in the recipe, clocks are off by +1 day, −3 hours and +40 s, and a cutoff closes the first run. All seven lose power three times, and three honest ones for 30 s.
+- **Outages.** All seven lose power three times. Partitions of 3 from 4: each way alone, both, and both while the result is released (servers were frozen as they announced it,
+  and it came out only once the partition healed). Then 2, 2 and 3. A member's machine is destroyed and replaced, while another is cut off until that run is fetched.
+
+| History | Runs | Answers | Saved books | Short of the optimum | Outages checked | Violations |
+|---|---|---|---|---|---|---|
+| Liars | 3 | 1,411,972 | 117,350 | 9 cents | 1 | **0** |
+| Outages | 3 | 1,031,377 | 80,269 | 13 cents | 5 | **0** |
+
+On the same code, `.ci/run` passed with 377 tests. So did the README's two commands in a clean clone with an empty cargo home on two cores, where they took 12 and 43 minutes with the compiling.
+
+In the histories a run cleared about 3,400 million cents. No server stopped by itself. The power cuts of all seven lasted 3 s, and were not given to the checker as outages.
+
+## Earlier checks
+
+[The journal](bugs-found-by-faults.md) explains each failure. A seed does not fix which books make a night or which bytes are damaged, so the last two bugs are kept as tests of their own.
+From f06f678 to 7d77538 the schedules had 12 firms, fewer than the 20 that they were written with.
+
+| Code | Schedules that kept every promise | Failed |
+|---|---|---|
+| 14e7833 | 100 of 100, and 12 of 12 `--snapshots` | None |
+| e589d77, stopped for the next fix | 54 of 57, and 10 of 10 | 35: a server with a flipped bit aborted. 1 and 3: frozen servers were killed from outside; both passed when played again |
+| 1fb5f1a | 99 of 100, and 12 of 12 | 67 cleared 99.94% of the optimum |
+| 42e7200 | 30 of 30, and 4 of 4 | None |
+| fb210f2, 8e8affa | 8 of 8 `--snapshots` | None |
+| 3aac13b, 7d77538 | 80 of 80, 160 of 160, and 32 of 32 with 20 firms | None |
+| 5575258 | 129 of 130 | One cleared 98.6% of the optimum |
+| 8cd1dc8 | 123 of 130 | A server's port was taken |
+| c5fc187 to 8cd1dc8 | 94 of 100 | Three cleared too little, and three met faults of the test. One that passed showed a damaged server stopping |
+
+Simulator seeds 0 to 1999 passed on 8cd1dc8, 7d77538, 1fb5f1a and 14e7833, and 2000 to 2999 on 3aac13b.
+
+On separate machines, seven histories of 3,000 firms from 42e7200 to 14e7833 had no violation in 19 runs. One run with liars redid 42 segments: power cuts struck the only
+honest committee, so the liars had their twenty again. Before those, six histories of 100 firms had none in 30 runs, under power cuts,
+partitions, skewed clocks, slow disks, a replaced machine, and an upgrade of one server after another.
+
+## The liars' campaign
+
+The whole campaign was last run on 42cb030: 23 of 23 passed at the first try, in 10 minutes, three at a time. So it did on 14e7833, and on 42e7200 with the fix of 45902bf.
+On 42e7200 every lie at once took 5 aborts, and no night took more than 20. One honest server that vanished in an earlier try is
+[not explained](bugs-found-by-liars.md#7-a-server-vanished-not-explained).
