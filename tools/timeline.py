@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Where a run's time went, from the log of a server that sat in its committees.
+"""Where a run's time went, from the log of a server that was in its committees.
 
     GRIDLOCK_LOG=warn,gridlock=info,gridlock_runner=debug gridlock server run --dir D 2> log
     tools/timeline.py log
@@ -39,7 +39,7 @@ def main(path):
     print(f"{'Phase':<16}{'Seconds':>8}{'G gates':>9}{'Layers':>8}{'GB sent':>9}")
     for name, (seconds, gates, layers, sent) in phases.items():
         print(f"{name:<16}{seconds:>8.0f}{gates / 1e9:>9.1f}{layers:>8}{sent / 1e9:>9.1f}")
-    print(f"From the first seat to the last step: {(times[-1] - times[0]).total_seconds():.0f} s")
+    print(f"From the first committee to the last step: {(times[-1] - times[0]).total_seconds():.0f} s")
 
 
 if __name__ == "__main__":

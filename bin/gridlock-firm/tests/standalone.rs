@@ -1,5 +1,5 @@
 //! What sets `gridlock-firm` apart from `gridlock firm`. The commands themselves are tested against
-//! servers in `bin/gridlock/tests/firm.rs`.
+//! servers in `bin/gridlock/tests/cooperative/firm.rs`.
 
 use std::collections::BTreeSet;
 use std::process::Command;

@@ -5,12 +5,14 @@ mod commands;
 mod cutoff;
 mod demo;
 mod disks;
+mod firm;
 mod floods;
 mod founding;
 mod hostile_requests;
 mod nights;
 #[cfg(target_os = "linux")]
 mod power_cuts;
+mod promises;
 mod secrets;
 
 use std::io::Write;
