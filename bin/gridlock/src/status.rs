@@ -137,7 +137,7 @@ fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
         let committee = (!committee.is_empty()).then(|| format!(" Committee: {}.", committee.join(", ")));
         format!("Run {run} is {:.0}% done: {phase}.{}", 100.0 * progress, committee.unwrap_or_default())
     }];
-    lines.extend((*segments_redone > 0).then(|| format!("  Segments done again: {segments_redone}.")));
+    lines.extend((*segments_redone > 0).then(|| format!("  Intervals done again: {segments_redone}.")));
     lines.extend(view.strikes.iter().map(|strike| format!("  {strike}")));
     lines
 }

@@ -1,7 +1,7 @@
-//! Stands in for the runner's threads, files and gate engine. What to say at a roll call, when to volunteer,
+//! Stands in for the runner's threads, files and gate engine. What to say in a selection, when to take over,
 //! and which files to fetch and erase are the runner's own decisions, and so are all rules of the log.
 //!
-//! A segment is one step of a hash chain that starts from the run's input. So a run is published with the
+//! An interval is one step of a hash chain that starts from the run's input. So a run is published with the
 //! right result only if five servers agree on that input and hold it, and no checkpoint is lost or mixed up.
 
 use std::sync::Arc;
@@ -38,7 +38,7 @@ struct Model {
     pinned: Mutex<Option<Vec<BlobRef>>>,
 }
 
-/// A run, its round, the checkpoint that this server works on, and whether the roll call lacks five.
+/// A run, its attempt, the checkpoint that this server works on, and whether the selection lacks five.
 type Moment = (RunId, u32, u32, bool);
 
 pub async fn take_part(world: Arc<World>, node: Node, disk: Disk) {
@@ -126,7 +126,7 @@ impl Model {
         vote.into_iter().collect()
     }
 
-    /// One segment. Like a sealed one, its file differs from attempt to attempt.
+    /// One interval. Like a sealed one, its file differs from attempt to attempt.
     async fn compute(&self, active: &ActiveRun, attempt: &Attempt, start: Digest, took: Duration) -> Vote {
         let (world, me, number) = (&self.world, self.node.core.me, active.next_checkpoint());
         let is_lie = world.liars.contains(&me) && liar::spoils_a_segment(&world.rng);

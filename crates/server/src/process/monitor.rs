@@ -90,9 +90,9 @@ fn page(me: ServerId, status: &Status, now: Timestamp) -> String {
             ("Latest closed run", format!("{}: {}, {:.0}%", run.run, run.phase, 100.0 * run.progress)),
             ("Time left", or_none(seconds_left(run, now).map(|left| format!("about {left:.0} s")))),
             ("Committee", list(&run.committee)),
-            ("Segments redone", run.segments_redone.to_string()),
+            ("Intervals redone", run.segments_redone.to_string()),
         ]);
-        rows.extend(run.strikes.iter().map(|strike| ("Strike", strike.clone())));
+        rows.extend(run.strikes.iter().map(|strike| ("Abort", strike.clone())));
     }
     let rows: String = rows
         .iter()

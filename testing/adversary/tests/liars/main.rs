@@ -92,7 +92,7 @@ alone! {
     two_faced_kings: "two-faced" => "a check failed",
     framers: "framer" => "a check failed",
     sandbaggers: "sandbagger",
-    // Without a checkpoint they cannot be relieved, so the floor must end them.
+    // Without a checkpoint they cannot be replaced, so the floor must end them.
     drippers_who_never_attest: "dripper,sandbagger" => "throughput floor",
     false_receipts: "false-receipts",
     equivocators: "equivocator",
