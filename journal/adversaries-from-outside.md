@@ -30,6 +30,9 @@ We chose middleware, and a planted mistake for the one leak that no wrapper can 
 **What was not obvious.** A wrapper of `Backend` misses one kind of opening, since `Member::route` opens a shuffled permutation by calling itself. The
 privacy test would have passed with less evidence. `Member::open_route` now returns what it opened, and `route` drops that.
 
+**The check.** Afterwards all 24 tests of the liars' campaign and all 8 of the privacy of whole servers passed at the first try, on an overloaded
+machine. With `stale-seeds` planted, the privacy test failed and named a part whose mask was used twice.
+
 **What it costs.** `Member::with_keys` is public, because the committee's privacy test must run twice under the same keys and nothing outside can fix a
 member's own random contribution. No product code calls it. The tap no longer notes a checkpoint that was written but never voted for, which happens
 only if the attempt ends between the two. The dynamic calls were not measured.
