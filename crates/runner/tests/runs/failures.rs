@@ -21,7 +21,7 @@ fn begun() -> (Cooperative, Night) {
 }
 
 #[test]
-fn two_crashes_cost_a_interval_each() {
+fn two_crashes_cost_an_interval_each() {
     let (mut cooperative, night) = begun();
     for _ in 0..2 {
         let (_, committee) = cooperative.next_checkpoint();
