@@ -119,6 +119,11 @@ impl Segments {
         self.up(values, |left, right| left + right).0
     }
 
+    /// Each segment's values, combined by an associative operation.
+    pub fn reduce(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> Int {
+        self.up(values, combine).0
+    }
+
     /// Whether any bit of each segment is set.
     pub fn any(&self, bits: &Bits) -> Bits {
         self.up(&bits.into(), or).0.bit(0)

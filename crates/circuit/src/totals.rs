@@ -27,7 +27,11 @@ impl Machine<'_> {
     }
 
     /// Reduces each lane's piece, and then in every lane the results of all lanes.
-    fn reduce(&mut self, vectors: &[Int], how: impl Fn(&Segments, &Int) -> Int) -> Result<Vec<Int>, Abort> {
+    pub fn reduce(
+        &mut self,
+        vectors: &[Int],
+        how: impl Fn(&Segments, &Int) -> Int,
+    ) -> Result<Vec<Int>, Abort> {
         let lanes = Segments::lanes(vectors[0].span());
         let partial: Vec<Int> = vectors.iter().map(|values| how(&lanes, values)).collect();
         partial.iter().for_each(|values| self.schedule_early(values.bits()));

@@ -3,7 +3,7 @@
 use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
-use gridlock_solver::Sides;
+use gridlock_graph::Sides;
 
 use crate::Job;
 

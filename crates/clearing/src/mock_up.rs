@@ -3,7 +3,8 @@
 //! The solver's work depends on the job's shape alone, so the books need not be read or joined.
 
 use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
-use gridlock_solver::{Sides, SolverStage};
+use gridlock_graph::Sides;
+use gridlock_solver::SolverStage;
 
 use crate::layout::Layout;
 use crate::stages::Stage;

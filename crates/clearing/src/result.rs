@@ -2,7 +2,7 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
-use gridlock_solver::Sides;
+use gridlock_graph::Sides;
 
 use crate::layout::Layout;
 

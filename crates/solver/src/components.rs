@@ -7,9 +7,7 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Selection};
-
-use crate::graph::Graph;
-use crate::sides::{Sides, opposite};
+use gridlock_graph::{Graph, Sides, opposite};
 
 /// Each group of firms, by rank in size, starts a search of its own.
 const SOURCE_GROUPS: [std::ops::Range<usize>; 3] = [0..1, 1..5, 5..37];

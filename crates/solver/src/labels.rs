@@ -6,9 +6,7 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
-
-use crate::graph::Graph;
-use crate::sides::Sides;
+use gridlock_graph::{Graph, Sides};
 
 /// Which kind of imbalance goes looking for the other kind.
 #[derive(Clone, Copy, PartialEq, Eq)]

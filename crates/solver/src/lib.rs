@@ -10,23 +10,19 @@
 //!
 //! `exact` can go on from there by ε-relaxation (Bertsekas, 1986), with a dual certificate of optimality.
 //!
-//! This crate is outside the trusted core. It is lent a [`Machine`](gridlock_circuit::Machine) and never
+//! This crate is outside the trusted core. It is lent an [`Oblivious`](gridlock_graph::Oblivious) and never
 //! an opener, so it cannot reveal a secret, and its caller checks the flow that it proposes.
 //!
-//! A caller builds a [`Graph`], and calls [`Solver::step`] from [`SolverStage::FIRST`] on.
+//! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::FIRST`] on.
 
 mod components;
 mod exact;
-mod graph;
 mod labels;
 mod pdhg;
 mod presolve;
 mod push_relabel;
 mod schedule;
-mod sides;
 mod stages;
 
-pub use graph::Graph;
 pub use schedule::{Averaging, Epoch, Phase, Schedule, StepSizes};
-pub use sides::Sides;
 pub use stages::{Next, Solver, SolverStage};

@@ -1,12 +1,12 @@
 //! The solver as a chain of short steps, between any two of which its caller may take a checkpoint.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Scalar, SecretState, Vector};
+use gridlock_circuit::{Abort, Bits, Int, Key, Scalar, SecretState, Vector};
+use gridlock_graph::{Graph, Oblivious};
 use serde::{Deserialize, Serialize};
 
 use crate::components;
 use crate::exact::Exact;
-use crate::graph::Graph;
 use crate::labels::Direction;
 use crate::pdhg::{self, Pdhg};
 use crate::presolve::clip_outliers::{self, Split};
@@ -124,7 +124,7 @@ pub enum Next {
 /// All that the solver is lent for one step.
 pub struct Solver<'a, 'b> {
     /// Runs the gates.
-    pub machine: &'a mut Machine<'b>,
+    pub machine: &'a mut Oblivious<'a, 'b>,
     /// Holds what one step leaves for the next.
     pub state: &'a mut SecretState,
     /// The problem.

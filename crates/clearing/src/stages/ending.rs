@@ -2,7 +2,7 @@
 
 use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Key, Vector};
-use gridlock_solver::{Graph, Sides};
+use gridlock_graph::{Graph, Sides};
 
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
 use crate::result;
@@ -12,7 +12,7 @@ const SETOFFS: Sides<Key<Vector>> =
 
 impl StepContext<'_, '_> {
     pub(super) fn distribute(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
-        let best = self.solver(graph).flow();
+        let best = self.with_solver(graph, |solver| solver.flow());
         let flow = graph.copy_to_reverse_arcs(self.machine, &best)?;
         let setoffs = Sides::from_fn(|side| {
             self.grouping(side).distribute(&self.confirmed(side), graph.capacity(side), &flow[side])
@@ -28,13 +28,13 @@ impl StepContext<'_, '_> {
         let checked = result::check(self.machine, self.layout, confirmed, setoffs)?;
         let upper_bound = match ending.certified {
             Some(true) => {
-                let best = self.solver(&graph).flow();
+                let best = self.with_solver(&graph, |solver| solver.flow());
                 self.machine.total(&best)?
             }
-            _ if self.job.audited => self.solver(&graph).upper_bound()?,
+            _ if self.job.audited => self.with_solver(&graph, |solver| solver.upper_bound())?,
             _ => self.machine.total(graph.capacity(Payable))?,
         };
-        let fell_back = self.solver(&graph).fell_back();
+        let fell_back = self.with_solver(&graph, |solver| solver.fell_back());
         self.state.put_rows(AUDIT, result::audit(self.machine, &checked, &upper_bound, fell_back)?);
 
         // The statements are the widest table of a run, so all else makes room for them.

@@ -2,7 +2,8 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
-use gridlock_solver::{Graph, Sides, SolverStage};
+use gridlock_graph::{Graph, Sides};
+use gridlock_solver::SolverStage;
 
 use super::{INPUT, Stage, StepContext};
 use crate::accounts::{self, Grouping};

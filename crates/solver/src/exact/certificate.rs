@@ -6,9 +6,9 @@
 //! every invoice that gains, and nothing of any that loses.
 
 use gridlock_circuit::{Abort, Bits, Int, Machine, Span};
+use gridlock_graph::Graph;
 
 use super::relaxation::{labels, tension};
-use crate::graph::Graph;
 use crate::labels::Direction;
 
 /// Levels are kept to this many bits, sign included.

@@ -7,10 +7,10 @@ mod relaxation;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Scalar, SecretState, Span, Vector};
+use gridlock_graph::Graph;
 
 use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
-use crate::graph::Graph;
 use crate::labels::Direction;
 use crate::pdhg::PRICE_FRACTION;
 use crate::presolve::tighten_bounds::tighten;

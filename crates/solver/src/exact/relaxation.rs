@@ -9,10 +9,9 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Int, Machine, Segments};
+use gridlock_graph::{Graph, Sides, opposite};
 
-use crate::graph::Graph;
 use crate::labels::{Direction, Labels};
-use crate::sides::{Sides, opposite};
 
 /// Prices are kept to this many bits, sign included.
 pub const PRICE_BITS: usize = 21;

@@ -16,11 +16,11 @@ mod window;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Int, Key, Machine, Scalar, SecretState, Vector};
+use gridlock_graph::Graph;
 
 pub use self::prices::PRICE;
 use self::prices::Prices;
 use self::window::Window;
-use crate::graph::Graph;
 use crate::schedule::{Epoch, Schedule};
 
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.

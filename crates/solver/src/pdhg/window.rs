@@ -6,11 +6,10 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Entry, Int, Key, Machine, SecretState, Vector, width_of};
+use gridlock_graph::{Graph, Sides};
 
 use super::{GAIN_FRACTION, LEAST_STEP_BITS, Pdhg};
-use crate::graph::Graph;
 use crate::schedule::Epoch;
-use crate::sides::Sides;
 
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;

@@ -10,9 +10,9 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::Graph;
 
 use super::tighten_bounds::LogHistogram;
-use crate::graph::Graph;
 
 /// The fixed schedule sees at most this many bits of a capacity, which is 16 of the largest invoices.
 const CAPACITY_BITS: usize = 44;

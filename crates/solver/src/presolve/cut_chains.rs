@@ -8,9 +8,7 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
-
-use crate::graph::{Graph, codes};
-use crate::sides::Sides;
+use gridlock_graph::{Graph, Sides, codes};
 
 /// The payables at which a chain or ring of more than `hops` firms meets anything else. Also returns
 /// whether there are any.

@@ -4,9 +4,7 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
-
-use crate::graph::Graph;
-use crate::sides::Sides;
+use gridlock_graph::{Graph, Sides};
 
 /// An account cannot carry more than its debtor can receive or its creditor can pay. Each pass takes
 /// that one firm further, and none changes the set of valid results.

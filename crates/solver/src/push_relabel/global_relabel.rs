@@ -5,13 +5,12 @@
 
 use gridlock_book::Side;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::{Graph, Sides};
 
 use super::PUSH_BITS;
 use super::push::RELABELS;
-use crate::graph::Graph;
 use crate::labels::{Direction, Labels};
 use crate::schedule::{MAX_WEIGHT, Phase};
-use crate::sides::Sides;
 
 /// The bits of what a loss adds to an arc's length.
 const LOSS_BITS: usize = 4;

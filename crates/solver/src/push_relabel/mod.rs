@@ -12,14 +12,13 @@ mod push;
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Scalar, SecretState, Vector};
+use gridlock_graph::{Graph, Sides};
 
 use self::global_relabel::GlobalRelabel;
 use self::push::Pusher;
-use crate::graph::Graph;
 use crate::labels::{Direction, Labels};
 use crate::pdhg::{FLOW_FRACTION, GAIN_FRACTION, Pdhg, gain};
 use crate::schedule::{MAX_WEIGHT, Phase, Schedule};
-use crate::sides::Sides;
 
 /// The bits of the largest imbalance at the start, at most.
 const IMBALANCE_BITS: i128 = 16;

@@ -10,11 +10,10 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
+use gridlock_graph::{Graph, Sides};
 
 use super::PUSH_BITS;
-use crate::graph::Graph;
 use crate::labels::Labels;
-use crate::sides::Sides;
 
 /// How often in a round the firms that have nowhere to push are relabelled.
 pub const RELABELS: usize = 2;

@@ -29,6 +29,7 @@ impl<T> IndexMut<Side> for Sides<T> {
     }
 }
 
+/// The other side.
 pub fn opposite(side: Side) -> Side {
     match side {
         Payable => Receivable,

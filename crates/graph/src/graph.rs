@@ -14,9 +14,9 @@ const GROUP_ACCOUNTS: usize = 8;
 /// The accounts of all firms, and the routes between each and its reverse arc.
 pub struct Graph {
     /// One position for each firm.
-    pub(crate) firms: Span,
+    pub firms: Span,
     /// Each firm's public size, by which the largest are found.
-    pub(crate) firm_sizes: Vec<usize>,
+    pub firm_sizes: Vec<usize>,
     accounts: Sides<Segments>,
     groups: Sides<Groups>,
     capacity: Sides<Int>,
@@ -51,12 +51,12 @@ impl Graph {
     }
 
     /// The accounts of one side, by firm.
-    pub(crate) fn accounts(&self, side: Side) -> &Segments {
+    pub fn accounts(&self, side: Side) -> &Segments {
         &self.accounts[side]
     }
 
     /// The same, in groups.
-    pub(crate) fn groups(&self, side: Side) -> &Groups {
+    pub fn groups(&self, side: Side) -> &Groups {
         &self.groups[side]
     }
 
@@ -66,16 +66,12 @@ impl Graph {
     }
 
     /// The most accounts that a firm has on one side.
-    pub(crate) fn most_accounts(&self) -> usize {
+    pub fn most_accounts(&self) -> usize {
         self.accounts[Payable].longest().max(self.accounts[Receivable].longest())
     }
 
     /// Sends a table from each side to the other, and returns what arrives on each.
-    pub(crate) fn swap(
-        &self,
-        machine: &mut Machine,
-        tables: &Sides<Vec<Bits>>,
-    ) -> Result<Sides<Vec<Bits>>, Abort> {
+    pub fn swap(&self, machine: &mut Machine, tables: &Sides<Vec<Bits>>) -> Result<Sides<Vec<Bits>>, Abort> {
         machine
             .exchange([Receivable, Payable].map(|from| (&self.to_reverse[from], &tables[from][..])))
             .map(Sides)
@@ -87,7 +83,7 @@ impl Graph {
     }
 
     /// [`Graph::copy_to_reverse_arcs`] for a number and some flags at once.
-    pub(crate) fn copy_to_reverse_arcs_with(
+    pub fn copy_to_reverse_arcs_with(
         &self,
         machine: &mut Machine,
         payables: &Int,
@@ -103,21 +99,17 @@ impl Graph {
     }
 
     /// For each payable, its creditor's number.
-    pub(crate) fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+    pub fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
         machine.send(&self.to_reverse[Receivable], &self.accounts[Receivable].spread(firms))
     }
 
     /// For each payable, its debtor's number less its creditor's.
-    pub(crate) fn difference(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+    pub fn difference(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
         Ok(self.accounts[Payable].spread(firms) - self.of_creditors(machine, firms)?)
     }
 
     /// Tells every account the bits of the firm at its other end.
-    pub(crate) fn neighbours(
-        &self,
-        machine: &mut Machine,
-        firms: &[Bits],
-    ) -> Result<Sides<Vec<Bits>>, Abort> {
+    pub fn neighbours(&self, machine: &mut Machine, firms: &[Bits]) -> Result<Sides<Vec<Bits>>, Abort> {
         self.swap(
             machine,
             &Sides::from_fn(|side| firms.iter().map(|bit| self.accounts[side].spread_bits(bit)).collect()),
@@ -125,7 +117,7 @@ impl Graph {
     }
 
     /// Whether any of a firm's accounts, on either side, has its bit set.
-    pub(crate) fn any(&self, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+    pub fn any(&self, mut bits: impl FnMut(Side) -> Bits) -> Bits {
         self.accounts[Payable].any(&bits(Payable)) | self.accounts[Receivable].any(&bits(Receivable))
     }
 
@@ -133,7 +125,7 @@ impl Graph {
     ///
     /// It asks whether the XOR of the codes of the set bits is not zero. So it never invents a bit
     /// and never misses a lone one, but misses several with probability about 1 in 127.
-    pub(crate) fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
+    pub fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
         let sums = Sides::from_fn(|side| self.accounts[side].xor(&self.codes[side].when(&bits(side))));
         Bits::any(
             &self.firms,
@@ -142,12 +134,12 @@ impl Graph {
     }
 
     /// Each firm's number from whichever side has one that is not zero. This is free.
-    pub(crate) fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
+    pub fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
         firms(Payable).xor(&firms(Receivable))
     }
 
     /// What each firm's payables carry beyond its receivables.
-    pub(crate) fn imbalance(&self, flow: &Sides<Int>) -> Int {
+    pub fn imbalance(&self, flow: &Sides<Int>) -> Int {
         self.accounts[Payable].sum(&flow[Payable]) - self.accounts[Receivable].sum(&flow[Receivable])
     }
 }

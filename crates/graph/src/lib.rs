@@ -1,0 +1,15 @@
+//! Oblivious operations on the hidden graph and on its firms. Part of the trusted core.
+//!
+//! The solver is not trusted, so it is lent an [`Oblivious`] and never an opener. The operations here are
+//! the only ones that open anything on its behalf. Each is safe for *every* argument: what it opens has a
+//! distribution that depends on public sizes alone.
+
+mod graph;
+mod oblivious;
+mod partition;
+mod sides;
+
+pub use graph::{Graph, codes};
+pub use oblivious::Oblivious;
+pub use partition::Partition;
+pub use sides::{Sides, opposite};
