@@ -30,9 +30,9 @@ pub trait Backend {
     /// Prepares to move row `i` of any table to row `destination[i]`, a secret number given least
     /// significant bit first. The destinations must be a permutation *for every input*, because a
     /// backend may open them in shuffled order.
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort>;
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort>;
 
-    /// Frees a route.
+    /// Frees a route and its inverse, unless that has been done.
     fn forget(&mut self, route: RouteId);
 
     /// Verifies everything computed so far, and only then makes the bits public.
@@ -54,7 +54,28 @@ pub trait Lane: Send {
 
 /// Names a secret permutation inside the backend that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RouteId(pub u32);
+pub struct RouteId {
+    /// The backend's number for the route and its inverse.
+    pub number: u32,
+    /// Which of the two it is.
+    pub is_inverse: bool,
+}
+
+impl RouteId {
+    /// The route that takes every row back. The route must have been set up for [`Ways::Both`].
+    pub fn inverse(self) -> Self {
+        Self { is_inverse: !self.is_inverse, ..self }
+    }
+}
+
+/// The directions in which a route can be used. Both cost no more traffic than one, but twice the memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ways {
+    /// Only towards the destinations.
+    Forward,
+    /// Also back, along its [inverse](RouteId::inverse).
+    Both,
+}
 
 /// The backend gave up. What it holds must be thrown away.
 #[derive(Debug, thiserror::Error)]

@@ -1,11 +1,13 @@
 //! The backend that hides nothing. It is for rehearsals and tests.
 
+use std::collections::BTreeMap;
+
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
 use crate::{
     Abort, BATCH_COLUMNS, Backend, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
-    Rows,
+    Rows, Ways,
 };
 
 /// Fewer rows than this are not worth waking another thread for.
@@ -20,7 +22,8 @@ pub struct Clear {
 
 struct ClearQueue {
     /// For each route, where each row comes from.
-    routes: Vec<Vec<u32>>,
+    routes: BTreeMap<RouteId, Vec<u32>>,
+    routes_made: u32,
 }
 
 struct ClearLane;
@@ -38,7 +41,7 @@ impl Clear {
 
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
-        let queue = ClearQueue { routes: Vec::new() };
+        let queue = ClearQueue { routes: BTreeMap::new(), routes_made: 0 };
         Self { lanes: (0..lanes).map(|_| ClearLane).collect(), queue, random: fastrand::Rng::with_seed(seed) }
     }
 }
@@ -46,7 +49,7 @@ impl Clear {
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (ColumnBatch { route, table }, recipient) in batches {
-            recipient(permute(&table, &self.routes[route.0 as usize]).into());
+            recipient(permute(&table, &self.routes[&route]).into());
         }
         Ok(())
     }
@@ -100,7 +103,7 @@ impl Backend for Clear {
         Ok(table.chunks(BATCH_COLUMNS).flat_map(|batch| permute(batch, &sources)).collect())
     }
 
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
         let destination = Rows::pack(&destination).into_column().into_words();
         let mut sources = vec![u32::MAX; destination.len()];
         for (from, &to) in (0..).zip(&destination) {
@@ -109,12 +112,17 @@ impl Backend for Clear {
                 _ => return Err(Abort::new(NotAPermutation)),
             }
         }
-        self.queue.routes.push(sources);
-        Ok(RouteId(self.queue.routes.len() as u32 - 1))
+        let route = RouteId { number: self.queue.routes_made, is_inverse: false };
+        self.queue.routes_made += 1;
+        self.queue.routes.insert(route, sources);
+        if ways == Ways::Both {
+            self.queue.routes.insert(route.inverse(), destination.iter().map(|&to| to as u32).collect());
+        }
+        Ok(route)
     }
 
     fn forget(&mut self, route: RouteId) {
-        self.queue.routes[route.0 as usize] = Vec::new();
+        self.queue.routes.retain(|id, _| id.number != route.number);
     }
 
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {

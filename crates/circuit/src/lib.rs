@@ -44,7 +44,7 @@ mod state;
 mod tally;
 mod totals;
 
-pub use backend::{Abort, Backend, Lane, Product, RouteId};
+pub use backend::{Abort, Backend, Lane, Product, RouteId, Ways};
 pub use bits::Bits;
 pub use clear::Clear;
 pub use column::Column;

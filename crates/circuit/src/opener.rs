@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::{Abort, Backend, Bits, Int, Machine, Route, Rows, Span};
+use crate::{Abort, Backend, Bits, Int, Machine, Route, Rows, Span, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
 /// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
@@ -63,14 +63,18 @@ impl<'a> Opener<'a> {
         Ok(Rows::pack(&self.own_backend().shuffle(columns)?))
     }
 
-    /// Prepares to move row `i` to row `destination[i]`. The backend opens the destinations in shuffled
-    /// order, so they must be a permutation on every input.
+    /// Prepares to move row `i` to row `destination[i]`, and [back](Route::inverse). The backend opens the
+    /// destinations in shuffled order, so they must be a permutation on every input.
     pub fn route(&mut self, destination: &Int, arrival: &Span, _: Leak) -> Result<Route, Abort> {
+        self.set_up_route(destination, arrival, Ways::Both)
+    }
+
+    fn set_up_route(&mut self, destination: &Int, arrival: &Span, ways: Ways) -> Result<Route, Abort> {
         let len = destination.span().len();
         let columns = self.flatten(destination.bits(), len)?;
         self.tally.shuffle(len, columns.len());
         self.tally.open(len * columns.len());
-        Ok(Route { id: self.own_backend().route(columns)?, len, arrival: arrival.clone() })
+        Ok(Route { id: self.own_backend().route(columns, ways)?, len, arrival: arrival.clone() })
     }
 
     /// Moves a table along a [route](Self::route) that is used only once.
@@ -79,10 +83,10 @@ impl<'a> Opener<'a> {
         table: &[Bits],
         destination: &Int,
         arrival: &Span,
-        leak: Leak,
+        _: Leak,
     ) -> Result<Vec<Bits>, Abort> {
         self.evaluate(&[table, destination.bits()].concat())?;
-        let route = self.route(destination, arrival, leak)?;
+        let route = self.set_up_route(destination, arrival, Ways::Forward)?;
         let [arrived] = self.exchange([(&route, table)])?;
         self.forget(route)?;
         Ok(arrived)

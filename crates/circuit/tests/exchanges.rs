@@ -111,3 +111,13 @@ fn long_tables_arrive_right() -> Result<(), Abort> {
     assert_eq!(machine.open(&differs, Leak::Optimality)?, [false; 2]);
     Ok(())
 }
+
+#[test]
+fn the_inverse_of_a_route_takes_rows_back() {
+    with_rotation(3, |machine, span, route| {
+        let arrived = machine.send(&route.inverse(span), &secret(span, 1, |row| usize::from(row == 7)))?;
+        let opened = machine.open(&arrived.bit(0), Leak::Optimality)?;
+        assert_eq!(opened, Vec::from_iter((0..ROWS).map(|row| row == 6)));
+        Ok(())
+    });
+}

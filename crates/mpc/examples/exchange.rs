@@ -13,7 +13,7 @@ use std::sync::{Arc, Barrier, Mutex};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
 use gridlock_kernels::transpose::to_planes;
 use gridlock_mpc::{Committee, Member, PLANES};
 use gridlock_mpc_harness::{Exchange, Fate, Harness, Message};
@@ -48,7 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             meter.report("a shuffle", 1, rows);
             return Ok(());
         }
-        let ids = (0..routes).map(|_| member.route(index.clone())).collect::<Result<Vec<_>, _>>()?;
+        let ids =
+            (0..routes).map(|_| member.route(index.clone(), Ways::Forward)).collect::<Result<Vec<_>, _>>()?;
         meter.report("a route", routes, rows);
         let mut tables = vec![table(); routes];
         for _ in 0..calls {

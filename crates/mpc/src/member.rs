@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId, Ways};
 use gridlock_kernels::planes::xor;
 use gridlock_sharing::{Seed, ServerId};
 
@@ -105,7 +105,7 @@ impl Member {
     }
 
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
-    pub fn open_route(&mut self, destination: Vec<Column>) -> Result<(RouteId, Vec<u64>), Abort> {
+    pub fn open_route(&mut self, destination: Vec<Column>, _: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
         let (half, shuffled) = self.exchanges.start_route(destination)?;
         let opened = self.open(&shuffled)?;
         Ok((self.exchanges.finish_route(half, &opened)?, opened))
@@ -141,8 +141,8 @@ impl Backend for Member {
         Ok(self.exchanges.shuffle(table)?)
     }
 
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        Ok(self.open_route(destination)?.0)
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
+        Ok(self.open_route(destination, ways)?.0)
     }
 
     fn forget(&mut self, route: RouteId) {

@@ -2,7 +2,7 @@
 
 mod tables;
 
-use gridlock_circuit::{Backend, ColumnBatch};
+use gridlock_circuit::{Backend, ColumnBatch, Ways};
 use gridlock_mpc::{Committee, Fault};
 use gridlock_mpc_harness::{And, Exchange, Harness};
 use tables::{Table, moved, noise, open, permutation};
@@ -14,7 +14,7 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
     let tables: Vec<Table> =
         widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
     let opened = harness.run_honestly(|me, member| {
-        let route = member.route(index.share(me))?;
+        let route = member.route(index.share(me), Ways::Forward)?;
         let column_batches = tables.iter().map(|table| ColumnBatch { route, table: table.share(me) });
         let arrived = member.exchange(column_batches.collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
@@ -70,8 +70,8 @@ fn routes_serve_many_exchanges_with_gates_between() {
     let back = moved(&(0..300).collect::<Vec<_>>(), &there);
     let (there, back, table) = (Table::index(&there), Table::index(&back), Table::new(1, &values));
     let opened = Harness::new(1).run_honestly(|me, member| {
-        let (mut table, mut outward) = (table.share(me), member.route(there.share(me))?);
-        let homeward = member.route(back.share(me))?;
+        let (mut table, mut outward) = (table.share(me), member.route(there.share(me), Ways::Forward)?);
+        let homeward = member.route(back.share(me), Ways::Forward)?;
         for _ in 0..4 {
             for route in [outward, homeward].repeat(70) {
                 table = member
@@ -80,7 +80,7 @@ fn routes_serve_many_exchanges_with_gates_between() {
                 table = member.lanes()[0].and(&[(&table[0], &table[0])])?;
             }
             member.forget(outward);
-            outward = member.route(there.share(me))?;
+            outward = member.route(there.share(me), Ways::Forward)?;
         }
         open(member, &table)
     });
@@ -92,7 +92,7 @@ fn destinations_must_be_a_permutation() {
     for index in
         [Table::new(2, &[0, 2, 2]), Table::new(2, &[0, 1, 3]), Table::new(40, &[0, 1, 2 + (1 << 35)])]
     {
-        let outcomes = Harness::new(1).run(|me, member| member.route(index.share(me)));
+        let outcomes = Harness::new(1).run(|me, member| member.route(index.share(me), Ways::Forward));
         assert!(outcomes.iter().all(Result::is_err));
         assert!(outcomes.contains(&Err(Fault::NotAPermutation)));
     }

@@ -6,7 +6,7 @@ mod tables;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Backend, Column, ColumnBatch};
+use gridlock_circuit::{Backend, Column, ColumnBatch, Ways};
 use gridlock_kernels::transpose::to_rows;
 use gridlock_mpc::{Fault, Step, Tag};
 use gridlock_mpc_harness::{Exchange, Fate, Harness, Message};
@@ -105,7 +105,7 @@ fn run(
         let arrived = if script == Script::Shuffle {
             member.shuffle(table.share(me))?
         } else {
-            let route = member.route(index.share(me))?;
+            let route = member.route(index.share(me), Ways::Forward)?;
             let filler = vec![table.share(me).remove(0); 61];
             let column_batches =
                 [table.share(me), filler, table.share(me)].map(|table| ColumnBatch { route, table });

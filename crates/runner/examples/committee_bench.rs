@@ -11,7 +11,7 @@ mod common;
 use std::{collections::BTreeMap, error::Error, thread, time::Instant};
 
 use clap::{Parser, ValueEnum};
-use gridlock_circuit::{Abort, Backend, Column, ColumnBatch};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
 use gridlock_clearing::{Job, Participant, Run};
 use gridlock_mpc::{Member, PLANES, Tuning};
 use gridlock_mpc_harness::{And, Exchange};
@@ -110,7 +110,8 @@ impl Bench<'_> {
 
     fn exchanges(&mut self, slots: usize, bits: u8, count: usize) -> Result<(), Abort> {
         let destination = self.member.shuffle(slot_numbers(slots))?;
-        let route = self.measure("set-up of a route, a slot", slots, |member| member.route(destination))?;
+        let route = self
+            .measure("set-up of a route, a slot", slots, |member| member.route(destination, Ways::Forward))?;
         let table: Vec<_> = (0..bits).map(|bit| self.secret(bit, slots)).collect();
         self.measure(&format!("{bits}-bit exchange, a slot"), slots * count, |member| {
             (0..count).try_fold(table, |table, _| {

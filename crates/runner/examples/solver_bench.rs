@@ -10,7 +10,7 @@ mod common;
 use std::{error::Error, fs, path::PathBuf, time::Instant};
 
 use clap::Parser;
-use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId, Ways};
 use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{Member, PLANES, Tuning};
@@ -159,13 +159,13 @@ impl<'a> SlowdownMeter<'a> {
 }
 
 impl Backend for SlowdownMeter<'_> {
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
         // A coin is a barrier, so that all five start their watches together.
         if self.routes.is_empty() {
             self.member.coin()?;
             self.made = self.now();
         }
-        let route = self.member.route(destination)?;
+        let route = self.member.route(destination, ways)?;
         self.routes.push(route);
         self.member.coin()?;
         self.began = self.now();

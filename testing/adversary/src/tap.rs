@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId};
+use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId, Ways};
 use gridlock_mpc::{Member, Step, Tag};
 use gridlock_protocol::{Digest, RunId, decode, encode};
 use gridlock_rules::run::{RunEntry, Vote};
@@ -211,8 +211,8 @@ impl Backend for TappedMember<'_> {
         self.0.shuffle(table)
     }
 
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        let (route, opened) = self.0.open_route(destination)?;
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
+        let (route, opened) = self.0.open_route(destination, ways)?;
         see(|| Observation::Opened(opened));
         Ok(route)
     }

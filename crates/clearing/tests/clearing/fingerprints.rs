@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use gridlock_book::Side;
-use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, PermutationQueue, RouteId};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Lane, PermutationQueue, RouteId, Ways};
 use gridlock_clearing::{Mode, Run};
 
 use crate::common::*;
@@ -32,8 +32,8 @@ impl Backend for ChosenCoin {
         }
         self.clear.shuffle(table)
     }
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
-        self.clear.route(destination)
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
+        self.clear.route(destination, ways)
     }
     fn forget(&mut self, route: RouteId) {
         self.clear.forget(route);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_book::{Book, Padding, read_book};
 use gridlock_circuit::{
-    Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
+    Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
 use gridlock_economies::generate::{Kind, Recipe};
@@ -64,7 +64,7 @@ impl Lane for Tap {
 impl PermutationQueue for Tap {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (batch, recipient) in batches {
-            self.note("along", [batch.route.0 as usize]);
+            self.note("along", [batch.route.number as usize, batch.route.is_inverse.into()]);
             self.note("exchange", batch.table.iter().map(Column::len));
             self.clear.engines().1.permute(&mut std::iter::once((batch, recipient)))?;
         }
@@ -83,12 +83,12 @@ impl Backend for Recorder {
         self.queue.note("shuffle", table.iter().map(Column::len));
         self.queue.clear.shuffle(table)
     }
-    fn route(&mut self, destination: Vec<Column>) -> Result<RouteId, Abort> {
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
         self.queue.note("route", destination.iter().map(Column::len));
-        self.queue.clear.route(destination)
+        self.queue.clear.route(destination, ways)
     }
     fn forget(&mut self, route: RouteId) {
-        self.queue.note("forget", [route.0 as usize]);
+        self.queue.note("forget", [route.number as usize]);
     }
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
         self.queue.note("open", [column.len()]);

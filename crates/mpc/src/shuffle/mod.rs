@@ -118,9 +118,9 @@ impl Exchanges {
 
     fn shuffle_and_keep(&mut self, table: Vec<Column>) -> Result<(RouteId, Route, Vec<Column>), Fault> {
         self.party().wire.check()?;
-        let id = RouteId(self.serial);
+        let id = RouteId { number: self.serial, is_inverse: false };
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
-        let mut hops = Hops::derive(&self.keys, id.0, table.first().map_or(0, Column::len));
+        let mut hops = Hops::derive(&self.keys, id.number, table.first().map_or(0, Column::len));
         let (ends, backward) = self.make_tags(&mut hops)?;
 
         // A random probe checks the tags, since wrong ones would make the claims about real data depend
