@@ -198,6 +198,22 @@ impl Int {
             .assume_range(self.min.max(other.min)..=self.max.max(other.max))
     }
 
+    /// [`Int::max`] for numbers that are not negative, from the highest bit down. It costs four gates a bit,
+    /// but a chain of these takes only two more layers for each link.
+    pub fn pipelined_max(&self, other: &Self) -> Self {
+        assert!(self.min >= 0 && other.min >= 0);
+        let range = self.min.max(other.min)..=self.max.max(other.max);
+        let (mut is_tied, mut leads) =
+            (Bits::constant(self.span(), true), Bits::constant(self.span(), false));
+        let mut bits = other.low_bits(width_of(&range));
+        for (i, bit) in bits.iter_mut().enumerate().rev() {
+            let (differs, takes_lead) = (self.bit(i) ^ &*bit, &is_tied & (self.bit(i) & !&*bit));
+            *bit = &*bit ^ (&leads & &differs) ^ &takes_lead;
+            (is_tied, leads) = (is_tied & !differs, leads ^ takes_lead);
+        }
+        Self::from_fn(range, |i| bits[i].clone())
+    }
+
     /// The value plus a public number.
     pub fn plus(&self, value: i128) -> Self {
         self + Self::constant(self.span(), value)

@@ -12,15 +12,32 @@ pub struct Segments {
     lengths: Vec<Vec<usize>>,
     /// The first position of each segment.
     starts: Selection,
-    levels: Vec<Level>,
+    pub(crate) levels: Vec<Level>,
 }
 
 /// One level of all the trees: neighbours pair up, and an odd one out moves up alone.
-struct Level {
+pub(crate) struct Level {
     left: Selection,
     right: Selection,
     /// Those in the level above that have two children.
-    paired: Selection,
+    pub paired: Selection,
+}
+
+impl Level {
+    /// The left and the right child of each pair.
+    pub fn children(&self, values: &Int) -> [Int; 2] {
+        [values.compress(&self.left).compress(&self.paired), values.compress(&self.right)]
+    }
+
+    /// The level above: `pairs` for the pairs, and an odd one out's own value.
+    pub fn parents(&self, values: &Int, pairs: &Int) -> Int {
+        values.compress(&self.left).changed_at(&self.paired, |_| pairs.clone())
+    }
+
+    /// The level itself, from a value for each left child or odd one out, and one for each right child.
+    pub fn interleave(&self, left: &Int, right: &Int) -> Int {
+        left.expand(&self.left).xor(&right.expand(&self.right))
+    }
 }
 
 /// Pairs each position with the one a fixed distance later in its segment.
@@ -176,7 +193,7 @@ impl Segments {
     fn down(&self, roots: &Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
         self.levels.iter().zip(lefts).rfold(roots.clone(), |parents, (level, left)| {
             let right = combine(&parents.compress(&level.paired), left);
-            parents.expand(&level.left).xor(&right.expand(&level.right))
+            level.interleave(&parents, &right)
         })
     }
 }

@@ -64,7 +64,8 @@ impl<K> Key<K> {
         Self { number: Some(number), ..self }
     }
 
-    fn name(&self) -> String {
+    /// What it is called in a checkpoint.
+    pub fn name(&self) -> String {
         self.number.map_or_else(|| self.name.to_owned(), |number| format!("{} {number}", self.name))
     }
 }

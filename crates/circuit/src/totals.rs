@@ -2,7 +2,7 @@
 //!
 //! A result is a *scalar*: one number, of which every lane has a copy.
 
-use crate::{Abort, Bits, Column, Int, Machine, Segments, Selection};
+use crate::{Abort, Bits, Column, Int, Machine, Reduction, Segments, Selection};
 
 impl Machine<'_> {
     /// The sum of a whole vector, as a scalar.
@@ -12,13 +12,12 @@ impl Machine<'_> {
 
     /// The sums of several vectors on one span, all at the same time.
     pub fn totals(&mut self, vectors: &[Int]) -> Result<Vec<Int>, Abort> {
-        self.reduce(vectors, Segments::sum)
+        self.reduce(&Vec::from_iter(vectors.iter().map(|values| (Reduction::Sum, values.clone()))))
     }
 
     /// The bitwise OR of a whole vector, as a scalar. It is as long as the largest value.
     pub fn union(&mut self, values: &Int) -> Result<Int, Abort> {
-        let union = |segments: &Segments, values: &Int| values.moved(|bit| segments.any(bit));
-        Ok(self.reduce(&[Int::unsigned(values.bits())], union)?.remove(0))
+        Ok(self.reduce(&[(Reduction::Union, Int::unsigned(values.bits()))])?.remove(0))
     }
 
     /// Whether any bit of a whole vector is set, as a scalar.
@@ -26,19 +25,20 @@ impl Machine<'_> {
         Ok(self.union(&bits.into())?.bit(0))
     }
 
-    /// Reduces each lane's piece, and then in every lane the results of all lanes.
-    pub fn reduce(
-        &mut self,
-        vectors: &[Int],
-        how: impl Fn(&Segments, &Int) -> Int,
-    ) -> Result<Vec<Int>, Abort> {
-        let lanes = Segments::lanes(vectors[0].span());
-        let partial: Vec<Int> = vectors.iter().map(|values| how(&lanes, values)).collect();
-        partial.iter().for_each(|values| self.schedule_early(values.bits()));
-        partial
-            .iter()
-            .map(|values| self.copy_to_all_lanes(values).map(|(values, copies)| how(&copies, &values)))
-            .collect()
+    /// Reduces several vectors on one span to scalars, all at the same time.
+    pub fn reduce(&mut self, vectors: &[(Reduction, Int)]) -> Result<Vec<Int>, Abort> {
+        // First each lane's piece, and then in every lane the results of all lanes.
+        let reduce = |segments: &Segments, how: Reduction, values: &Int| {
+            segments.reduce(values, |left, right| how.pipelined(left, right))
+        };
+        let lanes = Segments::lanes(vectors[0].1.span());
+        let partial: Vec<_> =
+            vectors.iter().map(|(how, values)| (*how, reduce(&lanes, *how, values))).collect();
+        partial.iter().for_each(|(_, values)| self.schedule_early(values.bits()));
+        let finish = |(how, values): &(Reduction, Int)| {
+            self.copy_to_all_lanes(values).map(|(values, copies)| reduce(&copies, *how, &values))
+        };
+        partial.iter().map(finish).collect()
     }
 
     /// For each position, the sum of all the values before it in the whole vector.
@@ -58,7 +58,7 @@ impl Machine<'_> {
     }
 
     /// Gives every lane a copy of a short vector, as one segment.
-    fn copy_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
+    pub(crate) fn copy_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
         let len = values.span().len().max(1);
         let copies = Segments::new(vec![vec![len]; self.lanes()]);
         let columns = self.flatten(values.bits(), len)?;

@@ -3,9 +3,12 @@
 //! A debt between two firms appears twice: as a payable account of the debtor, which is an arc to the
 //! creditor, and as a receivable account of the creditor, which is the reverse arc.
 
+use std::cell::RefCell;
+
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, Route, Segments, Span};
 
+use crate::partition::PartitionCache;
 use crate::sides::Sides;
 
 /// The accounts in a group.
@@ -23,6 +26,7 @@ pub struct Graph {
     to_reverse: Sides<Route>,
     /// Each account's [`codes`].
     codes: Sides<Int>,
+    pub(crate) partitions: RefCell<PartitionCache>,
 }
 
 impl Graph {
@@ -42,11 +46,13 @@ impl Graph {
             accounts,
             capacity,
             to_reverse,
+            partitions: RefCell::default(),
         }
     }
 
     /// Frees the routes.
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
+        self.partitions.into_inner().forget(machine)?;
         self.to_reverse.0.into_iter().try_for_each(|route| machine.forget(route))
     }
 

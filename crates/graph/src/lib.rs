@@ -8,6 +8,7 @@ mod graph;
 mod oblivious;
 mod partition;
 mod sides;
+mod sort;
 
 pub use graph::{Graph, codes};
 pub use oblivious::Oblivious;

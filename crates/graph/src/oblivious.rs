@@ -1,8 +1,12 @@
 //! What the solver is lent in place of an opener.
 
+use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 
 use gridlock_circuit::{Machine, Opener};
+
+use crate::Graph;
+use crate::partition::PartitionCache;
 
 /// A [`Machine`] that can also do this crate's operations, and can open nothing else.
 ///
@@ -15,12 +19,13 @@ use gridlock_circuit::{Machine, Opener};
 /// ```
 pub struct Oblivious<'a, 'b> {
     pub(crate) opener: &'a mut Opener<'b>,
+    pub(crate) partitions: &'a RefCell<PartitionCache>,
 }
 
 impl<'a, 'b> Oblivious<'a, 'b> {
-    /// Hides an opener.
-    pub fn new(opener: &'a mut Opener<'b>) -> Self {
-        Self { opener }
+    /// Hides an opener, on whose backend the graph was set up.
+    pub fn new(opener: &'a mut Opener<'b>, graph: &'a Graph) -> Self {
+        Self { opener, partitions: &graph.partitions }
     }
 }
 

@@ -1,0 +1,181 @@
+//! Reductions and scans within the secret runs of a vector (segmented scans: Blelloch, 1990).
+//!
+//! Each lane has a binary tree over its piece, and a copy of a small tree over the roots of all lanes.
+//! An operation goes up the trees and down again, at a few gates for each bit of each position.
+
+use crate::segments::Level;
+use crate::{Abort, Bits, Int, Machine, Segments, Selection};
+
+/// An associative operation whose neutral element is zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reduction {
+    /// Addition.
+    Sum,
+    /// Bitwise OR.
+    Union,
+    /// The maximum of numbers that are not negative.
+    Max,
+    /// Bitwise XOR, which picks out a lone value that is not zero.
+    Xor,
+}
+
+impl Reduction {
+    /// It works bit by bit, so that in a chain of these each begins before the last has ended.
+    pub fn pipelined(self, left: &Int, right: &Int) -> Int {
+        match self {
+            Self::Sum => left + right,
+            Self::Union => {
+                let width = left.bits().len().max(right.bits().len());
+                Int::unsigned(&Vec::from_iter((0..width).map(|i| left.bit(i) | right.bit(i))))
+            }
+            Self::Max => left.pipelined_max(right),
+            Self::Xor => left.xor(right),
+        }
+    }
+
+    /// The same in a logarithmic number of layers, for more gates.
+    fn shallow(self, left: &Int, right: &Int) -> Int {
+        match self {
+            Self::Sum => left.shallow_add(right),
+            Self::Max => Int::choose(&left.shallow_is_below(right), right, left),
+            Self::Union | Self::Xor => self.pipelined(left, right),
+        }
+    }
+}
+
+/// A vector cut into consecutive *runs* at secret places.
+pub struct Runs {
+    starts: Bits,
+    within_lanes: Tree,
+    across_lanes: Tree,
+    /// Each lane's own root, in its copy of all roots.
+    own_root: Selection,
+}
+
+struct Tree {
+    segments: Segments,
+    /// For each level, whether a run starts under the left and under the right child of each pair.
+    has_start: Vec<[Bits; 2]>,
+}
+
+/// What a subtree holds before its first start, and from its last on. Without a start, both are all of it.
+type Ends = [Int; 2];
+
+impl Runs {
+    /// `starts` marks the first position of each run.
+    pub fn new(machine: &mut Machine, starts: &Bits) -> Result<Self, Abort> {
+        let (within_lanes, roots) = Tree::new(Segments::lanes(starts.span()), starts);
+        let lanes = roots.span().ranges();
+        let (roots, copies) = machine.copy_to_all_lanes(&Int::from(&roots))?;
+        let count = copies.longest();
+        let own_root = Selection::from_fn(copies.inner(), |i| lanes[i / count].contains(&(i % count)));
+        let (across_lanes, _) = Tree::new(copies, &roots.bit(0));
+        Ok(Self { starts: starts.clone(), within_lanes, across_lanes, own_root })
+    }
+
+    /// Gives each position the reduction of its whole run, for several vectors at the same time.
+    pub fn reduce(&self, machine: &mut Machine, vectors: &[(Reduction, Int)]) -> Result<Vec<Int>, Abort> {
+        let up = |(how, values): &(Reduction, Int)| {
+            let leaves = [values.when(&!&self.starts), values.clone()];
+            self.within_lanes.up(leaves, |left, right| how.pipelined(left, right))
+        };
+        let climbed: Vec<_> = vectors.iter().map(up).collect();
+        climbed.iter().flat_map(|(roots, _)| roots).for_each(|end| machine.schedule_early(end.bits()));
+
+        let down = |((roots, middles), (how, _)): ((Ends, Vec<Int>), &(Reduction, Int))| {
+            let mut totals = roots.clone();
+            if self.has_several_lanes() {
+                let [head, tail] = roots.map(|end| machine.copy_to_all_lanes(&end));
+                let (top, middles) =
+                    self.across_lanes.up([head?.0, tail?.0], |left, right| how.shallow(left, right));
+                totals = self.across_lanes.down(top, &middles).map(|total| total.compress(&self.own_root));
+            }
+            let [_, totals] = self.within_lanes.down(totals, &middles);
+            Ok(totals)
+        };
+        climbed.into_iter().zip(vectors).map(down).collect()
+    }
+
+    /// Gives each position the reduction of the earlier positions of its run.
+    pub fn scan(&self, machine: &mut Machine, how: Reduction, values: &Int) -> Result<Int, Abort> {
+        let pipelined = |left: &Int, right: &Int| how.pipelined(left, right);
+        let (roots, lefts) = self.within_lanes.tails(values, pipelined);
+        let mut before = Int::constant(roots.span(), 0);
+        if self.has_several_lanes() {
+            let shallow = |left: &Int, right: &Int| how.shallow(left, right);
+            let (top, lefts) = self.across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, shallow);
+            let zero = Int::constant(top.span(), 0);
+            before = self.across_lanes.earlier(zero, &lefts, shallow).compress(&self.own_root);
+        }
+        Ok(self.within_lanes.earlier(before, &lefts, pipelined).when(&!&self.starts))
+    }
+
+    fn has_several_lanes(&self) -> bool {
+        self.across_lanes.segments.longest() > 1
+    }
+}
+
+impl Tree {
+    /// Also returns whether a run starts under each root.
+    fn new(segments: Segments, starts: &Bits) -> (Self, Bits) {
+        let (mut starts, mut has_start) = (Int::from(starts), Vec::new());
+        for level in &segments.levels {
+            let [left, right] = level.children(&starts).map(|starts| starts.bit(0));
+            starts = level.parents(&starts, &Int::from(&(&left | &right)));
+            has_start.push([left, right]);
+        }
+        (Self { segments, has_start }, starts.bit(0))
+    }
+
+    fn levels(&self) -> impl DoubleEndedIterator<Item = (&Level, &[Bits; 2])> + ExactSizeIterator {
+        self.segments.levels.iter().zip(&self.has_start)
+    }
+
+    /// Returns the roots, and for each level what each pair holds of the run in its middle.
+    fn up(&self, mut ends: Ends, combine: impl Fn(&Int, &Int) -> Int) -> (Ends, Vec<Int>) {
+        let mut middles = Vec::new();
+        for (level, [in_left, in_right]) in self.levels() {
+            let [[left_head, right_head], [left_tail, right_tail]] =
+                ends.each_ref().map(|end| level.children(end));
+            let middle = combine(&left_tail, &right_head);
+            ends = [
+                level.parents(&ends[0], &Int::choose(in_left, &left_head, &middle)),
+                level.parents(&ends[1], &Int::choose(in_right, &right_tail, &middle)),
+            ];
+            middles.push(middle);
+        }
+        (ends, middles)
+    }
+
+    /// Each subtree is told the totals of the run that reaches into it and of the run at its end.
+    fn down(&self, roots: Ends, middles: &[Int]) -> Ends {
+        self.levels().zip(middles).rfold(roots, |[first, last], ((level, [in_left, in_right]), middle)| {
+            let [paired_first, paired_last] = [&first, &last].map(|total| total.compress(&level.paired));
+            let middle = Int::select([
+                (&!in_left, paired_first),
+                (&(in_left & !in_right), paired_last.clone()),
+                (&(in_left & in_right), middle.clone()),
+            ]);
+            let last_of_left = last.xor(&paired_last.xor(&middle).expand(&level.paired));
+            [level.interleave(&first, &middle), level.interleave(&last_of_left, &paired_last)]
+        })
+    }
+
+    /// What each root holds from its last start on, and for each level the same for the left children.
+    fn tails(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
+        let (mut tails, mut lefts) = (values.clone(), Vec::new());
+        for (level, [_, in_right]) in self.levels() {
+            let [left, right] = level.children(&tails);
+            tails = level.parents(&tails, &combine(&left.when(&!in_right), &right));
+            lefts.push(left);
+        }
+        (tails, lefts)
+    }
+
+    /// Each subtree is told the reduction of the run that ends just before it, or reaches into it.
+    fn earlier(&self, roots: Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
+        self.levels().zip(lefts).rfold(roots, |before, ((level, [in_left, _]), left)| {
+            level.interleave(&before, &combine(&before.compress(&level.paired).when(&!in_left), left))
+        })
+    }
+}
