@@ -88,7 +88,8 @@ impl Partition {
         &self.label
     }
 
-    /// Keeps the partition for later steps. Only its labels are in the state, under `key`.
+    /// Keeps the partition for later steps. Only its labels are in the state, under `key`, and nothing
+    /// else may write there: a resumed run would go on with other cells.
     pub fn store(
         &self,
         machine: &mut Oblivious,

@@ -26,6 +26,7 @@ pub fn sort(opener: &mut Opener, keys: &[Bits], span: &Span) -> Result<Sorted, A
     // The row's number makes the keys distinct, whatever the caller passes.
     let positions = Int::positions(keys[0].span());
     let width = positions.bits().len() + keys.len();
+    assert!(width < 120, "a comparison would drop bits of the keys");
     let table = opener.shuffle([positions.bits(), keys].concat())?;
 
     let mut order: Vec<u32> = (0..positions.span().len() as u32).collect();
