@@ -105,8 +105,8 @@ impl Member {
     }
 
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
-    pub fn open_route(&mut self, destination: Vec<Column>, _: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
-        let (half, shuffled) = self.exchanges.start_route(destination)?;
+    pub fn open_route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
+        let (half, shuffled) = self.exchanges.start_route(destination, ways)?;
         let opened = self.open(&shuffled)?;
         Ok((self.exchanges.finish_route(half, &opened)?, opened))
     }

@@ -14,12 +14,16 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
     let tables: Vec<Table> =
         widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
     let opened = harness.run_honestly(|me, member| {
-        let route = member.route(index.share(me), Ways::Forward)?;
-        let column_batches = tables.iter().map(|table| ColumnBatch { route, table: table.share(me) });
-        let arrived = member.exchange(column_batches.collect())?;
+        let route = member.route(index.share(me), Ways::Both)?;
+        let there_and_back = |table: &Table| {
+            [route, route.inverse()].map(|route| ColumnBatch { route, table: table.share(me) })
+        };
+        let arrived = member.exchange(tables.iter().flat_map(there_and_back).collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
     });
-    let expected: Vec<_> = values.iter().map(|values| moved(values, &destinations)).collect();
+    let origins = moved(&Vec::from_iter(0..rows as u64), &destinations);
+    let expected: Vec<_> =
+        values.iter().flat_map(|values| [&destinations, &origins].map(|to| moved(values, to))).collect();
     assert!(opened == expected, "{rows} rows on committee {}", harness.committee);
 }
 

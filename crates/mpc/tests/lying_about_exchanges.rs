@@ -17,7 +17,6 @@ use tables::{Table, moved, noise, open, permutation};
 /// With at most 64 rows a column is one word, so the length of a message tells its pass.
 const ROWS: usize = 64;
 const TAG_BYTES: usize = 8 * 8;
-const INDEX_BYTES: usize = 8 * 7;
 const DATA_BYTES: usize = 8 * 3;
 
 /// What is done with the secrets.
@@ -25,6 +24,8 @@ const DATA_BYTES: usize = 8 * 3;
 enum Script {
     /// Two exchanges along one route, which is then forgotten. Each starts a batch.
     Exchange,
+    /// The same along the route's inverse.
+    Inverse,
     Shuffle,
 }
 
@@ -93,7 +94,10 @@ fn run(
 
     let (index, table) = (Table::index(&secrets.destinations), Table::new(3, &secrets.values));
     let is_right = |mut values: Vec<u64>| {
-        let mut expected = moved(&secrets.values, &secrets.destinations);
+        let mut expected = match script {
+            Script::Inverse => secrets.destinations.iter().map(|&to| secrets.values[to as usize]).collect(),
+            _ => moved(&secrets.values, &secrets.destinations),
+        };
         if script == Script::Shuffle {
             values.sort();
             expected.sort();
@@ -105,7 +109,8 @@ fn run(
         let arrived = if script == Script::Shuffle {
             member.shuffle(table.share(me))?
         } else {
-            let route = member.route(index.share(me), Ways::Forward)?;
+            let route = member.route(index.share(me), Ways::Both)?;
+            let route = if script == Script::Inverse { route.inverse() } else { route };
             let filler = vec![table.share(me).remove(0); 61];
             let column_batches =
                 [table.share(me), filler, table.share(me)].map(|table| ColumnBatch { route, table });
@@ -166,18 +171,21 @@ impl Map {
             links.entry((message.from, message.to, message.tag)).or_default().push(message);
         }
         let [mut tags, mut probe, mut index, mut data, mut again] = [const { Vec::new() }; 5];
+        let index_bytes = 8 * (rows.ilog2() as usize + 1);
+        let is_index = |message: &&Message| message.payload.len() == index_bytes;
         for messages in links.values() {
             let set_up = messages.iter().take_while(|message| message.payload.len() == TAG_BYTES).count();
             let mut rest = messages[set_up..].iter().map(|&message| message.clone());
-            let is_forward = rest.len() > 0;
+            // The passes of the set-up show which directions use this link.
+            let has_index = script != Script::Shuffle && messages.get(set_up).is_some_and(is_index);
+            let is_forward = if script == Script::Inverse { has_index } else { rest.len() > 0 };
             tags.extend((!is_forward || set_up == 16).then(|| messages[2].clone()));
             probe.extend(is_forward.then(|| messages[set_up - 1].clone()));
-            index.extend(if script == Script::Exchange { rest.next() } else { None });
+            index.extend(if has_index { rest.next() } else { None });
             data.extend(rest.next());
             again.extend(rest.next_back());
         }
         assert!(data.iter().chain(&again).all(|message| message.payload.len() == DATA_BYTES));
-        assert!(rows < ROWS || index.iter().all(|message| message.payload.len() == INDEX_BYTES));
         let passes: Vec<_> = [tags, probe, index, data].into_iter().filter(|pass| !pass.is_empty()).collect();
         assert!(passes.iter().all(|pass| pass.len() == 13), "nine hops and four to return");
         let check =
@@ -223,13 +231,15 @@ fn attack(script: Script, targets: &[&Message], lie: Lie, openings: usize) {
 #[test]
 fn every_lie_in_every_kind_of_pass_is_caught_before_anything_is_opened() {
     let mut cases = Vec::new();
-    let [exchange, shuffle] = [Script::Exchange, Script::Shuffle].map(|script| Map::of(script, ROWS));
+    let [exchange, inverse, shuffle] =
+        [Script::Exchange, Script::Inverse, Script::Shuffle].map(|script| Map::of(script, ROWS));
     for (script, pass, openings) in [
         (Script::Exchange, &exchange.passes[0][..], 0),
         (Script::Exchange, &exchange.passes[1], 0),
         (Script::Exchange, &exchange.passes[2], 0),
         // By now the route has been opened, as it should be.
         (Script::Exchange, exchange.data(), 1),
+        (Script::Inverse, inverse.data(), 1),
         (Script::Shuffle, shuffle.data(), 0),
     ] {
         cases.extend(pass.iter().flat_map(|message| Lie::ALL.map(|lie| (script, message, lie, openings))));
@@ -266,16 +276,16 @@ fn every_lie_in_the_check_is_caught() {
 /// Flipping every row twice is an error that cancels whatever the permutations are.
 #[test]
 fn errors_built_to_cancel_within_a_pass_do_not() {
-    let (map, secrets) = (Map::of(Script::Exchange, ROWS), opposites(ROWS));
-    let pairs = map
-        .passes
-        .iter()
-        .flat_map(|pass| (0..13).flat_map(move |a| (0..a).map(move |b| [&pass[a], &pass[b]])));
-    in_parallel(&pairs.collect::<Vec<_>>(), |pair| {
+    let [forward, backward] = [Script::Exchange, Script::Inverse].map(|script| Map::of(script, ROWS));
+    let secrets = opposites(ROWS);
+    let passes = forward.passes.iter().map(|pass| (Script::Exchange, &pass[..]));
+    let pairs = passes.chain([(Script::Inverse, backward.data())]).flat_map(|(script, pass)| {
+        (0..13).flat_map(move |a| (0..a).map(move |b| (script, [&pass[a], &pass[b]])))
+    });
+    in_parallel(&pairs.collect::<Vec<_>>(), |&(script, pair)| {
         let to_the_king = pair.iter().all(|message| message.tag == Step::ExchangeReturn.into());
         for secrets in &secrets {
-            let outcome =
-                add_errors(Script::Exchange, secrets, &pair.map(|m| m.from), &pair.map(|m| (m, u64::MAX)));
+            let outcome = add_errors(script, secrets, &pair.map(|m| m.from), &pair.map(|m| (m, u64::MAX)));
             assert_eq!(outcome.aborted(), !to_the_king, "{:?}", pair.map(address));
         }
     });
@@ -283,11 +293,13 @@ fn errors_built_to_cancel_within_a_pass_do_not() {
 
 #[test]
 fn the_same_error_in_two_batches_does_not_cancel() {
-    let map = Map::of(Script::Exchange, ROWS);
-    for (first, second) in map.data().iter().zip(&map.again).filter(|(first, _)| !first.tag.from_king) {
-        let outcome =
-            add_errors(Script::Exchange, &opposites(ROWS)[1], &[first.from], &[(first, 1), (second, 1)]);
-        assert!(outcome.failed_the_check());
+    for script in [Script::Exchange, Script::Inverse] {
+        let map = Map::of(script, ROWS);
+        assert_eq!(map.again.len(), 13);
+        for (first, second) in map.data().iter().zip(&map.again).filter(|(first, _)| !first.tag.from_king) {
+            let outcome = add_errors(script, &opposites(ROWS)[1], &[first.from], &[(first, 1), (second, 1)]);
+            assert!(outcome.failed_the_check());
+        }
     }
 }
 
@@ -308,7 +320,7 @@ fn a_two_faced_king_is_caught_before_the_coin() {
 #[test]
 fn a_right_guess_of_a_mate_fails_like_a_wrong_one() {
     let secrets = Secrets { destinations: vec![1, 0], values: vec![0, 6] };
-    for script in [Script::Exchange, Script::Shuffle] {
+    for script in [Script::Exchange, Script::Inverse, Script::Shuffle] {
         let map = Map::of(script, 2);
         let hop = |from: usize, to: usize| {
             let link = (members()[from], members()[to], Step::ExchangeHop);
@@ -316,15 +328,19 @@ fn a_right_guess_of_a_mate_fails_like_a_wrong_one() {
         };
         // The hand-overs in the order of the path. The leaver before a hop and the joiner after it
         // are the two who are not in its trio, or one of them twice.
-        let path = [(0, 4), (1, 3), (2, 1), (4, 2), (2, 0), (1, 4), (3, 1), (1, 2), (4, 3)]
-            .map(|(from, to)| hop(from, to));
+        let mut path = [(0, 4), (1, 3), (2, 1), (4, 2), (2, 0), (1, 4), (3, 1), (1, 2), (4, 3)];
+        if script == Script::Inverse {
+            path = path.map(|(from, to)| (to, from));
+            path.reverse();
+        }
+        let path = path.map(|(from, to)| hop(from, to));
         in_parallel(&path.windows(2).collect::<Vec<_>>(), |around| {
             let (liars, mut seen) = ([around[0].from, around[1].to], BTreeSet::new());
             // The keys are new in every run, so it takes a few to see both. Forty fail once in 2³⁹.
             for _ in 0..40 {
                 let outcome = add_errors(script, &secrets, &liars, &[(around[0], 1), (around[1], 1)]);
                 assert!(outcome.failed_the_check(), "undamaged: {}", outcome.undamaged);
-                assert_eq!(outcome.openings(&liars), usize::from(script == Script::Exchange));
+                assert_eq!(outcome.openings(&liars), usize::from(script != Script::Shuffle));
                 seen.insert(outcome.undamaged);
                 if seen.len() == 2 {
                     return;

@@ -127,15 +127,14 @@ impl<'a> StepContext<'a, '_> {
         Ok(Stage::Solve(SolverStage::FIRST))
     }
 
-    /// Sets up the routes between each account and its reverse arc.
+    /// Sets up the route between each account and its reverse arc.
     pub(super) fn graph(&mut self) -> Result<Graph, Abort> {
         let capacity =
             Sides::from_fn(|side| self.state.get(CAPACITY[side], self.layout.fronts(side).chosen()));
         let span = join::reverse_arc_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
         let reverse_arcs = self.state.get(REVERSE_ARCS, &span);
         let forth = self.machine.route(&reverse_arcs, &span, Leak::ShuffledPermutation)?;
-        let origins = self.machine.send(&forth, &Int::positions(&span))?;
-        let back = self.machine.route(&origins, capacity[Payable].span(), Leak::ShuffledPermutation)?;
+        let back = forth.inverse(capacity[Payable].span());
         let routes = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
         let firm_sizes = self.job.firms.iter().map(|firm| firm.shape.slots()).collect();
         Ok(Graph::new(firm_sizes, Sides::from_fn(|side| self.layout.accounts(side)), capacity, routes))

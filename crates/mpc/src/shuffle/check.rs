@@ -3,7 +3,8 @@
 //! A row of up to 64 bits is read as an element of GF(2⁶⁴). For input `x`, output `y`, and `v`
 //! entering each hop, the claim is `⟨w₀,x⟩ + ⟨w₁₀,y⟩ + Σ ⟨ρ,v⟩`. The terms in ρ are what makes it
 //! safe to abort: an error that enters the honest hop spoils the claim even if it is taken out
-//! again afterwards, so a liar cannot test a guess about the permutation. See `docs/exchange.md`.
+//! again afterwards, so a liar cannot test a guess about the permutation. Going backward, the probe `u`
+//! and its offsets σ take the place of the tags `w` and ρ. See `docs/exchange.md`.
 
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::dot;
@@ -15,6 +16,7 @@ use super::hops::Hops;
 use super::matrix::{CHUNK_ROWS, chunk_of, rows_of};
 use super::pass::Trace;
 use super::path::HOPS;
+use super::permutation::moved;
 use crate::party::Party;
 use crate::{Fault, PLANES, Step};
 
@@ -52,11 +54,7 @@ impl Tags {
 
     /// Moves the tag of row `i` to row `destinations[i]`.
     pub fn permute(&mut self, destinations: &[u32]) {
-        self.0.par_iter_mut().for_each(|plane| {
-            let mut moved = vec![0; plane.len()];
-            plane.iter().zip(destinations).for_each(|(&tag, &row)| moved[row as usize] = tag);
-            *plane = moved;
-        });
+        self.0.par_iter_mut().for_each(|plane| *plane = moved(plane, destinations));
     }
 }
 
@@ -69,29 +67,37 @@ pub struct Ends {
 /// The passes along one set of hops that have not been verified yet.
 ///
 /// Where a batch ends depends only on the widths of passes, so all members cut alike.
+#[derive(Default)]
 pub struct ShuffleClaims {
     /// `None` while the tags themselves are on their way.
     pub ends: Option<Ends>,
+    /// Gives the ends when the first batch is closed.
+    awaited_ends: Option<Box<dyn FnOnce() -> Ends + Send>>,
     batch: Vec<Trace>,
     claims: Vec<u64>,
 }
 
 impl ShuffleClaims {
-    pub fn new(ends: Option<Ends>) -> Self {
-        Self { ends, batch: Vec::new(), claims: Vec::new() }
+    /// For passes that follow those of their own tags, in one call of [`carry`](super::pipeline::carry).
+    pub fn awaiting(ends: impl FnOnce() -> Ends + Send + 'static) -> Self {
+        Self { awaited_ends: Some(Box::new(ends)), ..Self::default() }
     }
 
     /// Closes the batch if it cannot take `columns` more.
     pub fn make_room(&mut self, hops: &Hops, columns: usize) {
-        if self.batch.iter().map(|trace| trace.input.len()).sum::<usize>() + columns
-            > batch_columns(hops.rows)
-        {
+        if self.columns() + columns > batch_columns(hops.rows) {
             self.close_batch(hops);
         }
     }
 
-    pub fn record(&mut self, trace: Trace) {
+    /// A full batch is closed at once, which frees it.
+    pub fn record(&mut self, hops: &Hops, trace: Trace) {
         self.batch.push(trace);
+        self.make_room(hops, 1);
+    }
+
+    fn columns(&self) -> usize {
+        self.batch.iter().map(|trace| trace.input.len()).sum()
     }
 
     /// My XOR share of the claim of every batch since the last call.
@@ -102,34 +108,38 @@ impl ShuffleClaims {
 
     fn close_batch(&mut self, hops: &Hops) {
         if !self.batch.is_empty() {
-            let chunks = (0..hops.rows.div_ceil(CHUNK_ROWS)).into_par_iter();
-            self.claims.push(chunks.map(|chunk| self.claim_of_chunk(hops, chunk)).reduce(|| 0, |a, b| a ^ b));
-            self.batch.clear();
-        }
-    }
-
-    fn claim_of_chunk(&self, hops: &Hops, chunk: usize) -> u64 {
-        let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.rows).len());
-        let (mut claim, mut weights) = (0, vec![0; TILE_ROWS]);
-        for hop in (0..HOPS).filter(|&hop| self.batch[0].entering[hop].is_some()) {
-            let matrices = self.batch.iter().flat_map(|trace| &trace.entering[hop]);
-            let mut offsets = hops.offsets(hop, hops.direction.opposite(), chunk);
-            for_each_tile(matrices.flat_map(|matrix| matrix.planes(chunk)), len, |_, rows| {
-                offsets.fill(&mut weights[..rows.len()]);
-                claim ^= dot(rows, &weights);
-            });
-        }
-        let Some(ends) = &self.ends else { return claim };
-        let inputs: Vec<&Column> = self.batch.iter().flat_map(|trace| &trace.input).collect();
-        let outputs: Vec<&Column> = self.batch.iter().flat_map(|trace| trace.output.iter()).collect();
-        for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
-            for (plane, tags) in tags.0.iter().enumerate() {
-                let planes = table.iter().map(|column| chunk_of(column.plane(plane), chunk));
-                for_each_tile(planes, len, |start, rows| claim ^= dot(rows, &tags[first + start..]));
+            if let Some(ends) = self.awaited_ends.take() {
+                self.ends = Some(ends());
             }
+            let (batch, ends) = (std::mem::take(&mut self.batch), self.ends.as_ref());
+            let chunks = (0..hops.rows.div_ceil(CHUNK_ROWS)).into_par_iter();
+            let claims = chunks.map(|chunk| claim_of_chunk(&batch, ends, hops, chunk));
+            self.claims.push(claims.reduce(|| 0, |a, b| a ^ b));
         }
-        claim
     }
+}
+
+fn claim_of_chunk(batch: &[Trace], ends: Option<&Ends>, hops: &Hops, chunk: usize) -> u64 {
+    let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.rows).len());
+    let (mut claim, mut tile) = (0, vec![0; TILE_ROWS]);
+    for hop in (0..HOPS).filter(|&hop| batch[0].entering[hop].is_some()) {
+        let matrices = batch.iter().flat_map(|trace| &trace.entering[hop]);
+        let mut weights = hops.weights(hop, chunk);
+        for_each_tile(matrices.flat_map(|matrix| matrix.planes(chunk)), len, |_, rows| {
+            weights.fill(&mut tile[..rows.len()]);
+            claim ^= dot(rows, &tile);
+        });
+    }
+    let Some(ends) = ends else { return claim };
+    let inputs: Vec<&Column> = batch.iter().flat_map(|trace| &trace.input).collect();
+    let outputs: Vec<&Column> = batch.iter().flat_map(|trace| trace.output.iter()).collect();
+    for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
+        for (plane, tags) in tags.0.iter().enumerate() {
+            let planes = table.iter().map(|column| chunk_of(column.plane(plane), chunk));
+            for_each_tile(planes, len, |start, rows| claim ^= dot(rows, &tags[first + start..]));
+        }
+    }
+    claim
 }
 
 /// Shows `visit` the first `len` rows of some planes, a tile at a time, with where the tile starts.

@@ -4,13 +4,14 @@ use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
 use super::masks::keystream;
+use super::matrix::{CHUNK_ROWS, rows_of};
 use super::path::{Direction, HOPS, Path};
-use super::permutation::draw;
+use super::permutation::{draw, moved};
 use super::plan::Plan;
 use crate::prss::PrssKeys;
 
 /// Ten permutations, of which I know the six whose trios I am in. Hops are numbered in the order
-/// in which they are visited, so reversing renumbers them.
+/// in which they are visited, so the inverse numbers them the other way.
 pub struct Hops {
     pub rows: usize,
     pub path: Path,
@@ -22,6 +23,24 @@ struct Hop {
     order: Seed,
     offsets: Seed,
     plan: Plan,
+    /// The hop's [weights](Hops::weights), if they are no longer in the order of their keystream.
+    moved_weights: Option<Vec<u64>>,
+}
+
+/// A word for each row of a chunk.
+pub enum Weights<'a> {
+    Drawn(Box<Prg>),
+    Stored(&'a [u64]),
+}
+
+impl Weights<'_> {
+    /// Gives the words of the next rows.
+    pub fn fill(&mut self, words: &mut [u64]) {
+        match self {
+            Self::Drawn(prg) => prg.fill(words),
+            Self::Stored(rest) => words.copy_from_slice(rest.split_off(..words.len()).expect("a row's word")),
+        }
+    }
 }
 
 impl Hops {
@@ -33,17 +52,21 @@ impl Hops {
             let key = keys.hops(path.trio(hop))?;
             let [order, offsets] = ["order of a hop", "offsets of a hop"]
                 .map(|purpose| key.derive(&Label::new(purpose, &[&serial.to_le_bytes()])));
-            Some(Hop { plan: Plan::new(&draw(&order, rows)), order, offsets })
+            Some(Hop { plan: Plan::new(&draw(&order, rows)), order, offsets, moved_weights: None })
         });
         Self { rows, path, direction: Direction::Forward, known }
     }
 
-    /// Makes passes run the other way.
-    pub fn reverse(&mut self) {
-        self.path.reverse();
-        self.direction = self.direction.opposite();
-        self.known.reverse();
-        self.known.iter_mut().flatten().for_each(|hop| hop.plan.invert());
+    /// The same hops, for passes that run the other way.
+    pub fn inverse(&self) -> Self {
+        let mut path = self.path;
+        path.reverse();
+        let known = std::array::from_fn(|hop| {
+            let Hop { order, offsets, plan, .. } = self.known[HOPS - 1 - hop].as_ref()?;
+            let (order, offsets) = (order.clone(), offsets.clone());
+            Some(Hop { order, offsets, plan: plan.inverse(), moved_weights: None })
+        });
+        Self { rows: self.rows, path, direction: self.direction.opposite(), known }
     }
 
     /// Makes the last hop go on to move row `i` to row `public[i]`. At most once, going forward.
@@ -55,6 +78,19 @@ impl Hops {
         }
     }
 
+    /// Makes these the inverse of `forward` again, after `public` was appended to that. The probe's last
+    /// offsets were added before `public` moved the rows, so they have to move too.
+    pub fn prepend_inverse(&mut self, forward: &Self, public: &[u32]) {
+        if let Some(first) = &mut self.known[0] {
+            let mut weights = vec![0; self.rows];
+            weights.par_chunks_mut(CHUNK_ROWS).enumerate().for_each(|(chunk, weights)| {
+                forward.offsets(HOPS - 1, Direction::Forward, chunk).fill(weights)
+            });
+            first.moved_weights = Some(moved(&weights, public));
+            first.plan = forward.plan(HOPS - 1).inverse();
+        }
+    }
+
     pub fn plan(&self, hop: usize) -> &Plan {
         &self.hop(hop).plan
     }
@@ -63,6 +99,15 @@ impl Hops {
     /// forward). Each row has one word of it.
     pub fn offsets(&self, hop: usize, direction: Direction, chunk: usize) -> Prg {
         keystream(&self.hop(hop).offsets, direction as usize, chunk)
+    }
+
+    /// One chunk of the weights that a claim gives to the rows that enter a hop. They are the offsets of the
+    /// opposite direction.
+    pub fn weights(&self, hop: usize, chunk: usize) -> Weights<'_> {
+        match &self.hop(hop).moved_weights {
+            Some(weights) => Weights::Stored(&weights[rows_of(chunk, self.rows)]),
+            None => Weights::Drawn(Box::new(self.offsets(hop, self.direction.opposite(), chunk))),
+        }
     }
 
     fn hop(&self, hop: usize) -> &Hop {

@@ -22,7 +22,9 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlock_circuit::{Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId};
+use gridlock_circuit::{
+    Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId, Ways,
+};
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
@@ -47,6 +49,7 @@ pub(crate) struct Exchanges {
     claims: Vec<u64>,
 }
 
+/// One direction of a route. Its inverse has the same keys, and claims of its own.
 struct Route {
     hops: Hops,
     accumulator: ShuffleClaims,
@@ -57,6 +60,7 @@ struct Route {
 pub(crate) struct HalfRoute {
     id: RouteId,
     route: Route,
+    inverse: Option<Route>,
     width: usize,
 }
 
@@ -67,21 +71,25 @@ impl Exchanges {
     }
 
     pub fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
-        self.shuffle_and_keep(table).map(|(_, _, table)| table)
+        self.shuffle_and_keep(table, Ways::Forward).map(|(_, table)| table)
     }
 
     /// Shuffles the destinations, and returns them end to end to be opened.
-    pub fn start_route(&mut self, destination: Vec<Column>) -> Result<(HalfRoute, Column), Fault> {
-        let (id, route, shuffled) = self.shuffle_and_keep(destination)?;
+    pub fn start_route(
+        &mut self,
+        destination: Vec<Column>,
+        ways: Ways,
+    ) -> Result<(HalfRoute, Column), Fault> {
+        let (half, shuffled) = self.shuffle_and_keep(destination, ways)?;
         let planes = (0..PLANES).flat_map(|plane| shuffled.iter().map(move |column| column.plane(plane)));
         let words = planes.collect::<Vec<_>>().concat();
         let joined = Column::from_words(PLANES, 64 * words.len() / PLANES, words);
-        Ok((HalfRoute { id, route, width: shuffled.len() }, joined))
+        Ok((half, joined))
     }
 
     /// Each shuffled row now says where it wants to go, and the last hop is made to take it there.
     pub fn finish_route(&mut self, half: HalfRoute, opened: &[u64]) -> Result<RouteId, Fault> {
-        let HalfRoute { id, mut route, width } = half;
+        let HalfRoute { id, mut route, inverse, width } = half;
         let words = route.hops.rows.div_ceil(64);
         let planes: Vec<&[u64]> = (0..width).map(|bit| &opened[bit * words..][..words]).collect();
         let (low, high) = planes.split_at(width.min(32));
@@ -94,13 +102,21 @@ impl Exchanges {
         }
         let ends = route.accumulator.ends.as_mut().expect("a route has tags");
         rayon::join(|| route.hops.append(&destinations), || ends.output.permute(&destinations));
+        if let Some(mut inverse) = inverse {
+            let ends = inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags");
+            rayon::join(
+                || inverse.hops.prepend_inverse(&route.hops, &destinations),
+                || ends.input.permute(&destinations),
+            );
+            self.routes.insert(id.inverse(), inverse);
+        }
         self.routes.insert(id, route);
         Ok(id)
     }
 
-    /// Frees a route. What it moved is still checked.
+    /// Frees a route and its inverse. What they moved is still checked.
     pub fn forget(&mut self, id: RouteId) {
-        if let Some(mut route) = self.routes.remove(&id) {
+        for mut route in [id, id.inverse()].iter().filter_map(|id| self.routes.remove(id)) {
             self.claims.extend(route.accumulator.take_claims(&route.hops));
         }
     }
@@ -116,41 +132,50 @@ impl Exchanges {
         check::test(party, &claims)
     }
 
-    fn shuffle_and_keep(&mut self, table: Vec<Column>) -> Result<(RouteId, Route, Vec<Column>), Fault> {
+    /// Runs random tags backward, and a random probe and the table forward, all side by side.
+    ///
+    /// The probe checks the tags, since wrong ones would make the claims about real data depend on that
+    /// data, and the tags check the probe. No claim is opened alone, so the table need not wait for either.
+    fn shuffle_and_keep(
+        &mut self,
+        table: Vec<Column>,
+        ways: Ways,
+    ) -> Result<(HalfRoute, Vec<Column>), Fault> {
         self.party().wire.check()?;
         let id = RouteId { number: self.serial, is_inverse: false };
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
-        let mut hops = Hops::derive(&self.keys, id.number, table.first().map_or(0, Column::len));
-        let (ends, backward) = self.make_tags(&mut hops)?;
+        let (rows, width) = (table.first().map_or(0, Column::len), table.len());
+        let forward_hops = Hops::derive(&self.keys, id.number, rows);
+        let backward_hops = forward_hops.inverse();
+        let form = self.party().lagrange().product_form();
+        let [tags, probe] = [(); 2].map(|()| Masks::draw(self.party()).random_table(TAG_COLUMNS, rows));
+        let last_tags = Tags::new(&tags, form);
+        let first_probe = (ways == Ways::Both).then(|| Tags::new(&probe, form));
 
-        // A random probe checks the tags, since wrong ones would make the claims about real data depend
-        // on that data. No claim is opened alone, so the table can follow on the probe's heels.
-        let (mut accumulator, mut jobs) = (ShuffleClaims::new(Some(ends)), Vec::new());
-        let probe = Masks::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
-        drop(enqueue(&hops, probe, true, &mut jobs));
-        let table = enqueue(&hops, table, false, &mut jobs);
-        carry(&mut self.workers, jobs.into_iter(), &mut [&mut accumulator])?;
+        let mut jobs = Vec::new();
+        let tags = enqueue(&backward_hops, tags, true, &mut jobs);
+        let probe = first_probe.zip(Some(enqueue(&forward_hops, probe, true, &mut jobs)));
+        let table = enqueue(&forward_hops, table, false, &mut jobs);
+        let mut forward = ShuffleClaims::awaiting(move || Ends {
+            input: Tags::new(&tags.arrived(), form),
+            output: last_tags,
+        });
+        let mut backward = ShuffleClaims::default();
+        carry(&mut self.workers, jobs.into_iter(), &mut [&mut forward, &mut backward])?;
 
         // Long tags and probes fill two batches: the low and the high half of each field element.
-        let (claims, halves) = (accumulator.take_claims(&hops), [1, 1 << (TAG_COLUMNS / 2)]);
-        let (forward, of_table) = claims.split_at(backward.len());
-        self.claims.push(dot(&halves, &backward) ^ dot(&halves, forward));
+        let (of_tags, claims) = (backward.take_claims(&backward_hops), forward.take_claims(&forward_hops));
+        let (of_probe, of_table) = claims.split_at(of_tags.len());
+        let halves = [1, 1 << (TAG_COLUMNS / 2)];
+        self.claims.push(dot(&halves, &of_tags) ^ dot(&halves, of_probe));
         self.claims.extend(of_table);
-        Ok((id, Route { hops, accumulator }, table.arrived()))
-    }
 
-    /// Runs random tags backward. Also returns that journey's part of the claim about them.
-    fn make_tags(&mut self, hops: &mut Hops) -> Result<(Ends, Vec<u64>), Fault> {
-        let form = self.party().lagrange().product_form();
-        let tags = Masks::draw(self.party()).random_table(TAG_COLUMNS, hops.rows);
-        let output = Tags::new(&tags, form);
-        hops.reverse();
-        let (mut accumulator, mut jobs) = (ShuffleClaims::new(None), Vec::new());
-        let tags = enqueue(hops, tags, true, &mut jobs);
-        carry(&mut self.workers, jobs.into_iter(), &mut [&mut accumulator])?;
-        let claims = accumulator.take_claims(hops);
-        hops.reverse();
-        Ok((Ends { input: Tags::new(&tags.arrived(), form), output }, claims))
+        let inverse = probe.map(|(output, last)| {
+            backward.ends = Some(Ends { input: Tags::new(&last.arrived(), form), output });
+            Route { hops: backward_hops, accumulator: backward }
+        });
+        let route = Route { hops: forward_hops, accumulator: forward };
+        Ok((HalfRoute { id, route, inverse, width }, table.arrived()))
     }
 
     fn party(&mut self) -> &mut Party {
@@ -158,7 +183,8 @@ impl Exchanges {
     }
 }
 
-/// Adds the passes of a table to the jobs for one claim accumulator. `with_offsets` is for the 64 columns of
+/// Adds the passes of a table to the jobs for the claim accumulator of their direction.
+/// `with_offsets` is for the 64 columns of
 /// the tags or the probe, to which every hop adds its own.
 fn enqueue<'a>(
     hops: &'a Hops,
@@ -169,7 +195,7 @@ fn enqueue<'a>(
     let mut bytes = 0..;
     PendingTable::new(table, |input, recipient| {
         let pass = Pass { hops, input, offset_byte: bytes.next().filter(|_| with_offsets) };
-        jobs.push(Job { pass, accumulator: 0, recipient });
+        jobs.push(Job { pass, accumulator: hops.direction as usize, recipient });
     })
 }
 

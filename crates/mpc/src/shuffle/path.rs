@@ -27,7 +27,7 @@ const HOLDERS: [[usize; 3]; HOPS] = [
     [0, 2, 3],
 ];
 
-/// Data goes forward. Only tags go backward.
+/// The probe and the data of a route go forward. The tags and the data of its inverse go backward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Forward,

@@ -70,6 +70,13 @@ pub fn is_permutation(destinations: &[u32]) -> bool {
     })
 }
 
+/// Moves word `i` to `destinations[i]`.
+pub fn moved(words: &[u64], destinations: &[u32]) -> Vec<u64> {
+    let mut moved = vec![0; words.len()];
+    words.iter().zip(destinations).for_each(|(&word, &row)| moved[row as usize] = word);
+    moved
+}
+
 /// Where a cursor is, before it moves on by one.
 pub fn next(cursor: &mut u32) -> usize {
     *cursor += 1;

@@ -113,8 +113,10 @@ fn keep_accumulators(
 ) -> Result<(), Fault> {
     for Notice { hops, accumulator, width, worker } in notices {
         accumulators[accumulator].make_room(hops, width);
-        accumulators[accumulator]
-            .record(traces[worker].recv().expect("a courier reports every pass up to its first fault")?);
+        accumulators[accumulator].record(
+            hops,
+            traces[worker].recv().expect("a courier reports every pass up to its first fault")?,
+        );
     }
     Ok(())
 }

@@ -57,14 +57,14 @@ impl Plan {
         Self { sort, runs, place }
     }
 
-    /// Turns it into the plan that moves every row back.
-    pub fn invert(&mut self) {
-        std::mem::swap(&mut self.sort, &mut self.place);
-        invert_chunks(&mut self.sort);
-        invert_chunks(&mut self.place);
+    /// The plan that moves every row back.
+    pub fn inverse(&self) -> Self {
+        let (mut sort, mut place) = (self.place.clone(), self.sort.clone());
+        invert_chunks(&mut sort);
+        invert_chunks(&mut place);
         let counts: Vec<Vec<u32>> =
             self.runs.iter().map(|runs| runs.iter().map(|run| run.len).collect()).collect();
-        self.runs = runs_by_destination(&counts);
+        Self { sort, runs: runs_by_destination(&counts), place }
     }
 
     /// Moves the rows of a bit matrix. `finish` gets each chunk of the result while it is still in cache.
@@ -200,12 +200,11 @@ mod tests {
             assert!(is_permutation(&destinations));
             let matrix =
                 BitMatrix::build(width, len, |chunk, words| Prg::new(&[chunk as u8; 32]).fill(words));
-            let mut plan = Plan::new(&destinations);
+            let plan = Plan::new(&destinations);
             let moved = plan.apply(&matrix, |_, _| ());
             let (before, after) = (values(&matrix, len), values(&moved, len));
             assert!(before.iter().zip(&destinations).all(|(&row, &to)| after[to as usize] == row));
-            plan.invert();
-            assert_eq!(values(&plan.apply(&moved, |_, _| ()), len), before);
+            assert_eq!(values(&plan.inverse().apply(&moved, |_, _| ()), len), before);
         }
     }
 }
