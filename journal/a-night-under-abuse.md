@@ -63,3 +63,15 @@ A shorter run, made to watch them, gave 96.35%. There the servers got about half
 and with one address, 99.85% saved in time. So we suspect, and have not shown, that the addresses do not matter and that a starved server cannot even accept and close 3,700 connections a second: accepting is one task among
 thousands on the API's threads. So each listener now accepts on a thread of its own, and keeps a connection there until it has sent something and is due a handshake.
 One that is pushed out unheard never reaches the API's threads.
+
+These were the runs before that change, in the test profile and at a load of 80 to 160:
+
+| Options | Saved within 2 s | Median | 99% | Slowest | Published after | Fetched | Peak memory | Peak disk |
+|---|---|---|---|---|---|---|---|---|
+| None | 100% | 0.37 s | 0.88 s | 1.09 s | 104 s | 100% | 2.8 GiB | 1.1 GiB |
+| `--own-addresses` | **44.85%** | 7.3 s | 30 s | 30 s | 87 s | 100% | 2.5 GiB | 0.9 GiB |
+| `--own-addresses --saves-only --kept-runs 0` | **96.35%** | 0.56 s | 3.5 s | 5.8 s | | | 1.7 GiB | 0.2 GiB |
+| `--without connections --saves-only` | 99.85% | 0.22 s | 0.89 s | 2.06 s | | | 3.7 GiB | 0.2 GiB |
+
+After it, [six runs on an idle machine](../docs/resources/abuse.md#what-it-has-shown) all passed. We ran neither the old code on an idle machine nor the new code on a starved one,
+so the idle machine alone may explain that. The median save took either about 82 ms or about 345 ms, with both kinds of address, and we do not know why.

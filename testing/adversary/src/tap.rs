@@ -135,7 +135,8 @@ fn read_sealed(store: &RunStore, host: &dyn Host, entry: &RunEntry) -> io::Resul
             let parts = |manifest| store.read_value(manifest).map(|it: CheckpointManifest| it.parts);
             let before = host.state().and_then(|state| Some(state.active()?.checkpoint.as_ref()?.manifest));
             let before = before.map_or(Ok(Vec::new()), parts)?;
-            let is_new = |part: &SealedPart| before.iter().all(|old| old.id != part.id);
+            let is_new =
+                |part: &SealedPart| before.iter().all(|old| old.id != part.id || old.blob != part.blob);
             for part in parts(checkpoint.manifest)?.into_iter().filter(is_new) {
                 let (seeds, blob) = (store.seeds.read(&part.keys)?.into(), store.read_blob(part.blob)?);
                 see(|| Observation::Part {
