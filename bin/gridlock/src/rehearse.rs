@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
-use gridlock_clearing::{Mode, rehearse};
+use gridlock_clearing::{Coins, Mode, rehearse};
 use gridlock_economies::{Books, Economy, check};
 use serde::Serialize;
 
@@ -20,6 +20,9 @@ pub struct Args {
     invoices: PathBuf,
     #[command(flatten)]
     options: Options,
+    /// The seed of the solver's coins. With the `seed` in the report of a real run, this repeats that run.
+    #[arg(long, value_name = "HEX", default_value = "0")]
+    seed: Coins,
 }
 
 #[derive(Serialize)]
@@ -40,7 +43,7 @@ struct Phase {
     layers: u64,
 }
 
-pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
+pub fn run(Args { invoices, options, seed }: Args, json: bool) -> anyhow::Result<()> {
     options.check()?;
     let progress = Progress::start("Rehearsing");
     progress.describe("reading the invoices");
@@ -51,7 +54,8 @@ pub fn run(Args { invoices, options }: Args, json: bool) -> anyhow::Result<()> {
     } else {
         Mode::Fixed
     };
-    let (job, input) = books.job(mode, options.audit)?;
+    let (mut job, input) = books.job(mode, options.audit)?;
+    job.coins = seed;
 
     let started = Instant::now();
     let rehearsal = rehearse(&job, &input, |run| {

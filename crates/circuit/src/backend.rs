@@ -38,7 +38,7 @@ pub trait Backend {
     /// Verifies everything computed so far, and only then makes the bits public.
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort>;
 
-    /// Fresh public randomness that nobody could predict or steer.
+    /// Fresh public randomness that nobody could predict or bias.
     fn coin(&mut self) -> Result<[u8; 32], Abort>;
 }
 

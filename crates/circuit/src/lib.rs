@@ -24,6 +24,7 @@
 mod backend;
 mod bits;
 mod clear;
+mod coins;
 mod column;
 mod compaction;
 mod evaluated;
@@ -48,6 +49,7 @@ mod totals;
 pub use backend::{Abort, Backend, Lane, Product, RouteId, Ways};
 pub use bits::Bits;
 pub use clear::Clear;
+pub use coins::{BadSeed, Coins};
 pub use column::Column;
 pub use compaction::Compaction;
 pub use evaluated::Evaluated;

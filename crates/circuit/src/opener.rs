@@ -92,6 +92,13 @@ impl<'a> Opener<'a> {
         Ok(arrived)
     }
 
+    /// See [`Backend::coin`]. A liar who dislikes it can abort and have another tossed, so no result
+    /// should depend on it: that is what [`Coins`](crate::Coins) are for.
+    pub fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        self.tally.open(0);
+        self.own_backend().coin()
+    }
+
     fn own_backend(&mut self) -> &mut dyn Backend {
         let address = std::ptr::from_ref(self.machine.backend).addr();
         assert!(address == self.backend_address, "this opener was made for another backend");

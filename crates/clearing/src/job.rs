@@ -1,6 +1,7 @@
 //! The public description of a run. The circuit is a function of this and of nothing else.
 
 use gridlock_book::{FirmTag, Shape};
+use gridlock_circuit::Coins;
 use serde::{Deserialize, Serialize};
 
 /// One run's public shape.
@@ -12,6 +13,8 @@ pub struct Job {
     pub mode: Mode,
     /// Whether to work out an upper bound on the optimum even on the fixed schedule.
     pub audited: bool,
+    /// The solver's coins. No firm may know them before its book is fixed.
+    pub coins: Coins,
 }
 
 impl Job {

@@ -23,7 +23,7 @@ mod sort_join;
 mod stages;
 
 pub use cost::Cost;
-pub use gridlock_circuit::PartId;
+pub use gridlock_circuit::{Coins, PartId};
 pub use job::{Audit, History, Job, Mode, Participant};
 pub use mock_up::{Landmark, mock_up};
 pub use run::{Error, Output, Rehearsal, Run, lanes_for, rehearse};

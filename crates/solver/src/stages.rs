@@ -1,7 +1,7 @@
 //! The solver as a chain of short steps, between any two of which its caller may take a checkpoint.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Int, Key, Scalar, SecretState, Vector};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Vector};
 use gridlock_graph::{Graph, Oblivious};
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +131,8 @@ pub struct Solver<'a, 'b> {
     pub graph: &'a Graph,
     /// How long each stage runs.
     pub schedule: &'a Schedule,
+    /// Public randomness that no firm knew when its book was fixed.
+    pub coins: Coins,
 }
 
 impl Solver<'_, '_> {

@@ -6,7 +6,7 @@ use gridlock_book::{
     Book, BookError, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id,
     normalise_number, read_statement,
 };
-use gridlock_clearing::{Job, Mode, Participant};
+use gridlock_clearing::{Coins, Job, Mode, Participant};
 use rayon::prelude::*;
 
 use crate::Economy;
@@ -111,7 +111,7 @@ impl<'a> Books<'a> {
                 input.extend_from_slice(&book.bytes);
             }
         }
-        Ok((Job { firms, mode, audited }, input))
+        Ok((Job { firms, mode, audited, coins: Coins::default() }, input))
     }
 
     /// Reads the output of the run that [`Self::job`] made, as each firm would read its part.

@@ -5,7 +5,7 @@ use gridlock_solver::{Phase, SolverStage, StepSizes};
 
 use super::*;
 use crate::sizes::Sizes;
-use crate::{History, Participant};
+use crate::{Coins, History, Participant};
 
 const FIRMS: u64 = 40;
 
@@ -43,7 +43,7 @@ fn night() -> (Job, Vec<u8>) {
         let history = History::New { missed: vec![shape; runs_behind as usize] };
         firms.push(Participant { tag: FirmTag(firm), shape, history });
     }
-    (Job { firms, mode: Mode::Fixed, audited: true }, input)
+    (Job { firms, mode: Mode::Fixed, audited: true, coins: Coins::default() }, input)
 }
 
 /// What a run went through.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use gridlock_book::{Book, Entry, FirmTag, Line, Padding, ReferenceTag, Side, read_book, read_statement};
-use gridlock_clearing::{Audit, Job, Mode, Participant, rehearse};
+use gridlock_clearing::{Audit, Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Books, Economy, Row, check, optimum};
 
 pub fn entry(side: Side, counterparty: u64, reference: u64, amount_cents: u64) -> Entry {
@@ -27,7 +27,8 @@ pub fn agreed(firms: usize, invoices: &[(u64, u64, u64)]) -> Vec<Vec<Entry>> {
 
 pub fn first_night(books: &[Book], mode: Mode) -> (Job, Vec<u8>) {
     let firm = |(tag, book): (u64, &Book)| Participant::up_to_date(FirmTag(tag), book.shape);
-    let job = Job { firms: (0..).zip(books).map(firm).collect(), mode, audited: true };
+    let job =
+        Job { firms: (0..).zip(books).map(firm).collect(), mode, audited: true, coins: Coins::default() };
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }
 

@@ -2,7 +2,7 @@
 
 use gridlock_book::{FirmTag, Shape};
 use gridlock_circuit::{Clear, Column};
-use gridlock_clearing::{History, Job, Mode, Participant, Run};
+use gridlock_clearing::{Coins, History, Job, Mode, Participant, Run};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -31,7 +31,7 @@ proptest! {
         let firm = |(tag, (shape, history))| Participant { tag: FirmTag(tag), shape, history };
         let firms: Vec<_> = (0..).zip(firms).map(firm).collect();
         let input: Vec<u8> = filler.into_iter().cycle().take(firms.iter().map(Participant::input_bytes).sum()).collect();
-        let job = Job { firms, mode: Mode::UntilOptimal { max_blocks: 1 }, audited: true };
+        let job = Job { firms, mode: Mode::UntilOptimal { max_blocks: 1 }, audited: true, coins: Coins::default() };
         let [alone, shared] = [1, lanes].map(|lanes| {
             let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(lanes));
             while !run.is_done() {

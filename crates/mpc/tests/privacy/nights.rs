@@ -2,7 +2,7 @@
 
 use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTag, Side};
 use gridlock_circuit::{Abort, Backend, Clear, Column};
-use gridlock_clearing::{Job, Mode, PartId, Participant, Run, rehearse};
+use gridlock_clearing::{Coins, Job, Mode, PartId, Participant, Run, rehearse};
 use gridlock_mpc::Committee;
 use gridlock_mpc_harness::{And, Harness};
 use gridlock_sharing::Prg;
@@ -29,7 +29,12 @@ fn economy(is_busy: bool) -> (Job, Vec<u8>) {
     let padding = Padding { min_slots_a_side: SLOTS_A_SIDE as u32, hide_partners: true };
     let books: Vec<Book> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
     let firm = |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm), book.shape);
-    let job = Job { firms: (0..).zip(&books).map(firm).collect(), mode: Mode::Fixed, audited: true };
+    let job = Job {
+        firms: (0..).zip(&books).map(firm).collect(),
+        mode: Mode::Fixed,
+        audited: true,
+        coins: Coins::default(),
+    };
     assert_eq!(job.slots(), SLOTS);
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }

@@ -1,7 +1,7 @@
 //! What a closed run is made from.
 
 use crate::run::{Roster, Sources};
-use gridlock_clearing::{History, Job, Mode, Participant};
+use gridlock_clearing::{Coins, History, Job, Mode, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
 
 use super::{State, oldest_retained};
@@ -41,7 +41,7 @@ impl State {
         let mut archived: Vec<_> = last_statements.filter(|&(last, _)| last < retained).collect();
         archived.sort_unstable();
         Some(Roster {
-            job: Job { firms, mode, audited: charter.terms().auditor.is_some() },
+            job: Job { firms, mode, audited: charter.terms().auditor.is_some(), coins: Coins::default() },
             sources,
             archived,
             cutoff: cutoff.at,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
-use gridlock_clearing::{Job, Mode, Participant};
+use gridlock_clearing::{Coins, Job, Mode, Participant};
 use gridlock_mpc::{Member, Tuning};
 use gridlock_rules::run::MEMBERS;
 use gridlock_runner::standalone;
@@ -121,7 +121,7 @@ pub fn job(firms: u64) -> Job {
         let book = Book::lay_out(&entries, Padding::default()).expect("a valid book");
         Participant::up_to_date(FirmTag(tag), book.shape)
     };
-    Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false }
+    Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false, coins: Coins::default() }
 }
 
 /// Of all threads of this process, in the kernel too.

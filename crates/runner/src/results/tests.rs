@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use gridlock_book::{Book, Padding};
-use gridlock_clearing::{Job, Mode, Participant};
+use gridlock_clearing::{Coins, Job, Mode, Participant};
 use gridlock_protocol::BookId;
 use gridlock_rules::run::Sources;
 use gridlock_sharing::{Seeds, ServerId};
@@ -22,7 +22,12 @@ pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
     let roster = Roster {
         archived: Vec::new(),
         cutoff: Default::default(),
-        job: Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false },
+        job: Job {
+            firms: (0..firms).map(firm).collect(),
+            mode: Mode::Fixed,
+            audited: false,
+            coins: Coins::default(),
+        },
         sources: vec![Sources { book: BookId([run.0 as u8; 32]), earlier: Vec::new() }; firms as usize],
     };
     let seeds = Seeds::deal();

@@ -2,7 +2,7 @@
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
 use gridlock_circuit::{Clear, Column};
-use gridlock_clearing::{History, Job, Mode, Participant, Rehearsal, Run, rehearse};
+use gridlock_clearing::{Coins, History, Job, Mode, Participant, Rehearsal, Run, rehearse};
 use gridlock_protocol::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
 use gridlock_rules::run::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
@@ -80,7 +80,7 @@ impl Night {
     ) -> Self {
         let mut roster = Roster {
             archived: Vec::new(),
-            job: Job { firms: Vec::new(), mode, audited: true },
+            job: Job { firms: Vec::new(), mode, audited: true, coins: Coins::default() },
             sources: Vec::new(),
             cutoff: Default::default(),
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlock_book::{Book, FirmTag};
-use gridlock_clearing::{History, Job, Mode, Participant, rehearse};
+use gridlock_clearing::{Coins, History, Job, Mode, Participant, rehearse};
 use gridlock_client::{Client, Draft, Owner, SealedBook};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
@@ -129,7 +129,10 @@ impl Firms {
         let mut firms: Vec<_> =
             self.honest.iter_mut().chain(&mut self.hostile).filter(|firm| firm.saved.is_some()).collect();
         firms.sort_by_key(|firm| firm.owner.tag);
-        let (mut job, mut input) = (Job { firms: Vec::new(), mode: Mode::Fixed, audited: true }, Vec::new());
+        let (mut job, mut input) = (
+            Job { firms: Vec::new(), mode: Mode::Fixed, audited: true, coins: Coins::default() },
+            Vec::new(),
+        );
         for firm in &firms {
             let (book, shape) = (firm.saved.as_ref().unwrap(), firm.book.shape);
             input.extend(book.unseal().slots);

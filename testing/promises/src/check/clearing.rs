@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlock_book::{Book as Layout, FirmTag, Padding, read_statement};
-use gridlock_clearing::{Job, Mode, Participant, rehearse};
+use gridlock_clearing::{Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Row, optimum};
 use gridlock_protocol::ScheduleMode;
 
@@ -155,8 +155,12 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         let mode =
             if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UntilOptimal { max_blocks } };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
-        let mut output =
-            rehearse(&Job { firms, mode, audited: facts.setting.audited }, &input, |_| {})?.statements;
+        let mut output = rehearse(
+            &Job { firms, mode, audited: facts.setting.audited, coins: Coins::default() },
+            &input,
+            |_| {},
+        )?
+        .statements;
         let mut is_same = true;
         for (statement, layout) in statements.iter().zip(&layouts) {
             let bytes: Vec<u8> = output.drain(..layout.shape.statement_bytes()).collect();
