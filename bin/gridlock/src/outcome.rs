@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use gridlock_clearing::Audit;
+use gridlock_clearing::{Audit, Coins};
 use gridlock_economies::{Economy, Totals};
 use gridlock_protocol::Limits;
 use serde::Serialize;
@@ -74,6 +74,8 @@ pub struct Outcome {
     fell_back: Option<bool>,
     /// Whether the run proved its result optimal. Only `--until-optimal` opens that.
     certified: Option<bool>,
+    /// `rehearse --seed` repeats the run with this.
+    seed: String,
     /// Blocks of rounds beyond the fixed schedule.
     blocks: u32,
     and_gates: u64,
@@ -87,6 +89,7 @@ pub struct Circuit {
     /// Whether the run worked out the audit's upper bound.
     pub is_bounded: bool,
     pub certified: Option<bool>,
+    pub coins: Coins,
     pub blocks: u32,
     pub and_gates: u64,
     pub layers: u64,
@@ -96,7 +99,7 @@ impl Outcome {
     /// Fails unless the circuit's audit agrees with the checked setoffs.
     pub fn new(economy: &Economy, totals: Totals, circuit: Circuit) -> anyhow::Result<Self> {
         let Totals { confirmed_invoices, confirmed_cents, cleared_invoices, cleared_cents } = totals;
-        let Circuit { audit, is_bounded, certified, blocks, and_gates, layers } = circuit;
+        let Circuit { audit, is_bounded, certified, coins, blocks, and_gates, layers } = circuit;
         let upper_bound_cents = audit.filter(|_| is_bounded).map(|audit| audit.upper_bound_cents);
         anyhow::ensure!(
             audit.is_none_or(|audit| audit.total_cents == cleared_cents)
@@ -114,6 +117,7 @@ impl Outcome {
             upper_bound_cents,
             fell_back: audit.map(|audit| audit.fell_back),
             certified,
+            seed: coins.to_string(),
             blocks,
             and_gates,
             and_gates_per_invoice: and_gates as f64 / invoices.max(1) as f64,

@@ -74,6 +74,7 @@ pub fn run(Args { invoices, options, seed }: Args, json: bool) -> anyhow::Result
         audit: Some(rehearsal.audit),
         is_bounded: options.audit || options.until_optimal,
         certified: rehearsal.certified,
+        coins: seed,
         blocks: rehearsal.blocks,
         and_gates: cost.and_gates(),
         layers: cost.layers(),

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::{Abort, Backend, Bits, Int, Machine, Route, Rows, Span, Ways};
+use crate::{Abort, Backend, Bits, Column, Int, Machine, Route, Rows, Span, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
 /// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
@@ -14,6 +14,8 @@ pub enum Leak {
     GroupsOfShuffledRows,
     /// A secret permutation composed with a uniformly random one.
     ShuffledPermutation,
+    /// The seed of the solver's coins. It is a hash of the seeds that seal the books.
+    CoinSeed,
     /// Whether the result is proved optimal. This depends on the input, so it is opened only in
     /// until-optimal mode.
     Optimality,
@@ -45,12 +47,17 @@ impl<'a> Opener<'a> {
     }
 
     /// Makes bits public.
-    pub fn open(&mut self, bits: &Bits, _: Leak) -> Result<Vec<bool>, Abort> {
+    pub fn open(&mut self, bits: &Bits, leak: Leak) -> Result<Vec<bool>, Abort> {
         let len = bits.span().len();
         let columns = self.flatten(std::slice::from_ref(bits), len)?;
-        self.tally.open(len);
-        let words = self.own_backend().open(&columns[0])?;
+        let words = self.open_column(&columns[0], leak)?.into_words();
         Ok((0..len).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
+    }
+
+    /// The same for bits in the backend's own form.
+    pub fn open_column(&mut self, column: &Column, _: Leak) -> Result<Column, Abort> {
+        self.tally.open(column.len());
+        Ok(Column::from_words(1, column.len(), self.own_backend().open(column)?))
     }
 
     /// Stores a table by rows, in an order that is uniformly random and known to nobody. This reveals

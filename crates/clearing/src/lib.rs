@@ -10,6 +10,7 @@
 mod accounts;
 mod books;
 mod catch_up;
+mod coins;
 mod cost;
 mod job;
 mod join;
@@ -22,6 +23,7 @@ mod sort;
 mod sort_join;
 mod stages;
 
+pub use coins::open_coins;
 pub use cost::Cost;
 pub use gridlock_circuit::{Coins, PartId};
 pub use job::{Audit, History, Job, Mode, Participant};

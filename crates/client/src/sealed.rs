@@ -185,6 +185,7 @@ mod tests {
                 firms: 1,
                 release: release.commit(&[], &[]),
                 audit: tree.root(),
+                seed: Digest([0; 32]),
                 blocks: 0,
                 certified: None,
             });

@@ -27,6 +27,8 @@ pub struct Publication {
     pub release: Commitments,
     /// The [`SealedAudit::digest`].
     pub audit: Digest,
+    /// The seed of the solver's coins. With it and all books, the run can be repeated bit for bit.
+    pub seed: Digest,
     /// How many blocks the solver ran beyond the fixed schedule.
     pub blocks: u32,
     /// Whether the result was proved optimal, where the run's mode opens that.
@@ -51,6 +53,11 @@ impl Publication {
     /// The same for an audit seed.
     pub fn audit_context(run: RunId) -> (&'static [u8], [u8; 8]) {
         (b"audit", run.0.to_le_bytes())
+    }
+
+    /// The label under which the seeds of a run's books [fix](Seeds::pool) its [`Self::seed`].
+    pub fn seed_label(run: RunId) -> Label {
+        Label::new("coins", &[&run.0.to_le_bytes()])
     }
 
     /// The label of a statement's first mask, under the seeds of the firm's book.

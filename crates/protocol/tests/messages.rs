@@ -92,6 +92,7 @@ fn result() -> (StatementBundle, SealedAudit) {
         firms: 2,
         release: commit(2, Publication::release_context(run)),
         audit: audit.digest(),
+        seed: Digest([0; 32]),
         blocks: 0,
         certified: None,
     };

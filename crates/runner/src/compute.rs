@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_clearing::{Job, PartId, Run, lanes_for};
+use gridlock_clearing::{Coins, Job, PartId, Run, lanes_for, open_coins};
 use gridlock_custody::{Purpose, SealingSeeds, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
@@ -58,6 +58,10 @@ pub(crate) fn compute(
     let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0 };
+    // Every attempt opens the same seed, so nobody gains another by aborting.
+    let coins = open_coins(&mut evaluator.member, &books.coin_seed)
+        .map_err(|abort| evaluator.blame(&abort.into()))?;
+    let job = &Job { coins, ..job.clone() };
     let mut run = match start {
         Start::Input(input) => Run::start(job, input),
         Start::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts),
@@ -81,7 +85,7 @@ pub(crate) fn compute(
                 .map_err(|_| context.local_fault())?;
         }
     }
-    writer.send(Work::Result(evaluator.seal_result(run)?.into())).map_err(|_| context.local_fault())
+    writer.send(Work::Result(evaluator.seal_result(run, coins)?.into())).map_err(|_| context.local_fault())
 }
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
@@ -149,7 +153,7 @@ impl Evaluator<'_> {
         })
     }
 
-    fn seal_result(mut self, run: Run) -> Result<results::Sealed, Complaint> {
+    fn seal_result(mut self, run: Run, coins: Coins) -> Result<results::Sealed, Complaint> {
         let MemberContext { cx, active, attempt, books, .. } = self.context;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
@@ -163,6 +167,7 @@ impl Evaluator<'_> {
             audit: seal(&output.audit, results::audit_mask(&audit_seeds.seeds, attempt.id))?,
             release_seeds,
             audit_seeds,
+            coins,
             blocks: output.blocks,
             certified: output.certified,
             and_gates,

@@ -11,7 +11,7 @@ use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
 use gridlock_protocol::{BookHeader, Publication, RunId};
 use gridlock_rules::run::{Roster, RunState, Sources};
-use gridlock_sharing::{HeldSeeds, Planes, Seeds};
+use gridlock_sharing::{HeldSeeds, Planes, Seeds, planes_of};
 use rayon::prelude::*;
 
 use crate::{
@@ -27,12 +27,26 @@ pub(crate) struct Books {
     pub roster: Roster,
     /// Those of each firm's book. They are read with the first input or checkpoint.
     pub seeds: Vec<HeldSeeds>,
+    /// This server's share of the seed of the solver's coins, which follows from those.
+    pub coin_seed: Column,
 }
 
 impl Books {
+    pub fn new(cx: &Context, run: RunId) -> io::Result<Self> {
+        Ok(Self { run, roster: cx.host.roster(run)?, seeds: Vec::new(), coin_seed: shares::zeros(256) })
+    }
+
+    pub fn keep_seeds(&mut self, cx: &Context, seeds: Vec<HeldSeeds>) {
+        let share = HeldSeeds::pool(cx.me, &seeds, &Publication::seed_label(self.run));
+        for (plane, share) in planes_of(self.coin_seed.words_mut(), 0..32).into_iter().zip(share) {
+            plane.copy_from_slice(&share);
+        }
+        self.seeds = seeds;
+    }
+
     pub fn read_seeds(&mut self, cx: &Context) -> io::Result<()> {
         if self.seeds.is_empty() {
-            self.seeds = book_seeds(&*cx.host, &self.roster)?;
+            self.keep_seeds(cx, book_seeds(&*cx.host, &self.roster)?);
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::io;
 
 use gridlock_book::FirmTag;
 use gridlock_circuit::Column;
-use gridlock_clearing::Audit;
+use gridlock_clearing::{Audit, Coins};
 use gridlock_custody::{Purpose, SealingSeeds, SeedsRef};
 use gridlock_protocol::{
     AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
@@ -49,6 +49,7 @@ pub(crate) struct Sealed {
     pub audit: Vec<u8>,
     pub release_seeds: SealingSeeds,
     pub audit_seeds: SealingSeeds,
+    pub coins: Coins,
     pub blocks: u32,
     pub certified: Option<bool>,
     pub and_gates: u64,
@@ -112,6 +113,7 @@ impl Sealed {
             firms: index.len() as u32,
             release: self.release_seeds.public.commitments,
             audit: manifest.audit.digest(),
+            seed: Digest(self.coins.seed),
             blocks: self.blocks,
             certified: self.certified,
         };

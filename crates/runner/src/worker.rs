@@ -102,7 +102,7 @@ fn load<'a>(cx: &Context, run: RunId, books: &'a mut Option<Books>) -> io::Resul
     books.take_if(|books| books.run != run);
     match books {
         Some(books) => Ok(books),
-        None => Ok(books.insert(Books { run, roster: cx.host.roster(run)?, seeds: Vec::new() })),
+        None => Ok(books.insert(Books::new(cx, run)?)),
     }
 }
 
@@ -117,8 +117,8 @@ fn get_ready(
         require(cx, &source, "old statements are still being fetched")?;
     }
     let Some(checkpoint) = active.checkpoint else {
-        let input;
-        (input, books.seeds) = input::share(cx, state, &books.roster)?;
+        let (input, seeds) = input::share(cx, state, &books.roster)?;
+        books.keep_seeds(cx, seeds);
         return Ok((Start::Input(input), Vec::new()));
     };
     require(cx, &Artifact::Checkpoint(checkpoint.manifest), "the last checkpoint is still being fetched")?;

@@ -24,6 +24,7 @@
 
 mod gf8;
 pub mod outgoing;
+mod pool;
 mod prg;
 mod sealed;
 mod seed;

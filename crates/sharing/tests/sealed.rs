@@ -130,3 +130,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn any_three_shares_give_the_pool_and_every_seed_counts() {
+    let objects = [Seeds::deal(), Seeds::deal(), Seeds::deal()];
+    let pool = Seeds::pool(&objects, &label());
+    let share = |server| HeldSeeds::pool(server, &objects.each_ref().map(|it| it.held_by(server)), &label());
+    let shares = ServerId::ALL.map(|server| share(server).map(Vec::from));
+    for pair in Pair::all() {
+        let trio = [pair.members()[0], pair.members()[1], pair.holders().next().unwrap()];
+        for bit in 0..256 {
+            let value = interpolate(trio, |server| element(&shares[server.index()], bit));
+            assert_eq!(value, Gf8::new(pool[bit / 8] >> (bit % 8) & 1));
+        }
+        // The pair would hold the same seeds if this one were another.
+        for object in 0..objects.len() {
+            let mut others = objects.clone();
+            let seed_of =
+                |of| Some(if of == pair { Seed::random() } else { objects[object].get(of).clone() });
+            others[object] = Seeds::collect(seed_of).unwrap();
+            assert_ne!(Seeds::pool(&others, &label()), pool);
+        }
+    }
+    assert_ne!(Seeds::pool(&objects, &Label::new("test", &[b"two"])), pool);
+}

@@ -83,6 +83,8 @@ impl<T> FirmOutcome<T> {
 pub struct Fetched {
     /// The run's one result, as five servers certified it.
     pub publication: gridlock_protocol::Digest,
+    /// The seed of the solver's coins.
+    pub seed: gridlock_protocol::Digest,
     /// How many blocks the run took beyond the fixed schedule.
     pub blocks: u32,
     /// Whether the run proved itself optimal, where its mode says.
@@ -149,9 +151,10 @@ impl<'a> SimulatedFirms<'a> {
                 }
             }
             let lines = sealed.read(&bundle)?;
-            let message @ Publication { blocks, certified, .. } = &bundle.certificate.message;
+            let message @ Publication { seed, blocks, certified, .. } = &bundle.certificate.message;
             Ok(Some(Fetched {
                 publication: gridlock_protocol::Signable::digest(message, client.charter().id()),
+                seed: *seed,
                 blocks: *blocks,
                 certified: *certified,
                 setoffs: book.slot_of.iter().map(|&slot| lines[slot as usize].setoff_cents).collect(),

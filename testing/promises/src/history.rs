@@ -170,6 +170,8 @@ pub struct Statement {
     pub run: Run,
     /// How many firms it says had a book.
     pub firms: usize,
+    /// The seed of the solver's coins that it names.
+    pub seed: Digest,
     /// Whether it says that the result was proved optimal.
     pub certified: Option<bool>,
     /// Whose slice this is.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use gridlock_clearing::Coins;
 use gridlock_client::Client;
 use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_cluster::{Fetched, FirmOutcome, RunCosts, SimulatedFirms};
@@ -161,6 +162,7 @@ impl Night<'_> {
             audit: operators.audit(&client, RUN).await?,
             is_bounded: true,
             certified: told.first().and_then(|told| told.certified),
+            coins: Coins { seed: told.first().map_or([0; 32], |told| told.seed.0) },
             blocks: told.first().map_or(0, |told| told.blocks),
             and_gates: costs.and_gates,
             layers: costs.layers,

@@ -12,7 +12,7 @@ use gridlock_client::Client;
 use gridlock_cluster::read_operators;
 use gridlock_cluster::{Arrivals, BookVersion, FirmOutcome, Operators, RunCosts, SimulatedFirms, Watch};
 use gridlock_economies::{Books, Economy};
-use gridlock_protocol::{Charter, QUORUM, RunId, ScheduleMode, SecretKey, Status};
+use gridlock_protocol::{Charter, Digest, QUORUM, RunId, ScheduleMode, SecretKey, Status};
 use serde::Serialize;
 
 use self::tally::{History, Summary, Tally};
@@ -106,6 +106,8 @@ struct Report {
     #[serde(flatten)]
     costs: Option<RunCosts>,
     fetch: Option<Summary>,
+    /// `rehearse --seed` repeats the run with this.
+    seed: Option<Digest>,
 }
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
@@ -193,7 +195,8 @@ async fn play(
         let costs = follow_run(&client, run, |_| {}).await;
         report.run_seconds = closed_at.map(|closed_at| (costs.published_at - closed_at).as_secs_f64());
         report.costs = Some(costs);
-        report.fetch = Some(fetch(&client, &simulated, run, args.out.as_deref(), history).await?);
+        let (summary, seed) = fetch(&client, &simulated, run, args.out.as_deref(), history).await?;
+        (report.fetch, report.seed) = (Some(summary), seed);
     }
     Ok(report)
 }
@@ -203,9 +206,7 @@ fn simulated<'a>(args: &Args, books: &'a Books<'a>, run: RunId) -> SimulatedFirm
     SimulatedFirms {
         books,
         firms: ((i + n - 1) % n..books.member_ids().len()).step_by(n).collect(),
-        master_key: SecretKey::from_bytes(
-            &gridlock_protocol::Digest::of("simulated firms", &args.key_phrase).0,
-        ),
+        master_key: SecretKey::from_bytes(&Digest::of("simulated firms", &args.key_phrase).0),
         version: BookVersion {
             sequence: run.0,
             accounts_for: args.after_run.map(RunId),
@@ -236,14 +237,16 @@ async fn fetch(
     run: RunId,
     out: Option<&Path>,
     history: &mut History,
-) -> anyhow::Result<Summary> {
+) -> anyhow::Result<(Summary, Option<Digest>)> {
     let (mut tally, mut setoffs) = (Tally::start(Step::Fetch, simulated, history), Vec::new());
+    let mut seed = None;
     let on_outcome = |visit: FirmOutcome<_>| {
         let rows = simulated.books.rows_of(visit.firm);
         let told: Option<Option<gridlock_cluster::Fetched>> =
             tally.note(visit, |told| serde_json::json!(told));
         // A firm that had no book in the run had nothing set off.
         if let Some(told) = told {
+            seed = seed.or(told.as_ref().map(|told| told.seed));
             let cents = told.into_iter().flat_map(|told| told.setoffs).chain(std::iter::repeat(0));
             let payables = rows.zip(cents).filter(|&((_, side), _)| side == Side::Payable);
             setoffs.extend(payables.map(|((row, _), cents)| (row, cents)));
@@ -261,7 +264,7 @@ async fn fetch(
         setoffs.sort_unstable();
         economy.write_setoffs(path, setoffs)?;
     }
-    Ok(summary)
+    Ok((summary, seed))
 }
 
 fn print_report(report: &Report) {
@@ -273,5 +276,8 @@ fn print_report(report: &Report) {
     }
     if let Some(summary) = &report.fetch {
         println!("Statements fetched: {summary}");
+    }
+    if let Some(seed) = report.seed {
+        println!("The solver's coins had the seed {seed}.");
     }
 }

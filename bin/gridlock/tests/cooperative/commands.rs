@@ -11,7 +11,6 @@ fn a_local_cooperative_serves_firms_in_parts_and_survives_a_full_stop() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
     gridlock(dir, "generate --economy market --firms 12 --invoices 150 --no-shows 0.1 --out e.csv");
-    gridlock(dir, "rehearse --invoices e.csv --out clear.csv");
     let simulate =
         |more: &str| gridlock(dir, &format!("simulate --charter d/charter.toml --invoices e.csv {more}"));
 
@@ -30,7 +29,8 @@ fn a_local_cooperative_serves_firms_in_parts_and_survives_a_full_stop() {
     gridlock(dir, "local --dir d");
     simulate("--steps close");
     simulate("--steps fetch --part 1/2 --out 1.csv");
-    simulate("--steps fetch --part 2/2 --out 2.csv");
+    let seed = &json(&simulate("--steps fetch --part 2/2 --out 2.csv --json"))["seed"];
+    gridlock(dir, &format!("rehearse --invoices e.csv --out clear.csv --seed {}", seed.as_str().unwrap()));
     let rows = |files: &[&str]| {
         let texts: Vec<_> = files.iter().map(|file| read(dir, file)).collect();
         let mut rows: Vec<_> = texts.iter().flat_map(|text| text.lines().skip(1)).map(String::from).collect();

@@ -82,9 +82,8 @@ fn the_demo_equals_the_rehearsal_while_servers_are_killed_and_wiped_from_outside
     let twice =
         read(dir, "e.csv").lines().skip(1).take(30).fold(read(dir, "e.csv"), |all, row| all + row + "\n");
     fs::write(dir.join("e.csv"), twice).unwrap();
-    gridlock(dir, "rehearse --invoices e.csv --out clear.csv");
 
-    let mut demo = command(dir, "demo --invoices e.csv --out shared.csv --dir d");
+    let mut demo = command(dir, "demo --invoices e.csv --out shared.csv --report r.json --dir d");
     let mut demo = demo.stdout(Stdio::null()).spawn().unwrap();
     wait_for("the run to begin", || progress(dir) > 0.1 || demo.try_wait().unwrap().is_some());
     let (cluster, [first, _, third, ..]) = (outsider(dir), ServerId::ALL);
@@ -94,6 +93,8 @@ fn the_demo_equals_the_rehearsal_while_servers_are_killed_and_wiped_from_outside
     wait_for("the demo to end", || demo.try_wait().unwrap().is_some());
 
     assert!(demo.wait().unwrap().success(), "{}", cluster.last_words(10));
+    let seed = &json(&read(dir, "r.json"))["seed"];
+    gridlock(dir, &format!("rehearse --invoices e.csv --out clear.csv --seed {}", seed.as_str().unwrap()));
     assert_eq!(read(dir, "shared.csv"), read(dir, "clear.csv"));
     assert!(is_all_stopped(&cluster));
 }

@@ -183,6 +183,7 @@ impl Cooperative {
             firms: slices.len() as u32,
             release: release.commit(owner, &object),
             audit: Digest([0; 32]),
+            seed: Digest([0; 32]),
             blocks: 0,
             certified: None,
         });

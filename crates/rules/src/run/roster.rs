@@ -7,7 +7,7 @@ use gridlock_protocol::{BookId, RunId};
 /// What a run is made from. It is the same on every server.
 #[derive(Clone, Debug)]
 pub struct Roster {
-    /// Its public shape.
+    /// Its public shape. The coins are blank, since only a committee can open them.
     pub job: Job,
     /// One for each of the job's firms, in the same order.
     pub sources: Vec<Sources>,

@@ -115,6 +115,7 @@ impl Log {
             firms: 0,
             release: self.release.commit(owner, &object),
             audit: Digest([3; 32]),
+            seed: Digest([0; 32]),
             blocks: 0,
             certified: None,
         };

@@ -38,6 +38,7 @@ pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
         audit: Vec::new(),
         release_seeds: keys.clone(),
         audit_seeds: keys,
+        coins: Coins::default(),
         blocks: 0,
         certified: None,
         and_gates: 0,

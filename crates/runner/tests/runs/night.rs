@@ -3,7 +3,7 @@
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
 use gridlock_circuit::{Clear, Column};
 use gridlock_clearing::{Coins, History, Job, Mode, Participant, Rehearsal, Run, rehearse};
-use gridlock_protocol::{BookHeader, BookId, Charter, Digest, RunId, StatementBundle};
+use gridlock_protocol::{BookHeader, BookId, Charter, Digest, Publication, RunId, StatementBundle};
 use gridlock_rules::run::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
 
@@ -91,6 +91,8 @@ impl Night {
             input.extend(book.plain.iter().chain(&past));
             books.push(book);
         }
+        let seeds = books.iter().map(|book| &book.seeds);
+        roster.job.coins.seed = Seeds::pool(seeds, &Publication::seed_label(run));
         Self { run, expected: rehearse(&roster.job, &input, |_| {}).unwrap(), roster, books, input }
     }
 
@@ -144,6 +146,7 @@ impl Night {
             let bundle = fetch(book.tag);
             bundle.verify(charter).unwrap();
             assert_eq!((bundle.run(), bundle.slice.firm, bundle.slice.book), (self.run, book.tag, book.id));
+            assert_eq!(bundle.certificate.message.seed.0, self.roster.job.coins.seed);
             assert_eq!(bundle.unseal(&book.seeds), expected);
             assert_ne!(bundle.unseal(&Seeds::deal()), expected);
         }

@@ -10,8 +10,10 @@ use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_net::Link;
 use gridlock_protocol::{
-    Charter, Deposit, FirmId, Member, Request, Response, RunId, SecretKey, ServerId, StatementBundle,
+    Charter, Deposit, FirmId, Member, Publication, Request, Response, RunId, SecretKey, ServerId,
+    StatementBundle,
 };
+use gridlock_sharing::Seeds;
 use tokio::task::JoinSet;
 
 use crate::TIMEOUT;
@@ -59,7 +61,7 @@ pub struct Firms {
 }
 
 /// What each firm of a run must be told.
-pub type Expected = BTreeMap<FirmTag, (Owner, SealedBook, Vec<u8>)>;
+pub type Expected = BTreeMap<FirmTag, (Owner, SealedBook, Vec<u8>, Coins)>;
 
 impl Firms {
     pub fn new() -> Self {
@@ -125,7 +127,7 @@ impl Firms {
     }
 
     /// Clears the saved books in the clear. This must be called at each close, for the first two runs.
-    pub fn close(&mut self) -> Expected {
+    pub fn close(&mut self, run: RunId) -> Expected {
         let mut firms: Vec<_> =
             self.honest.iter_mut().chain(&mut self.hostile).filter(|firm| firm.saved.is_some()).collect();
         firms.sort_by_key(|firm| firm.owner.tag);
@@ -147,12 +149,15 @@ impl Firms {
             input.extend(firm.last_run.iter().flat_map(|(_, statement)| statement));
             job.firms.push(Participant { tag: firm.owner.tag, shape, history });
         }
+        let seeds_of = |firm: &&mut Firm| firm.owner.seeds(firm.saved.as_ref().unwrap().header().salt);
+        let seeds: Vec<_> = firms.iter().map(seeds_of).collect();
+        job.coins.seed = Seeds::pool(&seeds, &Publication::seed_label(run));
         let mut statements = rehearse(&job, &input, |_| {}).unwrap().statements;
         let tell = |firm: &mut Firm| {
             let statement: Vec<_> = statements.drain(..firm.book.shape.statement_bytes()).collect();
             let book = firm.saved.clone().unwrap();
             firm.last_run = Some((book.clone(), statement.clone()));
-            (firm.owner.tag, (firm.owner.clone(), book, statement))
+            (firm.owner.tag, (firm.owner.clone(), book, statement, job.coins))
         };
         firms.into_iter().map(tell).collect()
     }
@@ -172,7 +177,8 @@ async fn offer(charter: Charter, server: ServerId, deposit: Deposit) -> bool {
 
 /// The bundle must hold, bit for bit, what the clear circuit gives for the book that the firm saved.
 pub fn check(expected: &Expected, bundle: &StatementBundle) {
-    let (owner, book, statement) = &expected[&bundle.slice.firm];
+    let (owner, book, statement, coins) = &expected[&bundle.slice.firm];
+    assert_eq!(bundle.certificate.message.seed.0, coins.seed, "the coins were steered");
     assert_eq!(bundle.certificate.message.firms as usize, expected.len());
     assert_eq!(bundle.slice.book, book.id());
     assert!(bundle.unseal(&owner.seeds(book.header().salt)) == *statement, "a statement is wrong");

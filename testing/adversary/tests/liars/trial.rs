@@ -98,7 +98,7 @@ impl Trial {
 
     /// Closes the next run. One honest server sleeps through the first committee selection, so that a liar is chosen.
     pub async fn close(&mut self) {
-        (self.run, self.expected) = (self.run.next(), self.firms.close());
+        (self.run, self.expected) = (self.run.next(), self.firms.close(self.run.next()));
         self.cluster.pause(self.honest[4]);
         self.cluster.operators().close(&self.client, self.run, ScheduleMode::Fixed).await.unwrap();
         let has_begun = |run: &RunStatus| {
@@ -142,7 +142,7 @@ impl Trial {
 
     /// This one server holds every firm's book of the run, and gives each its statement.
     pub async fn check_alone(&self, server: ServerId) {
-        for (owner, book, _) in self.expected.values() {
+        for (owner, book, ..) in self.expected.values() {
             let Response::Statement(bundle) =
                 self.ask(server, owner, Question::Statement(owner.tag, self.run)).await
             else {

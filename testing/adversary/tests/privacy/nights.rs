@@ -9,6 +9,7 @@
 //! | 1 | 1 4 5 6 7 | the result is sealed again, and published. One firm sends a new book, and the others' stand |
 //! | 2 | 1 2 3 6 7 | the result is published, without a checkpoint. Then 4 and 5 copy it |
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -19,7 +20,9 @@ use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_book::{Book, FirmTag};
 use gridlock_client::{Client, Draft, Options, Owner, SealedBook};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
-use gridlock_protocol::{FirmId, Health, Member, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Status};
+use gridlock_protocol::{
+    FirmId, Health, Member, Publication, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Status,
+};
 use gridlock_server::{ServerDir, Settings};
 use gridlock_sharing::Seeds;
 use tempfile::TempDir;
@@ -178,14 +181,19 @@ impl Nights {
     }
 
     async fn fetch(&mut self, run: u64) {
-        let mut both_sides_cents = 0;
+        let (mut both_sides_cents, mut seeds, mut opened) = (0, BTreeMap::new(), Vec::new());
         for owner in &self.owners {
             let bundle = self.client.statement(owner, RunId(run)).await.unwrap().unwrap();
-            let (book, _) =
+            let (book, own_seeds) =
                 self.record.books.iter().find(|(book, _)| book.id() == bundle.slice.book).unwrap();
             both_sides_cents += book.read(&bundle).unwrap().iter().map(|line| line.setoff_cents).sum::<u64>();
+            seeds.insert(owner.tag, own_seeds);
+            opened.push(bundle.certificate.message.seed.0);
             self.record.released.push(bundle.release);
         }
+        // The seed of the coins is opened. It follows from the books' seeds alone, whatever befell the run.
+        let pooled = Seeds::pool(seeds.into_values(), &Publication::seed_label(RunId(run)));
+        assert_eq!(opened, [pooled; FIRMS]);
         self.cluster.operators().audit(&self.client, RunId(run)).await.unwrap();
         self.record.cleared_cents.push(both_sides_cents / 2);
     }

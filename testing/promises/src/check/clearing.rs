@@ -154,13 +154,10 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         let max_blocks = facts.setting.limits.max_further_blocks;
         let mode =
             if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UntilOptimal { max_blocks } };
+        let coins = Coins { seed: statements.first().map_or([0; 32], |statement| statement.seed.0) };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
-        let mut output = rehearse(
-            &Job { firms, mode, audited: facts.setting.audited, coins: Coins::default() },
-            &input,
-            |_| {},
-        )?
-        .statements;
+        let mut output =
+            rehearse(&Job { firms, mode, audited: facts.setting.audited, coins }, &input, |_| {})?.statements;
         let mut is_same = true;
         for (statement, layout) in statements.iter().zip(&layouts) {
             let bytes: Vec<u8> = output.drain(..layout.shape.statement_bytes()).collect();

@@ -81,8 +81,17 @@ impl History {
     fn publish(&mut self, run: Run, firm: Firm, sequence: u64, lines: &[(u64, u64)]) {
         let (ms, publication) = (FETCH_MS[run as usize - 1], Digest::of("a publication", &run));
         let (lines, certified, dirty_padding) = (lines.into(), None, false);
-        let statement =
-            Statement { publication, run, firms: 3, certified, firm, sequence, lines, dirty_padding };
+        let statement = Statement {
+            publication,
+            run,
+            firms: 3,
+            seed: Digest([0; 32]),
+            certified,
+            firm,
+            sequence,
+            lines,
+            dirty_padding,
+        };
         for server in [1, 2] {
             self.answer(
                 ms,

@@ -162,6 +162,7 @@ impl Recorder {
             publication: Digest::of("publication", publication),
             run: publication.run.0,
             firms: publication.firms as usize,
+            seed: publication.seed,
             certified: publication.certified,
             firm: book.firm,
             sequence: book.sequence,
