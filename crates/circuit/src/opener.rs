@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::{Abort, Backend, Bits, Column, Int, Machine, Route, Rows, Span, Ways};
+use crate::{Abort, Backend, Bits, Column, Evaluated, Int, Machine, Route, Rows, Span, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
 /// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
@@ -16,6 +16,8 @@ pub enum Leak {
     ShuffledPermutation,
     /// The seed of the solver's coins. It is a hash of the seeds that seal the books.
     CoinSeed,
+    /// The Euler tour of a forest, which is one cycle, in shuffled rows and under fresh random names.
+    TourUnderRandomNames,
     /// Whether the result is proved optimal. This depends on the input, so it is opened only in
     /// until-optimal mode.
     Optimality,
@@ -58,6 +60,16 @@ impl<'a> Opener<'a> {
     pub fn open_column(&mut self, column: &Column, _: Leak) -> Result<Column, Abort> {
         self.tally.open(column.len());
         Ok(Column::from_words(1, column.len(), self.own_backend().open(column)?))
+    }
+
+    /// Makes a table of at most 64 columns public, after one verification. Each row becomes a word.
+    pub fn open_rows(&mut self, table: &[Bits], leak: Leak) -> Result<Vec<u64>, Abort> {
+        assert!(table.len() <= 64);
+        let len = table[0].span().len();
+        let whole = Evaluated::concat(&self.evaluated(table)?);
+        let opened = self.open_column(&whole, leak)?;
+        let columns = Vec::from_iter((0..table.len()).map(|i| opened.window((i * len) as isize, len)));
+        Ok(Rows::pack(&columns).into_column().into_words())
     }
 
     /// Stores a table by rows, in an order that is uniformly random and known to nobody. This reveals

@@ -22,6 +22,7 @@ pub struct Graph {
     pub firm_sizes: Vec<usize>,
     accounts: Sides<Segments>,
     groups: Sides<Groups>,
+    pairs: Sides<Groups>,
     capacity: Sides<Int>,
     to_reverse: Sides<Route>,
     /// Each account's [`codes`].
@@ -42,6 +43,7 @@ impl Graph {
             firms: accounts[Payable].outer().clone(),
             firm_sizes,
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
+            pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
             codes: Sides::from_fn(|side| codes(capacity[side].span(), side as u64)),
             accounts,
             capacity,
@@ -64,6 +66,11 @@ impl Graph {
     /// The same, in groups.
     pub fn groups(&self, side: Side) -> &Groups {
         &self.groups[side]
+    }
+
+    /// The same, in groups of two.
+    pub fn pairs(&self, side: Side) -> &Groups {
+        &self.pairs[side]
     }
 
     /// Each account's confirmed sum, which is the same at its reverse arc.

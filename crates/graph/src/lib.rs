@@ -4,12 +4,14 @@
 //! the only ones that open anything on its behalf. Each is safe for *every* argument: what it opens has a
 //! distribution that depends on public sizes alone.
 
+mod forest;
 mod graph;
 mod oblivious;
 mod partition;
 mod sides;
 mod sort;
 
+pub use forest::Forest;
 pub use graph::{Graph, codes};
 pub use oblivious::Oblivious;
 pub use partition::Partition;

@@ -1,0 +1,163 @@
+//! A forest is made of any marks and heights, and what it opens does not depend on them.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{
+    Abort, Backend, Clear, Column, Int, Lane, Leak, Opener, PermutationQueue, RouteId, Segments, Span, Ways,
+};
+use gridlock_graph::{Forest, Graph, Oblivious, Sides};
+
+/// The arguments of a forest, in the clear.
+struct Case {
+    /// How many accounts each firm has.
+    accounts: Sides<Vec<usize>>,
+    /// Each payable's receivable. Rows beyond a side's accounts are padding.
+    reverse: Vec<usize>,
+    candidates: Sides<Vec<bool>>,
+    height: Vec<i64>,
+}
+
+impl Case {
+    /// Nothing ties the marks to the heights, so they have cycles, loops, and ends in the padding.
+    fn random(rng: &mut Rng) -> Self {
+        let (firms, most, density) = (rng.usize(1..40), rng.usize(1..30), [2, 30, 128, 255][rng.usize(..4)]);
+        let accounts = Sides::from_fn(|_| Vec::from_iter((0..firms).map(|_| rng.usize(1..=most))));
+        let len = Sides::from_fn(|side| accounts[side].iter().sum::<usize>());
+        let mut reverse = Vec::from_iter(0..len[Payable].max(len[Receivable]));
+        rng.shuffle(&mut reverse);
+        let candidates = Sides::from_fn(|side| Vec::from_iter((0..len[side]).map(|_| rng.u8(..) < density)));
+        let highest = [1, 3, 63][rng.usize(..3)];
+        let height = Vec::from_iter((0..firms).map(|_| rng.i64(0..=highest)));
+        Self { accounts, reverse, candidates, height }
+    }
+
+    fn parents(&self) -> Vec<Option<usize>> {
+        let owners = Sides::from_fn(|side| {
+            let counts = self.accounts[side].iter().enumerate();
+            Vec::from_iter(counts.flat_map(|(firm, &count)| vec![firm; count]))
+        });
+        let parent = |firm: usize| {
+            let first = |side: Side| {
+                (0..owners[side].len()).find(|&i| owners[side][i] == firm && self.candidates[side][i])
+            };
+            let far = match first(Payable) {
+                Some(payable) => owners[Receivable].get(self.reverse[payable]),
+                None => {
+                    let receivable = first(Receivable)?;
+                    owners[Payable].get(self.reverse.iter().position(|&to| to == receivable)?)
+                }
+            };
+            far.copied().filter(|&far| self.height[far] > self.height[firm])
+        };
+        (0..self.height.len()).map(parent).collect()
+    }
+
+    /// Each firm's sum over its descendants of one more than their number.
+    fn sums(&self, backend: &mut dyn Backend) -> Result<Vec<u64>, Abort> {
+        let opener = &mut Opener::new(backend)?;
+        let (lanes, firms) = (opener.lanes(), self.height.len());
+        let by_lane = |counts: &[usize]| {
+            let cut = |lane: usize| counts[lane * firms / lanes..(lane + 1) * firms / lanes].to_vec();
+            Segments::new((0..lanes).map(cut).collect())
+        };
+        let accounts = Sides::from_fn(|side| by_lane(&self.accounts[side]));
+        let spans = Sides::from_fn(|side| accounts[side].inner().clone());
+        let rows = Span::even(lanes, self.reverse.len());
+        let reverse = Int::public(&rows, 0..=rows.len() as i128 - 1, |i| self.reverse[i] as i64);
+        let forth = opener.route(&reverse, &spans[Receivable], Leak::ShuffledPermutation)?;
+        let routes = Sides([forth.clone(), forth.inverse(&spans[Payable])]);
+        let capacity = Sides::from_fn(|side| Int::constant(&spans[side], 0));
+        let graph = Graph::new(vec![0; firms], accounts, capacity, routes);
+
+        let candidates = Sides::from_fn(|side| {
+            Int::public(&spans[side], 0..=1, |i| self.candidates[side][i].into()).bit(0)
+        });
+        // These bounds are false, and must not matter.
+        let height = Int::public(&graph.firms, 0..=63, |firm| self.height[firm]).assume_range(-32..=-20);
+        let forest = Forest::new(&mut Oblivious::new(opener), &graph, &candidates, &height)?;
+        let values = Int::public(&graph.firms, 0..=1023, |firm| firm as i64 + 1);
+        let [values] = forest.gather(opener, [&values])?;
+        let sums = forest.descendant_sums(opener, &values)?;
+        opener.open_rows(sums.bits(), Leak::Optimality)
+    }
+}
+
+#[test]
+fn corrupted_marks_and_heights_still_give_a_forest() {
+    let mut children = 0;
+    for seed in 0..200 {
+        let case = Case::random(&mut Rng::with_seed(seed));
+        let (parents, mut expected) = (case.parents(), vec![0; case.height.len()]);
+        for firm in 0..parents.len() {
+            let ancestors = std::iter::successors(parents[firm], |&ancestor| parents[ancestor]);
+            ancestors.for_each(|ancestor| expected[ancestor] += firm as u64 + 1);
+        }
+        children += parents.iter().flatten().count();
+        let sums = case.sums(&mut Clear::with_seed([1, 1, 2, 3][seed as usize % 4], seed));
+        assert_eq!(sums.unwrap(), expected, "seed {seed}");
+    }
+    assert!(children > 500);
+}
+
+/// A clear backend that keeps the first thing that it opens.
+struct FirstOpening {
+    clear: Clear,
+    opened: Option<Vec<u64>>,
+}
+
+impl Backend for FirstOpening {
+    fn planes(&self) -> usize {
+        1
+    }
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
+        self.clear.engines()
+    }
+    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        self.clear.shuffle(table)
+    }
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
+        self.clear.route(destination, ways)
+    }
+    fn forget(&mut self, route: RouteId) {
+        self.clear.forget(route);
+    }
+    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
+        self.opened.get_or_insert_with(|| column.words().to_vec());
+        self.clear.open(column)
+    }
+    fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        self.clear.coin()
+    }
+}
+
+/// Two firms have four stops, so there are 24 orders of the names times 24 of the rows.
+#[test]
+fn the_opened_tour_is_uniform_whatever_the_forest() {
+    const TABLES: usize = 24 * 24;
+    const DRAWS: usize = 5 * TABLES;
+    let mut tables = BTreeMap::new();
+    // Two roots; a parent and its child; and marks that form a cycle.
+    let forests = [([false, false], [0, 0]), ([true, false], [0, 1]), ([true, true], [1, 0])];
+    for (number, (marks, height)) in forests.into_iter().enumerate() {
+        let case = Case {
+            accounts: Sides([vec![1, 1], vec![1, 1]]),
+            reverse: vec![1, 0],
+            candidates: Sides([marks.into(), vec![false; 2]]),
+            height: height.into(),
+        };
+        for seed in number * DRAWS..(number + 1) * DRAWS {
+            let mut backend = FirstOpening { clear: Clear::with_seed(1, seed as u64), opened: None };
+            case.sums(&mut backend).unwrap();
+            tables.entry(backend.opened.unwrap()).or_insert([0.0; 3])[number] += 1.0;
+        }
+    }
+    assert_eq!(tables.len(), TABLES);
+    for number in 0..forests.len() {
+        let chi_squared: f64 =
+            tables.values().map(|counts: &[f64; 3]| (counts[number] - 5.0).powi(2) / 5.0).sum();
+        // Its mean is 575, and its deviation 34.
+        assert!(chi_squared < 750.0, "forest {number}: {chi_squared}");
+    }
+}
