@@ -4,7 +4,7 @@
 
 use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
 use gridlock_graph::Sides;
-use gridlock_solver::SolverStage;
+use gridlock_solver::{SolveStage, SolverStage};
 
 use crate::layout::Layout;
 use crate::stages::Stage;
@@ -16,8 +16,8 @@ use crate::{Cost, Error, Job, Run, join};
 pub enum Landmark {
     /// After PDHG's first step.
     Pdhg,
-    /// At push-relabel's first phase.
-    PushRelabel,
+    /// At the first sweep.
+    Sweeps,
 }
 
 /// A run in the clear whose next steps cost what a real one's would. Its result means nothing.
@@ -25,16 +25,22 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run = Run::at(
         job,
-        Some(Stage::Solve(SolverStage::FIRST)),
+        Some(Stage::Solve(SolverStage::Begin)),
         joined(&mut *Opener::new(backend)?, job)?,
         Cost::default(),
     );
-    while !matches!(run.stage, Some(Stage::Solve(SolverStage::Pdhg { iteration: 1.. }))) {
+    while !matches!(
+        run.stage,
+        Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration: 1.. }, .. }))
+    ) {
         run.step(backend)?;
     }
-    if landmark == Landmark::PushRelabel {
-        run.stage = Some(Stage::Solve(SolverStage::BeginPushRelabel));
-        while !matches!(run.stage, Some(Stage::Solve(SolverStage::PushRelabel { .. }))) {
+    if landmark == Landmark::Sweeps {
+        run.stage = Some(Stage::Solve(SolverStage::Attempt { attempt: 0, stage: SolveStage::Round }));
+        while !matches!(
+            run.stage,
+            Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { .. }, .. }))
+        ) {
             run.step(backend)?;
         }
     }

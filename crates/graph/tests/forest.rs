@@ -76,7 +76,7 @@ impl Case {
         });
         // These bounds are false, and must not matter.
         let height = Int::public(&graph.firms, 0..=63, |firm| self.height[firm]).assume_range(-32..=-20);
-        let forest = Forest::new(&mut Oblivious::new(opener), &graph, &candidates, &height)?;
+        let forest = Forest::new(&mut Oblivious::new(opener, &graph), &graph, &candidates, &height)?;
         let values = Int::public(&graph.firms, 0..=1023, |firm| firm as i64 + 1);
         let [values] = forest.gather(opener, [&values])?;
         let sums = forest.descendant_sums(opener, &values)?;
@@ -99,6 +99,13 @@ fn corrupted_marks_and_heights_still_give_a_forest() {
         assert_eq!(sums.unwrap(), expected, "seed {seed}");
     }
     assert!(children > 500);
+}
+
+#[test]
+fn a_lone_firm_is_a_root_even_if_it_marks_an_account_to_itself() {
+    let (accounts, candidates) = (Sides([vec![1], vec![1]]), Sides([vec![true], vec![true]]));
+    let case = Case { accounts, reverse: vec![0], candidates, height: vec![5] };
+    (1..4).for_each(|lanes| assert_eq!(case.sums(&mut Clear::new(lanes)).unwrap(), [0]));
 }
 
 /// A clear backend that keeps the first thing that it opens.

@@ -5,7 +5,7 @@
 //! sends one bit each way.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
+use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Sides};
 
 /// Which kind of imbalance goes looking for the other kind.
@@ -63,46 +63,12 @@ impl<'a> Labels<'a> {
 
     /// Raises the labels of some firms by one.
     pub fn relabel(&mut self, machine: &mut Machine, firms: &Bits) -> Result<(), Abort> {
-        self.relabel_carrying(machine, firms, Sides::default()).map(drop)
-    }
-
-    /// [`Labels::relabel`], with other tables going ahead of it to their reverse arcs. Returns what arrives.
-    pub fn relabel_carrying(
-        &mut self,
-        machine: &mut Machine,
-        firms: &Bits,
-        mut tables: Sides<Vec<Bits>>,
-    ) -> Result<Sides<Vec<Bits>>, Abort> {
         let own = Sides::from_fn(|side| self.graph.accounts(side).spread_bits(firms));
-        Side::BOTH.into_iter().for_each(|side| tables[side].push(own[side].clone()));
-        let mut arrived = self.graph.swap(machine, &tables)?;
+        let theirs = self.graph.neighbours(machine, std::slice::from_ref(firms))?;
         for side in Side::BOTH {
             let (slack, minus_own) = (&mut self.slack[side], Int::from_fn(-1..=0, |_| own[side].clone()));
-            let theirs = arrived[side].pop().expect("it was sent last");
-            *slack = slack.add_with_carry(&minus_own, &theirs).assume_range(slack.range());
+            *slack = slack.add_with_carry(&minus_own, &theirs[side][0]).assume_range(slack.range());
         }
-        Ok(arrived)
-    }
-
-    pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
-        let mut get = |key, side| state.get(key, graph.accounts(side).inner());
-        let has_residual = Sides::from_fn(|side| get(HAS_RESIDUAL[side], side).bit(0));
-        Self { graph, has_residual, slack: Sides::from_fn(|side| get(SLACK[side], side)) }
-    }
-
-    pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
-        let has_residual = Sides::from_fn(|side| Int::from(&self.has_residual[side]));
-        let parts = Side::BOTH
-            .map(|side| [HAS_RESIDUAL[side].with(&has_residual[side]), SLACK[side].with(&self.slack[side])]);
-        state.put(machine, parts.as_flattened())
-    }
-
-    pub fn retire(state: &mut SecretState) {
-        HAS_RESIDUAL.0.into_iter().chain(SLACK.0).for_each(|key| state.remove(key));
+        Ok(())
     }
 }
-
-const HAS_RESIDUAL: Sides<Key<Vector>> =
-    Sides([Key::new("slopes: payables with room"), Key::new("slopes: receivables with room")]);
-const SLACK: Sides<Key<Vector>> =
-    Sides([Key::new("slopes: payables' slacks"), Key::new("slopes: receivables' slacks")]);

@@ -8,98 +8,172 @@ use std::ops::Range;
 pub struct StepSizes {
     /// A step of PDHG has about this many iterations times accounts, which takes a few seconds.
     pub step_work: usize,
-    /// The most rounds in one substep of a phase. At full scale a round takes about a second.
-    pub rounds_per_substep: usize,
-    /// With more payable accounts than this, each substep is a step of the run.
-    pub many_accounts: usize,
+    /// The most passes in one step of a flood.
+    pub flood_passes: usize,
 }
 
 impl StepSizes {
     /// What every run uses.
-    pub const USUAL: Self = Self { step_work: 32_000_000, rounds_per_substep: 8, many_accounts: 1 << 20 };
+    pub const USUAL: Self = Self { step_work: 32_000_000, flood_passes: 48 };
 }
 
 /// The most that a loss of one cent a cent adds to an arc's length.
 pub const MAX_WEIGHT: usize = 8;
+/// The weights of the first sweeps.
+const WEIGHTS: [usize; 4] = [8, 4, 2, 2];
+/// The iterations between two changes of the accounts' steps.
+pub const PERIOD: usize = 3;
 
 /// PDHG at one scale.
+#[derive(Clone)]
 pub struct Epoch {
-    /// The longest step, as a power of two times the typical account.
-    pub height: i128,
-    /// The longest step over the shortest, as a power of two. It is even, and never grows.
-    pub step_bits: usize,
-    /// By how much it is less than in the epoch before.
-    pub step_bits_lost: usize,
-    /// A window reaches 2 to this power of the longest steps each way.
-    pub reach_bits: usize,
+    /// The shortest step, as a power of two times the typical account.
+    pub least: i128,
+    /// By how much that is less than in the epoch before.
+    pub lowered: usize,
     /// An account takes at least 2 to this power steps to cross its window, unless they are the shortest.
     pub stride_bits: usize,
     /// The longest step is at least the largest account over 2 to this power.
     pub fall: i128,
     /// Iterations are numbered across all epochs.
     pub iterations: Range<usize>,
-    /// What the moving average of each price does.
-    pub average: Averaging,
+    /// The constants of its iterations.
+    pub periods: Vec<Period>,
 }
 
-/// What a price's moving average does in an epoch.
+/// The constants of three iterations.
 #[derive(Clone, Copy)]
-pub enum Averaging {
-    /// It is not kept. Early on, prices have far to travel and it would only hold them back.
-    Off,
-    /// It is kept up to date, but has no effect.
-    Tracked,
-    /// In each iteration the price goes back towards it, by the distance over 2 to this power.
-    Applied(usize),
+pub struct Period {
+    /// An account's step is at least the shortest times 2 to this power, if its window is wide enough.
+    pub floor: usize,
+    /// A flow that kept its direction doubles its step if its gain has more than this many bits…
+    pub doubles: usize,
+    /// …and else keeps it, if its gain has more than this many.
+    pub keeps: Option<usize>,
+    /// Any other flow halves its step so many times.
+    pub halvings: usize,
+    /// PDHG's extrapolation: a price takes back so many 32nds of its last step.
+    pub extrapolation: usize,
+    /// A price goes so many 32nds of the way to its moving average.
+    pub pull: usize,
+    /// The moving average closes its distance to the price over 2 to this power.
+    pub lag: usize,
 }
 
-/// Push-relabel in one direction.
+impl Epoch {
+    /// An iteration's period, or the last.
+    pub fn period(&self, iteration: usize) -> Period {
+        self.periods[((iteration - self.iterations.start) / PERIOD).min(self.periods.len() - 1)]
+    }
+}
+
+/// An epoch's `least`, `stride_bits` and `fall`. Then each period's `floor`, `doubles`, `keeps` or -1,
+/// `extrapolation`, `pull`, `lag` and `halvings`.
+type EpochRow = ([i8; 3], &'static [[i8; 7]]);
+
+/// Found by an evolution strategy (`journal/adaptive-steps.md`).
+#[rustfmt::skip]
+const STANDARD: &[EpochRow] = &[
+    ([-5, 1, 1], &[[9, 5, 4, 1, 2, 3, 2], [8, 4, 4, 1, 1, 3, 3], [8, 3, 3, 1, 1, 3, 2], [7, 3, 3, 1, 0, 3, 3],
+        [6, 2, 2, 1, 0, 3, 2], [6, 1, 1, 1, 0, 3, 2], [5, 1, 1, 1, 0, 3, 2]]),
+    ([-7, 1, 4], &[[7, 0, 0, 2, 0, 3, 2], [6, 0, 0, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 1],
+        [5, 0, -1, 3, 0, 3, 2], [5, 0, -1, 3, 0, 3, 1], [5, 0, -1, 3, 0, 3, 1]]),
+    ([-8, 1, 7], &[[6, 0, -1, 3, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1],
+        [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 5, 0, 3, 1]]),
+    ([-9, 1, 10], &[[6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 6, 0, 3, 1],
+        [5, 0, -1, 6, 0, 3, 1], [5, 0, -1, 6, 0, 3, 1], [5, 0, -1, 6, 0, 3, 1]]),
+    ([-12, 1, 13], &[[7, 0, -1, 6, 0, 3, 1], [7, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1],
+        [5, 0, -1, 6, 0, 4, 1], [4, 0, -1, 6, 1, 5, 1], [3, 0, -1, 6, 1, 5, 1]]),
+    ([-14, 0, 16], &[[5, 0, -1, 6, 1, 5, 1], [4, 0, -1, 6, 2, 5, 1], [4, 0, -1, 7, 2, 5, 1], [4, 1, -1, 7, 2, 6, 1],
+        [4, 1, -1, 7, 3, 6, 1], [3, 2, -1, 7, 3, 6, 1], [3, 3, -1, 7, 3, 6, 1]]),
+    ([-16, 0, 19], &[[5, 3, -1, 7, 4, 6, 1], [4, 4, -1, 7, 4, 6, 1], [3, 4, 0, 7, 4, 6, 1], [2, 5, 0, 7, 5, 6, 1],
+        [1, 5, 0, 7, 5, 6, 1], [0, 6, 1, 7, 5, 6, 1], [0, 6, 1, 7, 6, 6, 1]]),
+];
+
+fn epochs(rows: &[EpochRow]) -> Vec<Epoch> {
+    let period = |&[floor, doubles, keeps, extrapolation, pull, lag, halvings]: &[i8; 7]| Period {
+        floor: floor as usize,
+        doubles: doubles as usize,
+        keeps: keeps.try_into().ok(),
+        halvings: halvings as usize,
+        extrapolation: extrapolation as usize,
+        pull: pull as usize,
+        lag: lag as usize,
+    };
+    let mut epochs: Vec<Epoch> = Vec::new();
+    for &([least, stride_bits, fall], periods) in rows {
+        let (least, start) = (i128::from(least), epochs.last().map_or(0, |last| last.iterations.end));
+        epochs.push(Epoch {
+            least,
+            lowered: epochs.last().map_or(0, |last| (last.least - least) as usize),
+            stride_bits: stride_bits as usize,
+            fall: fall.into(),
+            iterations: start..start + PERIOD * periods.len(),
+            periods: periods.iter().map(period).collect(),
+        });
+    }
+    epochs
+}
+
+/// One move of the imbalance along one forest.
 #[derive(Clone)]
-pub struct Phase {
-    /// What a loss of one cent a cent adds to an arc's length: zero, or a power of two up to
-    /// `MAX_WEIGHT`.
+pub struct Sweep {
+    /// Whether both kinds of imbalance move, towards each cell's root.
+    pub two_way: bool,
+    /// What a loss of one cent a cent adds to an arc's length: zero, or a power of two up to `MAX_WEIGHT`.
     pub weight: usize,
-    /// The passes of the global relabel that it begins with.
-    pub first_labels: usize,
-    /// The rounds of pushes that follow.
-    pub rounds: usize,
+    /// The passes of its flood.
+    pub passes: usize,
+    /// How many of them come before the sinks join in.
+    pub head_start: usize,
+    /// For each bit that an arc lacks, the flood waits so many passes before it uses it.
+    pub wait: usize,
+    /// How often it adds up the subtrees.
+    pub looks: usize,
 }
 
-/// The counts for one run. `journal/solver-search.md` says how they were found.
-pub struct Schedule {
-    /// A chain of more firms is cut loose.
-    pub longest_chain: usize,
+impl Sweep {
+    /// So many sweeps, of which the first heed the prices with these weights, and the first `two_way` are that.
+    /// The last two have longer floods, for the few cents that are far from any sink.
+    pub fn series(count: usize, weights: &[usize], two_way: usize, firms: usize) -> Vec<Self> {
+        let wait = match firms {
+            0..=16 => 2,
+            17..=128 => 3,
+            _ => 6,
+        };
+        let sweep = |number: usize| Self {
+            two_way: number < two_way,
+            weight: weights.get(number).copied().unwrap_or(0),
+            passes: if number + 2 < count { 6 * wait + 4 } else { 12 * wait + 8 },
+            head_start: if number < two_way { 4 * wait } else { 0 },
+            wait,
+            looks: if number < two_way { 3 } else { 2 },
+        };
+        (0..count).map(sweep).collect()
+    }
+}
+
+/// The counts for one attempt.
+#[derive(Clone)]
+pub struct SolveSchedule {
     /// Passes of bound tightening.
     pub tightenings: usize,
+    /// In a large cell, accounts are clipped at this many bits above the typical one.
+    pub clip_bits: usize,
     /// The scales of PDHG, from coarse to fine.
     pub epochs: Vec<Epoch>,
-    /// The phases of push-relabel. There is an even number of them.
-    pub phases: Vec<Phase>,
-    /// Passes of the searches for connected components.
-    pub search_passes: usize,
-    /// Passes that mend the levels of a certificate.
-    pub certificate_passes: usize,
-    /// The phases of each refinement, which only a run that goes on until it is optimal has.
-    pub refinement_phases: usize,
-    /// The rounds of pushes in each of those.
-    pub refinement_rounds: usize,
+    /// They move surpluses and shortfalls in turn.
+    pub sweeps: Vec<Sweep>,
     /// Where steps end.
     pub sizes: StepSizes,
 }
 
-/// Each epoch's `step_bits`. Its height starts at 6 and falls by 2.
-const STEP_BITS: [usize; 10] = [12, 10, 8, 8, 6, 6, 4, 4, 4, 4];
-/// In each epoch. Small cooperatives need no fewer, for their trade is sparse.
-const ITERATIONS: usize = 26;
+impl SolveSchedule {
+    /// The standard PDHG, between these tightenings and sweeps.
+    pub fn new(tightenings: usize, sweeps: Vec<Sweep>) -> Self {
+        Self { tightenings, clip_bits: 14, epochs: epochs(STANDARD), sweeps, sizes: StepSizes::USUAL }
+    }
 
-/// Series of like phases: how many, their weight, first labels and rounds.
-type Phases = &'static [[usize; 4]];
-const TINY: Phases = &[[2, 8, 4, 2], [2, 4, 6, 2], [4, 0, 8, 6]];
-const SMALL: Phases = &[[6, 8, 8, 2], [4, 4, 12, 2], [2, 2, 12, 4], [2, 0, 16, 8], [4, 0, 24, 9]];
-/// Ordinary economies balance within 70 rounds. The rest is for long, thin ones, like a ring of towns.
-const FULL: Phases = &[[4, 8, 12, 2], [6, 4, 32, 3], [6, 2, 40, 7], [2, 2, 48, 15], [6, 0, 56, 22]];
-
-impl Schedule {
     /// PDHG's iterations, in all epochs.
     pub fn iterations(&self) -> usize {
         self.epochs.last().map_or(0, |epoch| epoch.iterations.end)
@@ -108,46 +182,68 @@ impl Schedule {
     pub(crate) fn epoch_of(&self, iteration: usize) -> Option<&Epoch> {
         self.epochs.iter().find(|epoch| epoch.iterations.contains(&iteration))
     }
+}
 
-    /// The schedule of every run with so many firms.
-    pub fn for_firms(firms: usize) -> Self {
-        // The moving average follows the price for one epoch before the first in which it is applied.
-        let (first_to_pull, phases) = match firms {
-            0..=16 => (6, TINY),
-            17..=63 => (6, SMALL),
-            64..=8192 => (6, FULL),
-            _ => (8, FULL),
-        };
-        let epoch = |(j, step_bits): (usize, usize)| Epoch {
-            height: 6 - 2 * j as i128,
-            step_bits,
-            step_bits_lost: STEP_BITS[j.saturating_sub(1)] - step_bits,
-            // The largest accounts of a large cooperative have far to go before the steps shrink.
-            reach_bits: if firms > 8192 && (1..4).contains(&j) { 3 } else { 2 },
-            stride_bits: if firms > 8192 && j == 0 { 1 } else { 2 },
-            fall: 1 + 3 * j as i128,
-            iterations: j * ITERATIONS..(j + 1) * ITERATIONS,
-            average: match (j + 1).checked_sub(first_to_pull) {
-                None => Averaging::Off,
-                Some(0) => Averaging::Tracked,
-                Some(1) => Averaging::Applied(4),
-                Some(_) => Averaging::Applied(3),
-            },
-        };
-        let series = |&[count, weight, first_labels, rounds]: &[usize; 4]| {
-            vec![Phase { weight, first_labels, rounds }; count]
+/// The counts for one run. `journal/sweeps.md` says how they were found.
+pub struct Schedule {
+    /// The attempts of the fixed schedule. The first is on the whole economy, and the others are in cells.
+    pub attempts: Vec<SolveSchedule>,
+    /// Before these sweeps of the first, the solver offers to tell whether the night is balanced already.
+    pub checks: Vec<usize>,
+    /// Each further attempt in cells.
+    pub further: SolveSchedule,
+    /// How many of those there are, unless the run stops sooner.
+    pub further_attempts: u32,
+    /// Passes that mend the levels of a certificate.
+    pub certificate_passes: usize,
+    /// The phases of each refinement, which only a run that goes on until it is optimal has.
+    pub refinement_phases: usize,
+    /// The rounds of pushes in each of those.
+    pub refinement_rounds: usize,
+}
+
+/// A run that may stop early has this many times the sweeps on the whole economy.
+const SPARE_SWEEPS_FACTOR: usize = 2;
+/// It checks first after so many sweeps, which balance an ordinary night…
+const FIRST_CHECK: usize = 8;
+/// …and then at this interval.
+const CHECK_INTERVAL: usize = 4;
+
+impl Schedule {
+    /// The schedule of every run with so many firms that opens nothing.
+    pub fn fixed(firms: usize) -> Self {
+        let attempt =
+            |tightenings, sweeps| SolveSchedule::new(tightenings, Sweep::series(sweeps, &WEIGHTS, 2, firms));
+        let attempts = match firms {
+            0..=16 => vec![attempt(4, 6)],
+            17..=63 => vec![attempt(4, 10)],
+            _ => vec![attempt(10, 14)],
         };
         Self {
-            longest_chain: firms.min(32),
-            // Sparse trade has long dead ends, and a small run can afford to follow them.
-            tightenings: if (64..=8192).contains(&firms) { 16 } else { 4 },
-            epochs: STEP_BITS.into_iter().enumerate().map(epoch).collect(),
-            phases: phases.iter().flat_map(series).collect(),
-            search_passes: firms.min(64),
+            attempts,
+            checks: Vec::new(),
+            further: attempt(4, 12),
+            further_attempts: 0,
             certificate_passes: (2 * firms).min(253),
             refinement_phases: 6,
             refinement_rounds: (firms / 2).clamp(4, 12),
-            sizes: StepSizes::USUAL,
         }
+    }
+
+    /// The schedule of a run that stops once it is balanced. It is the fixed one with more sweeps, and with
+    /// so many further attempts.
+    pub fn until_balanced(firms: usize, further_attempts: u32) -> Self {
+        let mut schedule = Self::fixed(firms);
+        let sweeps = &mut schedule.attempts[0].sweeps;
+        let last = sweeps.last().expect("an attempt has sweeps").clone();
+        sweeps.resize(SPARE_SWEEPS_FACTOR * sweeps.len(), last);
+        schedule.checks = (FIRST_CHECK..sweeps.len()).step_by(CHECK_INTERVAL).collect();
+        schedule.further_attempts = further_attempts;
+        schedule
+    }
+
+    /// The counts for an attempt, by its number.
+    pub fn attempt(&self, number: u32) -> &SolveSchedule {
+        self.attempts.get(number as usize).unwrap_or(&self.further)
     }
 }

@@ -2,56 +2,50 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Vector};
-use gridlock_graph::{Graph, Oblivious};
+use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::components;
 use crate::exact::Exact;
 use crate::labels::Direction;
-use crate::pdhg::{self, Pdhg};
-use crate::presolve::clip_outliers::{self, Split};
-use crate::presolve::cut_chains;
-use crate::presolve::tighten_bounds::{self, LogHistogram};
-use crate::push_relabel::PushRelabel;
-use crate::schedule::{Phase, Schedule};
+use crate::schedule::Schedule;
+use crate::solve::{Problem, Solve, SolveStage, Solved};
 
-/// The best balanced flow so far.
+/// The best valid flow so far.
 const BEST: Key<Vector> = Key::new("best flows");
+/// The accounts that could carry flow, and that no attempt has settled.
+const IS_UNSETTLED: Key<Vector> = Key::new("unsettled accounts");
 const FELL_BACK: Key<Scalar> = Key::new("fell back");
-const CUT: Key<Vector> = Key::new("cut accounts");
+/// What the attempt on the whole economy leaves for the others.
 const TIGHT: Key<Vector> = Key::new("tightened capacities");
-const REMAINDER: Key<Vector> = Key::new("bulk flows");
-const MAIN_COMPONENT: Key<Vector> = Key::new("mainland");
+const ROUGH: Key<Vector> = Key::new("rough flows");
+const PRICE: Key<Vector> = Key::new("prices");
 
 /// The solver's next step. All of it is public, and with the [`SecretState`] it is all that is needed
 /// to resume.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum SolverStage {
-    /// Gives up the chains of debt that are too long to balance.
-    CutChains,
-    /// Lowers the capacities to what could be used.
-    Tighten,
-    /// Clips the outliers, and finds the typical size of an account.
-    ClipOutliers,
-    /// A few iterations of PDHG.
-    Pdhg {
-        /// The first of them.
-        iteration: usize,
+    /// Sets up the attempt on the whole economy, which has the number 0.
+    Begin,
+    /// A step of an attempt.
+    Attempt {
+        /// How many came before it.
+        attempt: u32,
+        /// Which step.
+        stage: SolveStage,
     },
-    /// Rounds PDHG's flow, to whole cents or more.
-    BeginPushRelabel,
-    /// One phase of push-relabel, or in a large run a part of it.
-    PushRelabel {
-        /// Its place in [`Schedule::phases`].
-        phase: usize,
-        /// Zero for its global relabel, and more for its rounds of pushes.
-        substep: usize,
+    /// Asks whether the attempt on the whole economy needs any more sweeps.
+    Check {
+        /// The next one.
+        sweep: usize,
     },
-    /// Keeps what is balanced. That ends the fixed schedule.
-    Fallback,
+    /// Ends the schedule.
+    Conclude {
+        /// How many it made.
+        attempts: u32,
+    },
     /// Tries to prove the best flow optimal.
     Certify {
-        /// How many refinements have followed the fixed schedule.
+        /// How many refinements have followed the schedule.
         refinements: u32,
     },
     /// One phase of a refinement, which is a few phases of the exact method.
@@ -64,15 +58,14 @@ pub enum SolverStage {
 }
 
 impl SolverStage {
-    /// Where the solver begins.
-    pub const FIRST: Self = Self::CutChains;
-
     /// The name under which operators and tools see this stage.
     pub fn name(self) -> &'static str {
         match self {
-            Self::CutChains | Self::Tighten | Self::ClipOutliers | Self::Pdhg { .. } => "descent",
-            Self::BeginPushRelabel | Self::PushRelabel { .. } => "settlement",
-            Self::Fallback => "fallback",
+            Self::Attempt { attempt: 0, stage } if stage.is_balancing() => "settlement",
+            Self::Begin | Self::Attempt { attempt: 0, .. } => "descent",
+            Self::Check { .. } | Self::Conclude { .. } => "settlement",
+            Self::Attempt { stage, .. } if stage.is_balancing() => "cells: settlement",
+            Self::Attempt { .. } => "cells: descent",
             Self::Certify { .. } => "certificate",
             Self::Refine { .. } => "further blocks",
         }
@@ -80,41 +73,50 @@ impl SolverStage {
 
     /// Whether this is one of many like steps.
     pub fn is_iterating(self) -> bool {
-        matches!(self, Self::Pdhg { .. } | Self::PushRelabel { .. })
+        matches!(self, Self::Attempt { stage, .. } if stage.is_iterating())
     }
 
-    /// A rough share of the solver's work that is done. Refinements count for little, being unknown.
+    /// A rough share of the solver's work that is done. What follows the fixed schedule counts for nothing.
     pub fn progress(self, schedule: &Schedule) -> f64 {
-        let rounds = |phases: &[Phase]| phases.iter().map(|phase| phase.rounds as f64 + 2.0).sum::<f64>();
+        let within = |attempt: u32, stage: SolveStage| {
+            let done = f64::from(attempt) + stage.progress(schedule.attempt(attempt));
+            0.97 * (done / schedule.attempts.len() as f64).min(1.0)
+        };
         match self {
-            Self::CutChains | Self::Tighten | Self::ClipOutliers => 0.0,
-            Self::Pdhg { iteration } => 0.03 + 0.5 * iteration as f64 / schedule.iterations() as f64,
-            Self::BeginPushRelabel => 0.53,
-            Self::PushRelabel { phase, .. } => {
-                0.54 + 0.42 * rounds(&schedule.phases[..phase]) / rounds(&schedule.phases)
-            }
-            Self::Fallback => 0.96,
-            Self::Certify { refinements } | Self::Refine { refinements, .. } => {
-                1.0 - 0.013 / f64::from(1 + refinements)
-            }
+            Self::Begin => 0.0,
+            Self::Attempt { attempt, stage } => within(attempt, stage),
+            Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
+            Self::Conclude { .. } => 0.97,
+            Self::Certify { .. } | Self::Refine { .. } => 1.0,
         }
     }
 }
 
-/// What follows a step.
+/// What follows a step. The solver cannot open a verdict; its caller may.
 pub enum Next {
     /// There is more to do before the caller may stop.
     Continue(SolverStage),
-    /// The fixed schedule has ended, and [`Solver::flow`] is balanced.
+    /// The rest of the schedule's sweeps and attempts may be needless.
+    Verdict {
+        /// A scalar: whether every account has been seen in full, inside a cell that balanced.
+        balanced: Bits,
+        /// Where to go on if so.
+        conclude: SolverStage,
+        /// Where to go on otherwise, or without looking.
+        resume: SolverStage,
+    },
+    /// The schedule has ended, and [`Solver::flow`] is valid.
     Feasible {
+        /// How many attempts followed those of the fixed schedule.
+        further_attempts: u32,
         /// Where to go on, for a proof of optimality.
         resume: SolverStage,
     },
-    /// A certificate was checked. The solver cannot open the verdict; its caller may.
+    /// A certificate was checked.
     Certificate {
         /// A scalar: whether [`Solver::flow`] is proved optimal.
         optimal: Bits,
-        /// How many refinements have followed the fixed schedule.
+        /// How many refinements have followed the schedule.
         refinements: u32,
         /// Where to go on, for a better flow.
         resume: SolverStage,
@@ -135,127 +137,98 @@ pub struct Solver<'a, 'b> {
     pub coins: Coins,
 }
 
-impl Solver<'_, '_> {
+impl<'a, 'b> Solver<'a, 'b> {
     /// Does one stage.
     pub fn step(&mut self, stage: SolverStage) -> Result<Next, Abort> {
-        let graph = self.graph;
-        Ok(match stage {
-            SolverStage::CutChains => Next::Continue(self.cut_chains(graph)?),
-            SolverStage::Tighten => Next::Continue(self.tighten(graph)?),
-            SolverStage::ClipOutliers => Next::Continue(self.clip_outliers(graph)?),
-            SolverStage::Pdhg { iteration } => Next::Continue(self.pdhg(graph, iteration)?),
-            SolverStage::BeginPushRelabel => Next::Continue(self.begin_push_relabel(graph)?),
-            SolverStage::PushRelabel { phase, substep } => {
-                Next::Continue(self.push_relabel(graph, phase, substep)?)
-            }
-            SolverStage::Fallback => Next::Feasible { resume: self.fallback(graph)? },
-            SolverStage::Certify { refinements } => Next::Certificate {
-                optimal: self.certify(graph, refinements)?,
-                refinements,
-                resume: SolverStage::Refine { refinements, phase: 0 },
-            },
-            SolverStage::Refine { refinements, phase } => {
-                Next::Continue(self.refine(graph, refinements, phase)?)
-            }
-        })
+        match stage {
+            SolverStage::Begin => self.begin().map(Next::Continue),
+            SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
+            SolverStage::Check { sweep } => self.check(sweep),
+            SolverStage::Conclude { attempts } => self.conclude(attempts),
+            SolverStage::Certify { refinements } => self.certify(refinements),
+            SolverStage::Refine { refinements, phase } => self.refine(refinements, phase).map(Next::Continue),
+        }
     }
 
-    /// The best balanced flow on each payable account, once the fixed schedule has ended.
+    /// The best valid flow on each payable account, once the schedule has ended.
     pub fn flow(&mut self) -> Int {
-        self.state.get(BEST, self.graph.accounts(Payable).inner())
+        self.payables(BEST)
     }
 
-    /// A scalar: whether the solver ran out of rounds, cut a chain, or saw only part of an account.
+    /// A scalar: whether some account was never seen in full inside a cell that balanced.
     pub fn fell_back(&mut self) -> Bits {
         self.state.get_scalar(FELL_BACK, self.machine.lanes()).bit(0)
     }
 
-    /// A scalar that the total of no valid flow exceeds, once the fixed schedule has ended.
+    /// A scalar that the total of no valid flow exceeds, once the schedule has ended.
     pub fn upper_bound(&mut self) -> Result<Int, Abort> {
         let exact = Exact::load(self.machine, self.state, self.graph);
-        exact.upper_bound(self.machine, self.graph, self.schedule.tightenings)
+        exact.upper_bound(self.machine, self.graph, self.schedule.attempt(0).tightenings)
     }
 
-    fn cut_chains(&mut self, graph: &Graph) -> Result<SolverStage, Abort> {
-        let (is_cut, has_cut) = cut_chains::cut(self.machine, graph, self.schedule.longest_chain)?;
-        self.state
-            .put(self.machine, &[CUT.with(&Int::from(&is_cut)), FELL_BACK.with(&Int::from(&has_cut))])?;
-        Ok(SolverStage::Tighten)
+    fn begin(&mut self) -> Result<SolverStage, Abort> {
+        let capacity = self.graph.capacity(Payable).clone();
+        let (flow, is_inside) = (Int::constant(capacity.span(), 0), Bits::constant(capacity.span(), true));
+        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
+        Ok(SolverStage::Attempt { attempt: 0, stage })
     }
 
-    fn tighten(&mut self, graph: &Graph) -> Result<SolverStage, Abort> {
-        let (capacity, is_over) = clip_outliers::limit(self.machine, graph)?;
-        let capacity = capacity.when(&!self.state.take(CUT, capacity.span()).bit(0));
-        let capacity = tighten_bounds::tighten(self.machine, graph, &capacity, self.schedule.tightenings)?;
-        let fell_back = Int::from(&(self.fell_back() | is_over));
-        self.state.put(self.machine, &[TIGHT.with(&capacity), FELL_BACK.with(&fell_back)])?;
-        Ok(SolverStage::ClipOutliers)
-    }
-
-    /// Finds the scales at which PDHG starts.
-    fn clip_outliers(&mut self, graph: &Graph) -> Result<SolverStage, Abort> {
-        let capacity = self.state.take(TIGHT, graph.accounts(Payable).inner());
-        let Split { clipped, remainder_flow, gave_up } =
-            clip_outliers::split(self.machine, graph, &capacity)?;
-        let main_component =
-            components::main_component(self.machine, graph, &clipped, self.schedule.search_passes / 2)?;
-        let on_main_component = clipped.when(&graph.accounts(Payable).spread_bits(&main_component));
-        let typical = Int::reading(&LogHistogram::take(self.machine, &on_main_component)?.typical());
-        let (main_component, fell_back) =
-            (Int::from(&main_component), Int::from(&(self.fell_back() | gave_up)));
-        self.state.put(
-            self.machine,
-            &[
-                REMAINDER.with(&remainder_flow),
-                MAIN_COMPONENT.with(&main_component),
-                FELL_BACK.with(&fell_back),
-            ],
-        )?;
-        Pdhg::start(self.machine, self.state, graph, self.schedule, &clipped, &typical)?;
-        Ok(SolverStage::Pdhg { iteration: 0 })
-    }
-
-    fn pdhg(&mut self, graph: &Graph, iteration: usize) -> Result<SolverStage, Abort> {
-        let next = Pdhg::advance(self.machine, self.state, graph, self.schedule, iteration)?;
-        Ok(next.map_or(SolverStage::BeginPushRelabel, |iteration| SolverStage::Pdhg { iteration }))
-    }
-
-    fn begin_push_relabel(&mut self, graph: &Graph) -> Result<SolverStage, Abort> {
-        let pdhg = Pdhg::load(self.machine, self.state, graph);
-        let main_component = self.state.get(MAIN_COMPONENT, &graph.firms).bit(0);
-        PushRelabel::new(self.machine, self.state, graph).start(&pdhg, &main_component)?;
-        Pdhg::retire(self.state);
-        Ok(SolverStage::PushRelabel { phase: 0, substep: 0 })
-    }
-
-    fn push_relabel(&mut self, graph: &Graph, phase: usize, substep: usize) -> Result<SolverStage, Abort> {
-        let main_component = self.state.get(MAIN_COMPONENT, &graph.firms).bit(0);
-        let mut push_relabel = PushRelabel::new(self.machine, self.state, graph);
-        Ok(match push_relabel.advance(self.schedule, phase, substep, &main_component)? {
-            Some(substep) => SolverStage::PushRelabel { phase, substep },
-            None if phase + 1 < self.schedule.phases.len() => {
-                SolverStage::PushRelabel { phase: phase + 1, substep: 0 }
+    fn attempt(&mut self, attempt: u32, stage: SolveStage) -> Result<Next, Abort> {
+        let partition = Partition::whole(&self.graph.firms);
+        Ok(Next::Continue(match self.solve(attempt, &partition).step(stage)? {
+            Some(SolveStage::Flood { sweep, pass: 0 })
+                if attempt == 0 && self.schedule.checks.contains(&sweep) =>
+            {
+                SolverStage::Check { sweep }
             }
-            None => SolverStage::Fallback,
+            Some(stage) => SolverStage::Attempt { attempt, stage },
+            None => return self.end_attempt(attempt),
+        }))
+    }
+
+    fn check(&mut self, sweep: usize) -> Result<Next, Abort> {
+        let partition = Partition::whole(&self.graph.firms);
+        Ok(Next::Verdict {
+            balanced: self.solve(0, &partition).has_settled()?,
+            conclude: SolverStage::Attempt { attempt: 0, stage: SolveStage::Finish },
+            resume: SolverStage::Attempt { attempt: 0, stage: SolveStage::Flood { sweep, pass: 0 } },
         })
     }
 
-    /// Ends the fixed schedule, and leaves its flow and prices for the exact solver to start from.
-    fn fallback(&mut self, graph: &Graph) -> Result<SolverStage, Abort> {
-        let flow = PushRelabel::new(self.machine, self.state, graph).finish();
-        let (best, fell_back) =
-            components::keep_balanced(self.machine, graph, &flow, self.schedule.search_passes)?;
-        let remainder = self.state.take(REMAINDER, flow.span());
-        let [best, flow] = [best, flow].map(|flow| (&flow + &remainder).assume_range(flow.range()));
-        let fell_back = Int::from(&(fell_back | self.fell_back()));
-        self.state.put(self.machine, &[BEST.with(&best), FELL_BACK.with(&fell_back)])?;
-        let price = self.state.get(pdhg::PRICE, &graph.firms);
-        Exact::start(self.machine, flow, &price).store(self.machine, self.state)?;
-        Ok(SolverStage::Certify { refinements: 0 })
+    fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
+        let Solved { flow, rough, capacity, price, is_settled } = Solved::take(self.state, self.graph);
+        let was_unsettled = match attempt {
+            0 => {
+                self.state
+                    .put(self.machine, &[TIGHT.with(&capacity), ROUGH.with(&rough), PRICE.with(&price)])?;
+                capacity.is_nonzero()
+            }
+            _ => self.payables(IS_UNSETTLED).bit(0),
+        };
+        let is_unsettled = Int::from(&(was_unsettled & !is_settled));
+        let fell_back = Int::from(&self.machine.any(&is_unsettled.bit(0))?);
+        let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
+        self.state.put(self.machine, &parts)?;
+        Ok(Next::Continue(SolverStage::Conclude { attempts: attempt + 1 }))
     }
 
-    /// Ends a refinement, if there was one, and returns whether the best flow is proved optimal.
-    fn certify(&mut self, graph: &Graph, refinements: u32) -> Result<Bits, Abort> {
+    /// Leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
+    /// therefore the better start unless the best flow is as good.
+    fn conclude(&mut self, attempts: u32) -> Result<Next, Abort> {
+        let best = self.flow();
+        let start = Int::choose(&self.fell_back().fill(best.span()), &self.payables(ROUGH), &best);
+        let price = self.state.take(PRICE, &self.graph.firms);
+        [IS_UNSETTLED, TIGHT, ROUGH].into_iter().for_each(|key| self.state.remove(key));
+        Exact::start(self.machine, start, &price).store(self.machine, self.state)?;
+        Ok(Next::Feasible {
+            further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32),
+            resume: SolverStage::Certify { refinements: 0 },
+        })
+    }
+
+    /// Ends a refinement, if there was one, and checks whether the best flow is proved optimal.
+    fn certify(&mut self, refinements: u32) -> Result<Next, Abort> {
+        let graph = self.graph;
         let mut exact = Exact::load(self.machine, self.state, graph);
         let (mut best, mut fell_back) = (self.flow(), self.fell_back());
         if refinements > 0 {
@@ -265,16 +238,25 @@ impl Solver<'_, '_> {
         let optimal = exact.certifies(self.machine, graph, &best, self.schedule.certificate_passes)?;
         self.state
             .put(self.machine, &[BEST.with(&best), FELL_BACK.with(&Int::from(&(fell_back & !&optimal)))])?;
-        Ok(optimal)
+        Ok(Next::Certificate { optimal, refinements, resume: SolverStage::Refine { refinements, phase: 0 } })
     }
 
-    fn refine(&mut self, graph: &Graph, refinements: u32, phase: usize) -> Result<SolverStage, Abort> {
-        let mut exact = Exact::load(self.machine, self.state, graph);
-        exact.phase(self.machine, graph, Direction::of_phase(phase), self.schedule.refinement_rounds)?;
+    fn refine(&mut self, refinements: u32, phase: usize) -> Result<SolverStage, Abort> {
+        let mut exact = Exact::load(self.machine, self.state, self.graph);
+        exact.phase(self.machine, self.graph, Direction::of_phase(phase), self.schedule.refinement_rounds)?;
         exact.store(self.machine, self.state)?;
         Ok(match phase + 1 {
             phase if phase < self.schedule.refinement_phases => SolverStage::Refine { refinements, phase },
             _ => SolverStage::Certify { refinements: refinements + 1 },
         })
+    }
+
+    fn solve<'s>(&'s mut self, attempt: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
+        let schedule = self.schedule.attempt(attempt);
+        Solve { machine: self.machine, state: self.state, graph: self.graph, partition, schedule }
+    }
+
+    fn payables(&mut self, key: Key<Vector>) -> Int {
+        self.state.get(key, self.graph.accounts(Payable).inner())
     }
 }

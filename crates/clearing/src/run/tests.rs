@@ -1,7 +1,7 @@
-//! Only cooperatives of millions of accounts iteration the [`Sizes`], so no other test goes those ways.
+//! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
-use gridlock_solver::{Phase, SolverStage, StepSizes};
+use gridlock_solver::{SolveStage, SolverStage, StepSizes, Sweep};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -9,13 +9,15 @@ use crate::{Coins, History, Participant};
 
 const FIRMS: u64 = 40;
 
-/// One batch, and whole epochs and phases.
-const FEWEST_STEPS: (Sizes, StepSizes) =
-    (Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, StepSizes::USUAL);
-/// Several batches, wide levels of the sort, single iterations and single rounds.
+/// One batch, and whole epochs and floods.
+const FEWEST_STEPS: (Sizes, StepSizes) = (
+    Sizes { batch_records: usize::MAX, ..Sizes::USUAL },
+    StepSizes { flood_passes: usize::MAX, ..StepSizes::USUAL },
+);
+/// Several batches, wide levels of the sort, single iterations and single passes.
 const MOST_STEPS: (Sizes, StepSizes) = (
     Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
-    StepSizes { step_work: 1, rounds_per_substep: 1, many_accounts: 0 },
+    StepSizes { step_work: 1, flood_passes: 1 },
 );
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
@@ -50,7 +52,7 @@ fn night() -> (Job, Vec<u8>) {
 #[derive(Default)]
 struct Trace {
     stages: Vec<Stage>,
-    /// All secrets after the catch-up, the join, PDHG, push-relabel and the last step.
+    /// All secrets after the catch-up, the join, PDHG, the sweeps and the last step.
     secrets: Vec<Vec<(String, Column)>>,
 }
 
@@ -66,13 +68,16 @@ impl Trace {
                 run = Run::resume(&job, &run.cursor(), parts).unwrap();
                 backend = Clear::with_seed(lanes, run.state.step.into());
             }
-            (run.sizes, run.schedule.sizes) = sizes;
+            run.sizes = sizes.0;
+            run.schedule.attempts.iter_mut().for_each(|attempt| attempt.sizes = sizes.1);
             alter(&mut run.schedule);
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
             if let Stage::Shuffle
             | Stage::Solve(
-                SolverStage::CutChains | SolverStage::BeginPushRelabel | SolverStage::Fallback,
+                SolverStage::Begin
+                | SolverStage::Attempt { stage: SolveStage::Round, .. }
+                | SolverStage::Conclude { .. },
             )
             | Stage::Done(_) = stage
             {
@@ -83,9 +88,9 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, within an epoch, and within a phase.
+    /// The steps that began with a further batch, within an epoch, and within a flood.
     fn boundaries(&self) -> [usize; 3] {
-        let schedule = Schedule::for_firms(FIRMS as usize);
+        let schedule = Schedule::fixed(FIRMS as usize).attempts.remove(0);
         let is_first =
             |iteration: usize| schedule.epochs.iter().any(|epoch| epoch.iterations.start == iteration);
         let count =
@@ -93,9 +98,14 @@ impl Trace {
         [
             count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
             count(
-                &|stage| matches!(stage, Stage::Solve(SolverStage::Pdhg { iteration }) if !is_first(*iteration)),
+                &|stage| matches!(stage, Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration }, .. }) if !is_first(*iteration)),
             ),
-            count(&|stage| matches!(stage, Stage::Solve(SolverStage::PushRelabel { substep: 1.., .. }))),
+            count(&|stage| {
+                matches!(
+                    stage,
+                    Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { pass: 1.., .. }, .. })
+                )
+            }),
         ]
     }
 
@@ -107,8 +117,8 @@ impl Trace {
 
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
-    let [batches, iterations, substeps] = cut_up.boundaries();
-    assert!(whole.boundaries() == [0; 3] && batches >= 2 && iterations >= 30 && substeps >= 30);
+    let [batches, iterations, passes] = cut_up.boundaries();
+    assert!(whole.boundaries() == [0; 3] && batches >= 2 && iterations >= 30 && passes >= 30);
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());
@@ -119,12 +129,12 @@ fn no_secret_depends_on_where_the_steps_end() {
     assert_no_secret_depends_on_the_steps(|_| {});
 }
 
-/// On its own schedule so small an economy has all but settled before the first long phase.
+/// On its own schedule so small an economy has all but settled before the last sweeps.
 #[test]
-fn nor_when_the_push_relabel_has_much_to_do() {
+fn nor_when_the_sweeps_have_much_to_do() {
     assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.epochs.truncate(2);
-        schedule.phases = vec![Phase { weight: 8, first_labels: 4, rounds: 8 }; 4];
+        schedule.attempts[0].epochs.truncate(2);
+        schedule.attempts[0].sweeps = Sweep::series(4, &[8, 4, 2], 2, FIRMS as usize);
     });
 }
 

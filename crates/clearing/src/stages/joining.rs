@@ -124,7 +124,7 @@ impl<'a> StepContext<'a, '_> {
         let links = self.state.take(LINKS, accounts[Payable].chosen());
         let reverse_arcs = join::reverse_arcs(self.machine, &is_linked, &links)?;
         self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
-        Ok(Stage::Solve(SolverStage::FIRST))
+        Ok(Stage::Solve(SolverStage::Begin))
     }
 
     /// Sets up the route between each account and its reverse arc.

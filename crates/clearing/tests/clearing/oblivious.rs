@@ -48,6 +48,21 @@ fn is_level_of_a_sort(calls: &[Call]) -> bool {
     calls.iter().map(|call| call.0).skip_while(|&call| call == "and").eq(["open"])
 }
 
+/// Whether an opened table is one cycle through two stops for each firm, of which one is flagged. Its columns
+/// are the name of each row's predecessor, the flag, and the row's own name.
+fn is_tour(opened: &[u64]) -> bool {
+    let (stops, width) = (2 * FIRMS, (2 * FIRMS - 1).ilog2() as usize + 1);
+    let bit = |place: usize| opened.get(place / 64).map_or(0, |word| (word >> (place % 64) & 1) as usize);
+    let name =
+        |row: usize, from: usize| (0..width).map(|i| bit((from + i) * stops + row) << i).sum::<usize>();
+    let before: BTreeMap<_, _> = (0..stops).map(|row| (name(row, width + 1), name(row, 0))).collect();
+    let walk =
+        Vec::from_iter(std::iter::successors(Some(0), |name| before.get(name).copied()).take(stops + 1));
+    opened.len() == ((2 * width + 1) * stops).div_ceil(64)
+        && (0..stops).map(|row| bit(width * stops + row)).sum::<usize>() == 1
+        && walk.iter().skip(1).position(|&name| name == 0) == Some(stops - 1)
+}
+
 impl Tap {
     fn note(&self, call: &'static str, numbers: impl IntoIterator<Item = usize>) {
         self.calls.lock().unwrap().push((call, numbers.into_iter().collect()));
@@ -126,18 +141,21 @@ fn economies_of_one_shape_make_the_same_calls() {
     let record = |(job, input): &(Job, Vec<u8>)| {
         let mut recorder = Recorder::new(0);
         let (mut run, mut steps) = (Run::start(job, Column::from_bytes(input)).unwrap(), Vec::new());
+        let mut tours = 0;
         while !run.is_done() {
             let phase = run.phase();
             run.step(&mut recorder).unwrap();
-            let (calls, _) = recorder.take();
-            // Nothing but the sort may open anything.
+            let (calls, opened) = recorder.take();
+            // Nothing may be opened but the outcomes of the sort, and the tours of the sweeps.
             if is_level_of_a_sort(&calls) {
                 assert_eq!(phase, "join");
             } else {
+                assert!(opened.iter().all(|opened| is_tour(opened)), "{phase}");
+                tours += opened.len();
                 steps.push(calls);
             }
         }
-        assert!(steps.iter().flatten().all(|call| call.0 != "open"));
+        assert!(tours > 0);
         (job.clone(), steps)
     };
     let records: Vec<_> = economies().iter().map(record).collect();

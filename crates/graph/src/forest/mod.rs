@@ -33,6 +33,8 @@ struct Parents<'a> {
 impl<'a> Forest<'a> {
     /// A firm's parent is at the far end of the first of its `candidates`, payables first, provided that
     /// the parent's `height` is greater than its own. Any other firm is a root. Heights are read as unsigned.
+    ///
+    /// There must be at least one firm. A run with none ends before it has a graph.
     pub fn new(
         machine: &mut Oblivious,
         graph: &'a Graph,

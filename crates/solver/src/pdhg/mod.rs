@@ -7,21 +7,24 @@
 //! In each iteration every flow moves along its gain, within a narrow [`window`], and every firm moves its
 //! price against its imbalance ([`prices`]). Each epoch begins a new window, at a finer scale.
 //!
-//! We depart from the paper in the step sizes. An account's step follows its size. A firm's is a
-//! Newton step: its imbalance over its diagonal *preconditioner*, the sum of the steps of its accounts
-//! that are free to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
+//! We depart from the paper in the step sizes. Each account adapts its own step, as in Rprop (Riedmiller and
+//! Braun, 1993): it doubles while the flow keeps its direction, and else it halves. A firm's is a Newton
+//! step: its imbalance over its diagonal *preconditioner*, the sum of the steps of its accounts that are
+//! free to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
 
 mod prices;
+mod steps;
 mod window;
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Int, Key, Machine, Scalar, SecretState, Vector};
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
 pub use self::prices::PRICE;
 use self::prices::Prices;
 use self::window::Window;
-use crate::schedule::{Epoch, Schedule};
+use crate::presolve::scale::Scale;
+use crate::schedule::{Epoch, SolveSchedule, StepSizes};
 
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;
@@ -29,6 +32,8 @@ pub const PRICE_FRACTION: usize = 8;
 pub const GAIN_FRACTION: usize = 5;
 /// At a gain of 1, the shortest step is 2 to this power units of the window.
 const LEAST_STEP_BITS: usize = 2;
+/// The longest step is 2 to this power times the shortest.
+const STEP_BITS: usize = 11;
 
 /// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Pdhg {
@@ -37,96 +42,95 @@ pub struct Pdhg {
     /// What each firm's receivables carry beyond its payables.
     pub inflow: Int,
     pub price: Int,
-    /// Scalars: the bit length that one account in eight reaches, and that of the largest.
+    /// For each firm, the bit lengths of its cell's typical and largest accounts.
     typical: Int,
     largest: Int,
 }
 
 impl Pdhg {
-    /// Stores the starting point and the first epoch's window.
+    /// Stores the starting point. Flows and capacities are in cents, and `flow` counts as balanced.
     pub fn start(
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &Graph,
-        schedule: &Schedule,
+        scale: &Scale,
+        flow: &Int,
         capacity: &Int,
-        typical: &Int,
     ) -> Result<(), Abort> {
-        let (capacity, typical) = (capacity << FLOW_FRACTION, typical.plus(FLOW_FRACTION as i128));
-        let largest = machine.union(&capacity)?.bit_length();
-        let prices = Prices::new(&graph.firms);
-        let fixed = [CAPACITY.with(&capacity), TYPICAL.with(&typical), LARGEST.with(&largest)];
-        state.put(machine, &[&fixed[..], &prices.parts()].concat())?;
-
-        let flow = Int::constant(capacity.span(), 0).assume_range(0..=2 * capacity.range().end());
-        let inflow = Int::constant(&graph.firms, 0);
-        let pdhg = Self { capacity, flow, inflow, price: prices.price, typical, largest };
-        pdhg.begin(machine, state, graph, schedule.epochs.first())
+        let capacity = capacity << FLOW_FRACTION;
+        let flow = (flow << FLOW_FRACTION).assume_range(0..=2 * capacity.range().end());
+        let [typical, largest] =
+            [&scale.typical, &scale.largest].map(|size| size.plus(FLOW_FRACTION as i128));
+        let (prices, inflow) = (Prices::new(&graph.firms), Int::constant(&graph.firms, 0));
+        let mut parts = vec![CAPACITY.with(&capacity), FLOW.with(&flow), INFLOW.with(&inflow)];
+        parts.extend([TYPICAL.with(&typical), LARGEST.with(&largest)].into_iter().chain(prices.parts()));
+        state.put(machine, &parts)
     }
 
-    /// Runs a few iterations from `first` on, within one epoch. Returns the next iteration, if there is one.
+    /// Ends the window of the epoch before `iteration`, and begins that of its own, if there are such epochs.
+    pub fn change_window(
+        machine: &mut Machine,
+        state: &mut SecretState,
+        graph: &Graph,
+        schedule: &SolveSchedule,
+        iteration: usize,
+    ) -> Result<(), Abort> {
+        let mut pdhg = Self::load(state, graph);
+        let ended = iteration.checked_sub(1).and_then(|last| schedule.epoch_of(last));
+        let class = ended.map(|epoch| Window::load(state, graph).end(state, graph, &mut pdhg, epoch));
+        if let Some(epoch) = schedule.epoch_of(iteration) {
+            Window::begin(machine, state, graph, &pdhg, epoch, class.as_ref())?;
+        }
+        state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow)])
+    }
+
+    /// Runs a step's worth of an epoch's iterations from `first` on, and returns the next.
     pub fn advance(
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &Graph,
-        schedule: &Schedule,
+        epoch: &Epoch,
+        sizes: StepSizes,
         first: usize,
-    ) -> Result<Option<usize>, Abort> {
-        let epoch = schedule.epoch_of(first).expect("no step returns an iteration beyond the last");
+    ) -> Result<usize, Abort> {
         let work = epoch.iterations.len() * graph.accounts(Payable).inner().len();
-        let steps = work.div_ceil(schedule.sizes.step_work);
+        let steps = work.div_ceil(sizes.step_work);
         let end = epoch.iterations.end.min(first + epoch.iterations.len().div_ceil(steps));
 
         let (mut window, mut prices) = (Window::load(state, graph), Prices::load(state, &graph.firms));
         for iteration in first..end {
             let gain = gain(machine, graph, &prices.price)?;
-            let preconditioner = window.iterate(machine, graph, &gain)?;
+            let preconditioner = window.iterate(machine, graph, &gain, epoch, iteration)?;
             prices.iterate(epoch, iteration, &window.imbalance(), &preconditioner);
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));
         }
-
-        if end < epoch.iterations.end {
-            state.put(machine, &window.moving_parts())?;
-        } else {
-            let mut pdhg = Self::load(machine, state, graph);
-            window.end(state, graph, &mut pdhg, epoch);
-            pdhg.begin(machine, state, graph, schedule.epoch_of(end))?;
-        }
+        window.store(machine, state)?;
         state.put(machine, &prices.parts())?;
-        Ok(schedule.epoch_of(end).map(|_| end))
+        Ok(end)
     }
 
-    /// Keeps the flows, and begins a window on them if there is another epoch.
-    fn begin(
-        &self,
-        machine: &mut Machine,
-        state: &mut SecretState,
-        graph: &Graph,
-        epoch: Option<&Epoch>,
-    ) -> Result<(), Abort> {
-        if let Some(epoch) = epoch {
-            Window::begin(machine, state, graph, self, epoch)?;
-        }
-        state.put(machine, &[FLOW.with(&self.flow), INFLOW.with(&self.inflow)])
+    /// The flows that have risen at least half way from `start`, which is in cents, to their capacity.
+    pub fn is_half_full(&self, start: &Int) -> Bits {
+        !(&self.flow >> (FLOW_FRACTION - 1)).is_below(&((&self.capacity >> FLOW_FRACTION) + start))
     }
 
-    /// A scalar: the exponent of an epoch's unit.
+    /// For each firm, the exponent of its cell's unit in an epoch.
     fn unit(&self, epoch: &Epoch) -> Int {
-        let longest_step = self.typical.plus(epoch.height).max(&self.largest.plus(-epoch.fall));
-        longest_step.plus(-((LEAST_STEP_BITS + epoch.step_bits) as i128)).positive_part()
+        let for_largest = self.largest.plus(-epoch.fall - STEP_BITS as i128);
+        let shortest_step = self.typical.plus(epoch.least).max(&for_largest);
+        shortest_step.plus(-(LEAST_STEP_BITS as i128)).positive_part()
     }
 
-    pub fn load(machine: &Machine, state: &mut SecretState, graph: &Graph) -> Self {
+    pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let [capacity, flow] = [CAPACITY, FLOW].map(|key| state.get(key, graph.accounts(Payable).inner()));
-        let [inflow, price] = [INFLOW, PRICE].map(|key| state.get(key, &graph.firms));
-        let [typical, largest] = [TYPICAL, LARGEST].map(|key| state.get_scalar(key, machine.lanes()));
+        let [inflow, price, typical, largest] =
+            [INFLOW, PRICE, TYPICAL, LARGEST].map(|key| state.get(key, &graph.firms));
         Self { capacity, flow, inflow, price, typical, largest }
     }
 
     /// Forgets all but the prices.
     pub fn retire(state: &mut SecretState) {
-        [CAPACITY, FLOW, INFLOW].into_iter().for_each(|key| state.remove(key));
-        [TYPICAL, LARGEST].into_iter().for_each(|key| state.remove(key));
+        [CAPACITY, FLOW, INFLOW, TYPICAL, LARGEST].into_iter().for_each(|key| state.remove(key));
         Prices::retire(state);
     }
 }
@@ -134,8 +138,8 @@ impl Pdhg {
 const CAPACITY: Key<Vector> = Key::new("descent: capacities");
 const FLOW: Key<Vector> = Key::new("descent: flows");
 const INFLOW: Key<Vector> = Key::new("descent: inflows");
-const TYPICAL: Key<Scalar> = Key::new("descent: typical size");
-const LARGEST: Key<Scalar> = Key::new("descent: largest size");
+const TYPICAL: Key<Vector> = Key::new("descent: typical size");
+const LARGEST: Key<Vector> = Key::new("descent: largest size");
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
 pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {

@@ -1,21 +1,15 @@
 //! The firms' half of an iteration: a Newton step on each price.
 //!
 //! The loop runs near its limit of stability, so no constant here is free to change
-//! (`journal/cheaper-descent.md`).
+//! (`journal/adaptive-steps.md`).
 
 use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 
 use super::{LEAST_STEP_BITS, PRICE_FRACTION};
-use crate::schedule::{Averaging, Epoch};
+use crate::schedule::{Epoch, PERIOD, Period};
 
 /// The bits of a price, sign included.
 const PRICE_BITS: usize = 6 + PRICE_FRACTION;
-/// PDHG's extrapolation: `price -= step - last_step / 2^3`. So θ is 1/7, where Chambolle and Pock have 1.
-const EXTRAPOLATION_SHIFT: usize = 3;
-/// The moving average closes its distance to the price over 2 to this power.
-const AVERAGE_LAG: usize = 4;
-/// The memory halves once in so many iterations.
-const HALF_LIFE: usize = 4;
 
 /// What each firm keeps from one iteration to the next.
 pub struct Prices {
@@ -25,7 +19,7 @@ pub struct Prices {
     /// A moving average of the price. Late epochs pull towards it, which damps slow oscillations.
     average: Int,
     /// The bitwise OR of recent preconditioners, so that the step does not leap when accounts hit their
-    /// bounds.
+    /// bounds. It halves once in each period.
     memory: Int,
 }
 
@@ -36,26 +30,25 @@ impl Prices {
     }
 
     pub fn iterate(&mut self, epoch: &Epoch, iteration: usize, imbalance: &Int, preconditioner: &Int) {
-        let rescaling = if iteration == epoch.iterations.start { epoch.step_bits_lost } else { 0 };
-        let fading = usize::from(iteration % HALF_LIFE == HALF_LIFE - 1);
-        let memory = &self.memory >> (rescaling + fading);
+        let memory = match iteration == epoch.iterations.start {
+            true => Int::constant(imbalance.span(), 0),
+            false => &self.memory >> usize::from(iteration % PERIOD == PERIOD - 1),
+        };
         self.memory = Int::from_fn(preconditioner.range(), |i| preconditioner.bit(i) | memory.bit(i));
 
-        let extrapolated = self.extrapolate(epoch.average);
+        let extrapolated = self.extrapolate(epoch.period(iteration));
         self.step = newton(imbalance, preconditioner, &self.memory);
         self.price = wrapped(&(extrapolated - &self.step));
     }
 
     /// Where the price would go without a new step. None of this waits for the accounts.
-    fn extrapolate(&mut self, average: Averaging) -> Int {
-        self.average = match average {
-            Averaging::Off => self.price.clone(),
-            _ => wrapped(&self.average.plus_rounded(&(&self.price - &self.average), AVERAGE_LAG)),
+    fn extrapolate(&mut self, period: Period) -> Int {
+        let plus_32nds = |sum: Int, value: &Int, count: usize| {
+            (0..5).filter(|bit| count >> bit & 1 == 1).fold(sum, |sum, bit| sum.plus_rounded(value, 5 - bit))
         };
-        let mut price = self.price.plus_rounded(&self.step, EXTRAPOLATION_SHIFT);
-        if let Averaging::Applied(weakness) = average {
-            price = price.plus_rounded(&(&self.average - &self.price), weakness);
-        }
+        self.average = wrapped(&self.average.plus_rounded(&(&self.price - &self.average), period.lag));
+        let price = plus_32nds(self.price.clone(), &self.step, period.extrapolation);
+        let price = plus_32nds(price, &(&self.average - &self.price), period.pull);
 
         // Stop 1 short of either end of the range, so that no step can wrap around.
         let (price, sign) = (wrapped(&price), price.bit(PRICE_BITS - 1));

@@ -1,8 +1,7 @@
-//! Presolve: reductions that make the problem easier before the solver proper sees it.
+//! Presolve: what makes the problem easier before PDHG sees it.
 //!
-//! [`cut_chains`] gives up what no schedule could balance, [`tighten_bounds`] lowers the capacities to
-//! what could be used, and [`clip_outliers`] keeps the very largest from setting the scale.
+//! [`tighten_bounds`] lowers the capacities to what could be used, and [`scale`] keeps the very largest
+//! from setting the units in which a cell is solved.
 
-pub mod clip_outliers;
-pub mod cut_chains;
+pub mod scale;
 pub mod tighten_bounds;

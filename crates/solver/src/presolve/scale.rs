@@ -1,0 +1,86 @@
+//! The sizes of each cell's accounts, which set the units of PDHG and of the sweeps.
+//!
+//! PDHG starts at the scale of the largest account, and can come down only so far. So in a large cell it
+//! sees only a *clipped* part of an account that is far above the typical size. A small cell has too few
+//! accounts for any to be typical, and is not clipped.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::{Graph, Partition};
+
+/// Only so many of a firm's payables count towards the typical size.
+const VOTES: usize = 16;
+/// The typical size is at most this many bits above the median of the firms' largest payables. So a
+/// minority of the firms cannot move it far.
+const ABOVE_MEDIAN: usize = 3;
+/// A cell is large if it has more than 2 to this power firms, or all of them.
+const LARGE_BITS: usize = 8;
+/// In a large cell, the sweeps' unit should be at least this many bits below the typical size.
+const UNIT_BELOW_TYPICAL: i128 = 12;
+
+/// Sizes are bit lengths, and each firm has those of its cell.
+pub struct Scale {
+    /// The size that one account in eight reaches, of those that are not zero.
+    pub typical: Int,
+    /// The largest size, after clipping.
+    pub largest: Int,
+    /// The exponent of the largest unit to which the sweeps can round at no real loss.
+    pub coarsest_unit: Int,
+    /// A thermometer of the largest size that is not clipped.
+    limit: Vec<Bits>,
+}
+
+impl Scale {
+    /// A clipped account is `clip_bits` longer than the typical one.
+    pub fn of(
+        machine: &mut Machine,
+        graph: &Graph,
+        partition: &Partition,
+        capacity: &Int,
+        clip_bits: usize,
+    ) -> Result<Self, Abort> {
+        let (payables, firms, width) = (graph.accounts(Payable), &graph.firms, capacity.bits().len());
+        let reaches = capacity.thermometer();
+        let has_vote = Bits::marking(&payables.select(|place, _| place < VOTES));
+        let votes = |bit: &Bits| payables.sum(&Int::from(&(bit & &has_vote))).assume_range(0..=VOTES as i128);
+        let mut counts: Vec<Int> = reaches.bits().iter().map(votes).collect();
+        counts.extend(reaches.bits().iter().map(|bit| Int::from(&payables.any(bit))));
+        counts.push(Int::constant(firms, 1).assume_range(0..=1));
+        let counts = partition.sums(machine, &counts)?;
+        let (accounts, debtors, members) = (&counts[..width], &counts[width..2 * width], &counts[2 * width]);
+
+        // These are thermometers.
+        let reached_by_more_than = |counts: &[Int], share_bits: usize, size: usize| {
+            counts[0].is_below(&(&counts[size] << share_bits))
+        };
+        let typical = Vec::from_iter((0..width).map(|size| {
+            reached_by_more_than(accounts, 3, size)
+                & reached_by_more_than(debtors, 1, size.saturating_sub(ABOVE_MEDIAN))
+        }));
+        let is_small =
+            members.is_below(&Int::constant(firms, (firms.len() as i128).min((1 << LARGE_BITS) + 1)));
+        let limit = Vec::from_iter((0..width).map(|size| match size.checked_sub(clip_bits) {
+            Some(size) => &typical[size] | &is_small,
+            None => Bits::constant(firms, true),
+        }));
+        let present = Vec::from_iter(debtors.iter().map(Int::is_nonzero));
+        let largest = Vec::from_iter(present.iter().zip(&limit).map(|(present, limit)| present & limit));
+
+        let typical = Int::reading(&typical);
+        let any_unit = Int::constant(firms, width as i128);
+        let coarsest_unit =
+            Int::choose(&is_small, &any_unit, &typical.plus(-UNIT_BELOW_TYPICAL).positive_part());
+        Ok(Self { typical, largest: Int::reading(&largest), coarsest_unit, limit })
+    }
+
+    /// Each payable's amount up to its cell's limit, and whether it was more.
+    pub fn clip(&self, graph: &Graph, amount: &Int) -> (Int, Bits) {
+        let limit = Vec::from_iter(self.limit.iter().map(|bit| graph.accounts(Payable).spread_bits(bit)));
+        // At most one size is the first beyond the limit.
+        let reaches = amount.thermometer();
+        let beyond = limit.windows(2).zip(&reaches.bits()[1..]);
+        let is_over =
+            Bits::parity_of(amount.span(), beyond.map(|(pair, reaches)| (&pair[0] ^ &pair[1]) & reaches));
+        (Int::from_fn(amount.range(), |i| is_over.choose(&limit[i], &amount.bit(i))), is_over)
+    }
+}

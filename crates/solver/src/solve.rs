@@ -1,0 +1,284 @@
+//! One *attempt* to raise a valid flow to the maximum, in every cell of a partition at once.
+//!
+//! It tightens the bounds, finds each cell's [scale](crate::presolve::scale), runs [PDHG](crate::pdhg), and
+//! balances the flow by [sweeps](crate::sweeps). Accounts between cells keep their flow, so this is a step of
+//! block coordinate ascent. No number passes from one cell to another, so a cell that does not balance
+//! fails alone, and keeps the flow that it had.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Reduction, SecretState, Vector};
+use gridlock_graph::{Graph, Oblivious, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::pdhg::{PRICE, Pdhg};
+use crate::presolve::scale::Scale;
+use crate::presolve::tighten_bounds::tighten;
+use crate::schedule::SolveSchedule;
+use crate::sweeps::Sweeps;
+
+/// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
+const CAPACITY_BITS: usize = 44;
+/// Passes of bound tightening in one step.
+const TIGHTENINGS_PER_STEP: usize = 4;
+
+const CAPACITY: Key<Vector> = Key::new("attempt: capacities");
+const START: Key<Vector> = Key::new("attempt: starting flows");
+const IS_INSIDE: Key<Vector> = Key::new("attempt: accounts inside cells");
+/// By how much each flow may fall.
+const BELOW: Key<Vector> = Key::new("attempt: residual capacities below");
+const COARSEST_UNIT: Key<Vector> = Key::new("attempt: coarsest flow units");
+const IS_CLIPPED: Key<Vector> = Key::new("attempt: clipped accounts");
+/// The clipped accounts that PDHG wanted to fill, and all in a cell whose flow unit is too coarse.
+const IS_INEXACT: Key<Vector> = Key::new("attempt: inexact accounts");
+const ROUGH_CHANGE: Key<Vector> = Key::new("attempt: rough changes");
+const FLOW: Key<Vector> = Key::new("attempt: flows");
+const IS_SETTLED: Key<Vector> = Key::new("attempt: settled accounts");
+
+/// What an attempt starts from, on the payables.
+pub struct Problem {
+    /// It must be valid.
+    pub flow: Int,
+    pub capacity: Int,
+    /// The accounts whose flow may change. None may join two cells.
+    pub is_inside: Bits,
+}
+
+/// The next step of an attempt.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum SolveStage {
+    /// Lowers the capacities to what could be used.
+    Tighten {
+        /// The first of a few passes.
+        pass: usize,
+    },
+    /// Finds each cell's typical account, and clips the outliers.
+    Scale,
+    /// Sets up an epoch of PDHG at its own scale.
+    Window {
+        /// Its first iteration. After the last epoch, the number of all.
+        iteration: usize,
+    },
+    /// A few iterations of PDHG.
+    Pdhg {
+        /// The first of them.
+        iteration: usize,
+    },
+    /// Rounds PDHG's flow, to whole cents or more.
+    Round,
+    /// Some passes of the search for a sweep's forest.
+    Flood {
+        /// Its place in [`SolveSchedule::sweeps`].
+        sweep: usize,
+        /// The first of them.
+        pass: usize,
+    },
+    /// Moves imbalance along that forest.
+    Push {
+        /// Its place in [`SolveSchedule::sweeps`].
+        sweep: usize,
+    },
+    /// Keeps the new flow in the cells that have balanced and gained.
+    Finish,
+}
+
+impl SolveStage {
+    /// Whether this comes after PDHG.
+    pub fn is_balancing(self) -> bool {
+        matches!(self, Self::Round | Self::Flood { .. } | Self::Push { .. } | Self::Finish)
+    }
+
+    /// Whether this is one of many like steps.
+    pub fn is_iterating(self) -> bool {
+        matches!(self, Self::Window { .. } | Self::Pdhg { .. } | Self::Flood { .. } | Self::Push { .. })
+    }
+
+    /// A rough share of the attempt's work that is done. A sweep takes as long as some eight iterations.
+    pub fn progress(self, schedule: &SolveSchedule) -> f64 {
+        let after_half_sweeps = |halves: usize| schedule.iterations() + 4 * halves;
+        let all = after_half_sweeps(2 * schedule.sweeps.len());
+        let done = match self {
+            Self::Tighten { .. } | Self::Scale => 0,
+            Self::Window { iteration } | Self::Pdhg { iteration } => iteration,
+            Self::Round => after_half_sweeps(0),
+            Self::Flood { sweep, .. } => after_half_sweeps(2 * sweep),
+            Self::Push { sweep } => after_half_sweeps(2 * sweep + 1),
+            Self::Finish => all,
+        };
+        done as f64 / all as f64
+    }
+}
+
+/// What a step of an attempt works with.
+pub struct Solve<'a, 'o, 'b> {
+    pub machine: &'a mut Oblivious<'o, 'b>,
+    pub state: &'a mut SecretState,
+    pub graph: &'a Graph,
+    pub partition: &'a Partition,
+    pub schedule: &'a SolveSchedule,
+}
+
+impl<'o, 'b> Solve<'_, 'o, 'b> {
+    /// Stores the problem, and returns the first stage.
+    pub fn begin(
+        machine: &mut Machine,
+        state: &mut SecretState,
+        problem: Problem,
+    ) -> Result<SolveStage, Abort> {
+        let Problem { flow, capacity, is_inside } = problem;
+        let capacity = Int::choose(&is_inside, &capacity.saturate(CAPACITY_BITS), &flow);
+        let is_inside = Int::from(&is_inside);
+        state.put(machine, &[CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)])?;
+        Ok(SolveStage::Tighten { pass: 0 })
+    }
+
+    /// Does one stage and returns the next. After the last, the state holds a [`Solved`].
+    pub fn step(&mut self, stage: SolveStage) -> Result<Option<SolveStage>, Abort> {
+        let Self { graph, schedule, .. } = *self;
+        Ok(Some(match stage {
+            SolveStage::Tighten { pass } => self.tighten(pass)?,
+            SolveStage::Scale => self.scale()?,
+            SolveStage::Window { iteration } => {
+                Pdhg::change_window(self.machine, self.state, graph, schedule, iteration)?;
+                if iteration < schedule.iterations() {
+                    SolveStage::Pdhg { iteration }
+                } else {
+                    SolveStage::Round
+                }
+            }
+            SolveStage::Pdhg { iteration } => {
+                let epoch = schedule.epoch_of(iteration).expect("the last iteration is followed by a window");
+                match Pdhg::advance(self.machine, self.state, graph, epoch, schedule.sizes, iteration)? {
+                    iteration if iteration < epoch.iterations.end => SolveStage::Pdhg { iteration },
+                    iteration => SolveStage::Window { iteration },
+                }
+            }
+            SolveStage::Round => self.round()?,
+            SolveStage::Flood { sweep, pass } => match self.sweeps().flood(sweep, pass)? {
+                Some(pass) => SolveStage::Flood { sweep, pass },
+                None => SolveStage::Push { sweep },
+            },
+            SolveStage::Push { sweep } => {
+                self.sweeps().push(sweep)?;
+                self.before_sweep(sweep + 1)
+            }
+            SolveStage::Finish => return self.finish().map(|()| None),
+        }))
+    }
+
+    /// A scalar: whether every account inside a cell would be settled if the sweeps ended here.
+    pub fn has_settled(&mut self) -> Result<Bits, Abort> {
+        let is_inexact = self.payables(IS_INEXACT).bit(0);
+        let is_unbalanced = self.sweeps().is_unbalanced()?;
+        Ok(!self.machine.any(&(is_unbalanced | self.graph.accounts(Payable).any(&is_inexact)))?)
+    }
+
+    fn tighten(&mut self, first: usize) -> Result<SolveStage, Abort> {
+        let end = self.schedule.tightenings.min(first + TIGHTENINGS_PER_STEP);
+        let capacity = self.payables(CAPACITY);
+        let capacity = tighten(self.machine, self.graph, &capacity, end - first)?;
+        self.state.put(self.machine, &[CAPACITY.with(&capacity)])?;
+        Ok(if end < self.schedule.tightenings {
+            SolveStage::Tighten { pass: end }
+        } else {
+            SolveStage::Scale
+        })
+    }
+
+    fn scale(&mut self) -> Result<SolveStage, Abort> {
+        let Self { graph, partition, schedule, .. } = *self;
+        let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
+        let inside = capacity.when(&is_inside.bit(0));
+        let scale = Scale::of(self.machine, graph, partition, &inside, schedule.clip_bits)?;
+        let (below, _) = scale.clip(graph, &start.when(&is_inside.bit(0)));
+        let (above, is_clipped) = scale.clip(graph, &(&capacity - &start).assume_range(capacity.range()));
+
+        // A capacity that is all ones stands for any larger one.
+        let zeros = Vec::from_iter(inside.low_bits(CAPACITY_BITS).iter().map(|bit| !bit));
+        let is_clipped = Int::from(&(is_clipped | !Bits::any(inside.span(), &zeros)));
+        let parts =
+            [BELOW.with(&below), IS_CLIPPED.with(&is_clipped), COARSEST_UNIT.with(&scale.coarsest_unit)];
+        parts.iter().for_each(|part| self.machine.schedule_early(part.bits()));
+        let range = (&below + above).assume_range(capacity.range());
+        Pdhg::start(self.machine, self.state, graph, &scale, &below, &range)?;
+        self.state.put(self.machine, &parts)?;
+        Ok(SolveStage::Window { iteration: 0 })
+    }
+
+    fn round(&mut self) -> Result<SolveStage, Abort> {
+        let (pdhg, below) = (Pdhg::load(self.state, self.graph), self.payables(BELOW));
+        let coarsest_unit = self.state.take(COARSEST_UNIT, &self.graph.firms);
+        let is_held_back = self.state.take(IS_CLIPPED, below.span()).bit(0) & pdhg.is_half_full(&below);
+        self.machine.schedule_early(std::slice::from_ref(&is_held_back));
+        let (change, unit) = self.sweeps().start(&pdhg, &below)?;
+        let is_coarse = self.graph.accounts(Payable).spread_bits(&coarsest_unit.is_below(&unit));
+        let is_inexact = Int::from(&(is_held_back | is_coarse));
+        Pdhg::retire(self.state);
+        self.state.remove(BELOW);
+        self.state.put(self.machine, &[ROUGH_CHANGE.with(&change), IS_INEXACT.with(&is_inexact)])?;
+        Ok(self.before_sweep(0))
+    }
+
+    fn before_sweep(&self, sweep: usize) -> SolveStage {
+        if sweep < self.schedule.sweeps.len() {
+            SolveStage::Flood { sweep, pass: 0 }
+        } else {
+            SolveStage::Finish
+        }
+    }
+
+    fn finish(&mut self) -> Result<(), Abort> {
+        let payables = self.graph.accounts(Payable);
+        let [capacity, start, rough_change] = [CAPACITY, START, ROUGH_CHANGE].map(|key| self.payables(key));
+        let is_unbalanced = Int::from(&self.sweeps().is_unbalanced()?);
+        let change = (&rough_change + self.sweeps().finish()).assume_range(rough_change.range());
+        let of_firms = [(Reduction::Union, is_unbalanced), (Reduction::Sum, payables.sum(&change))];
+        let of_cells = self.partition.reduce(self.machine, &of_firms)?;
+        let (is_balanced, loses) = (!of_cells[0].bit(0), of_cells[1].is_negative());
+
+        let change = change.when(&payables.spread_bits(&(&is_balanced & !loses)));
+        let flow = (start + change).assume_range(capacity.range());
+        let [is_inside, is_inexact] =
+            [IS_INSIDE, IS_INEXACT].map(|key| self.state.take(key, flow.span()).bit(0));
+        let is_settled = Int::from(&(payables.spread_bits(&is_balanced) & is_inside & !is_inexact));
+        self.state.put(self.machine, &[FLOW.with(&flow), IS_SETTLED.with(&is_settled)])
+    }
+
+    fn payables(&mut self, key: Key<Vector>) -> Int {
+        self.state.get(key, self.graph.accounts(Payable).inner())
+    }
+
+    fn sweeps(&mut self) -> Sweeps<'_, 'o, 'b> {
+        let Self { graph, partition, schedule, .. } = *self;
+        Sweeps { machine: self.machine, state: self.state, graph, partition, schedule }
+    }
+}
+
+/// What an attempt leaves. All but the prices are on the payables.
+pub struct Solved {
+    /// It is valid, and no cell's total is less than at the start.
+    pub flow: Int,
+    /// PDHG's flow, which is nearly optimal but does not balance.
+    pub rough: Int,
+    /// After tightening.
+    pub capacity: Int,
+    /// For each firm.
+    pub price: Int,
+    /// The accounts inside a cell that balanced in a fine unit, unless clipping held their flow back.
+    pub is_settled: Bits,
+}
+
+impl Solved {
+    /// Takes it out of the state, which then holds nothing of the attempt.
+    pub fn take(state: &mut SecretState, graph: &Graph) -> Self {
+        let [flow, start, rough_change, capacity, is_settled] =
+            [FLOW, START, ROUGH_CHANGE, CAPACITY, IS_SETTLED]
+                .map(|key| state.take(key, graph.accounts(Payable).inner()));
+        Self {
+            flow,
+            rough: (start + rough_change).assume_range(capacity.range()),
+            capacity,
+            price: state.take(PRICE, &graph.firms),
+            is_settled: is_settled.bit(0),
+        }
+    }
+}

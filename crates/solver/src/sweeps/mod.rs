@@ -1,0 +1,217 @@
+//! Balancing a flow to the cent, by a few *sweeps*.
+//!
+//! Every account is an arc from its firm to the counterparty, with some residual capacity. Sweeps move
+//! surpluses and shortfalls in turn, and call that kind of imbalance the *excess*.
+//!
+//! 1. A [`flood`] finds a shortest-path forest towards the firms where excess is wanted.
+//! 2. [`push`] moves all excess up that forest at once, as far as the residual capacities allow.
+//! 3. What an arc could not carry stays where it is, for the next sweep's forest.
+
+mod flood;
+mod lengths;
+mod push;
+
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Key, SecretState, Vector, width_of};
+use gridlock_graph::{Forest, Graph, Oblivious, Partition, Sides};
+
+use self::flood::Flood;
+use self::lengths::Lengths;
+use crate::labels::Direction;
+use crate::pdhg::{FLOW_FRACTION, GAIN_FRACTION, Pdhg, gain};
+use crate::schedule::{MAX_WEIGHT, SolveSchedule};
+
+/// The bits of the largest imbalance at the start, in flow units.
+const IMBALANCE_BITS: i128 = 18;
+/// The bits of an account's residual capacity, both ways together.
+const RESIDUAL_BITS: usize = 21;
+/// The bits of an excess in a sweep, sign included. One that outgrew them would wrap around. The flows stay
+/// valid, and [`Sweeps::is_unbalanced`] looks at all bits.
+const EXCESS_BITS: usize = 26;
+/// The bits of an account's gain, in units of `1 / MAX_WEIGHT`, that any sweep looks at.
+const GAIN_BITS: usize = 6;
+/// A cell's root is its firm with most accounts that have more than this many bits of residual capacity
+/// both ways.
+const WIDE_BITS: usize = 8;
+
+/// What a step of a sweep works with. Residual capacities and excesses count *flow units*.
+pub struct Sweeps<'a, 'o, 'b> {
+    pub machine: &'a mut Oblivious<'o, 'b>,
+    pub state: &'a mut SecretState,
+    pub graph: &'a Graph,
+    pub partition: &'a Partition,
+    pub schedule: &'a SolveSchedule,
+}
+
+impl Sweeps<'_, '_, '_> {
+    /// Rounds what PDHG added to the flow `start` to each cell's flow unit, and returns it. The unit is a
+    /// cent, or a larger power of two if the cell's imbalance would be too wide. Also returns its exponent.
+    pub fn start(&mut self, pdhg: &Pdhg, start: &Int) -> Result<(Int, Int), Abort> {
+        let Self { graph, partition, .. } = *self;
+        let payables = graph.accounts(Payable);
+        let largest = partition.union(self.machine, &magnitude(&(&pdhg.inflow >> FLOW_FRACTION)))?;
+        let unit = largest.bit_length().plus(-IMBALANCE_BITS).positive_part();
+        let one = Int::constant(&graph.firms, 1).shifted_left(&unit);
+        let fraction = payables.spread(&one.plus(-1));
+        let round_down = |cents: &Int| Int::from_fn(cents.range(), |i| cents.bit(i) & !fraction.bit(i));
+        // What the start has beyond whole units stays where it is, and is left out of all that follows.
+        let whole_start = round_down(start);
+        let odd = start.xor(&whole_start);
+        let capacity = &pdhg.capacity >> FLOW_FRACTION;
+        let capacity = round_down(&(&capacity - &odd).assume_range(capacity.range()));
+        let nearest = &(&pdhg.flow + payables.spread(&(&one << (FLOW_FRACTION - 1)))) >> FLOW_FRACTION;
+        let flow = round_down(&(nearest - odd).positive_part()).min(&capacity);
+        let change = &flow - whole_start;
+
+        // Each way gets half of the range, since all that passes one way is added to the other.
+        let residual = |cents: &Int| modulo(&cents.shifted_right(&payables.spread(&unit), RESIDUAL_BITS - 1));
+        let (below, above) = (residual(&flow), residual(&(&capacity - &flow).assume_range(capacity.range())));
+        let is_wide = (&below >> WIDE_BITS).is_nonzero() & (&above >> WIDE_BITS).is_nonzero();
+        let (belows, is_wide) = graph.copy_to_reverse_arcs_with(self.machine, &below, &[is_wide])?;
+        let aboves = graph.copy_to_reverse_arcs(self.machine, &above)?;
+
+        // A firm's excess is the sum of its arcs' residual capacities, plus a number that never changes. A
+        // surplus that is saturated here is beyond what they could ever make up for.
+        let sum = |values: &Sides<Int>, side| graph.accounts(side).sum(&values[side]);
+        let [for_surplus, for_shortfall] = [(&belows, &aboves), (&aboves, &belows)]
+            .map(|(payables, receivables)| sum(payables, Payable) + sum(receivables, Receivable));
+        let imbalance = graph.imbalance(&graph.copy_to_reverse_arcs(self.machine, &change)?);
+        let surplus = imbalance.shifted_right(&unit, width_of(&for_surplus.range()) + 2);
+        let bases = [&surplus - for_surplus, -&surplus - for_shortfall];
+
+        let gain = gain(self.machine, graph, &pdhg.price)?;
+        let size = (&gain.abs() >> (GAIN_FRACTION - MAX_WEIGHT.ilog2() as usize)).saturate(GAIN_BITS);
+        let gain = Int::unsigned(&[&[gain.is_negative()], size.bits()].concat());
+        let gain = graph.copy_to_reverse_arcs(self.machine, &gain)?;
+
+        let is_wide = Sides::from_fn(|side| Int::from(&is_wide[side][0]));
+        let wide = sum(&is_wide, Payable) + sum(&is_wide, Receivable);
+        let mut parts = vec![UNIT.with(&unit), FIRST_BELOW.with(&below)];
+        parts.extend([RESIDUAL[0].with(&below), RESIDUAL[1].with(&above)]);
+        parts.extend([BASE[0].with(&bases[0]), BASE[1].with(&bases[1])]);
+        parts.extend(Side::BOTH.map(|side| GAIN[side].with(&gain[side])));
+        self.machine.schedule_early(wide.bits());
+        self.state.put(self.machine, &parts)?;
+
+        let most = partition.max(self.machine, &wide)?;
+        let root = partition.first(self.machine, &!wide.shallow_is_below(&most))?;
+        self.state.put(self.machine, &[ROOT.with(&Int::from(&root))])?;
+        Ok((change, unit))
+    }
+
+    /// Runs a step's worth of a sweep's flood from pass `first` on. Returns the next pass, if there is one.
+    pub fn flood(&mut self, number: usize, first: usize) -> Result<Option<usize>, Abort> {
+        let Self { graph, partition, schedule, .. } = *self;
+        let sweep = &schedule.sweeps[number];
+        let mut flood = if first == 0 {
+            let (residuals, excess) = self.residuals_and_excess(number)?;
+            let excess = wrapped(&excess);
+            let root = self.state.get(ROOT, &graph.firms).bit(0);
+            let gains = self.accounts(GAIN);
+            let lengths = Lengths { graph, sweep, direction: Direction::of_phase(number) };
+            let arcs = lengths.measure(self.machine, partition, &residuals, &gains, &excess, &root)?;
+            self.state.put(
+                self.machine,
+                &[EXCESS.with(&excess), RECEIVABLES_RESIDUAL.with(&residuals[Receivable])],
+            )?;
+            Flood::new(graph, sweep, arcs, &root)
+        } else {
+            Flood::load(self.state, graph, sweep)
+        };
+        let steps = sweep.passes.div_ceil(schedule.sizes.flood_passes);
+        let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
+        let sinks = self.state.get(EXCESS, &graph.firms).is_negative();
+        flood.advance(self.machine, number, first..end, &sinks)?;
+        flood.store(self.machine, self.state, end)?;
+        Ok((end < sweep.passes).then_some(end))
+    }
+
+    /// Ends a sweep, whose flood has run.
+    pub fn push(&mut self, number: usize) -> Result<(), Abort> {
+        let Self { graph, schedule, .. } = *self;
+        let (sweep, turn, payables) = (&schedule.sweeps[number], number % 2, graph.accounts(Payable));
+        let (candidates, height) = Flood::finish(self.state, graph);
+        let forest = Forest::new(self.machine, graph, &candidates, &height)?;
+
+        let [ahead, back] = [turn, 1 - turn].map(|way| self.state.get(RESIDUAL[way], payables.inner()));
+        let receivables = self.state.take(RECEIVABLES_RESIDUAL, graph.accounts(Receivable).inner());
+        let most = forest.at_parent_arc(&Sides([ahead.clone(), receivables]));
+        let most_back = match sweep.two_way {
+            true => {
+                let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &ahead)?;
+                Some(forest.at_parent_arc(&Sides([back.clone(), receivables])))
+            }
+            false => None,
+        };
+        let excess = self.state.take(EXCESS, &graph.firms);
+        let amount = push::amounts(self.machine, &forest, &excess, &most, most_back.as_ref(), sweep.looks)?;
+
+        let own = payables.spread(&modulo(&amount));
+        let creditors = graph.of_creditors(self.machine, &modulo(&-&amount))?;
+        let moved = Int::select([(&forest.to_parent(Payable), own), (forest.to_child(Payable), creditors)]);
+        let (ahead, back) = (modulo(&(ahead - &moved)), modulo(&(back + &moved)));
+        self.state.put(self.machine, &[RESIDUAL[turn].with(&ahead), RESIDUAL[1 - turn].with(&back)])?;
+        forest.forget(self.machine)
+    }
+
+    /// The firms at which the flow does not balance, between two sweeps.
+    pub fn is_unbalanced(&mut self) -> Result<Bits, Abort> {
+        Ok(self.residuals_and_excess(0)?.1.is_nonzero())
+    }
+
+    /// Takes the sweeps out of the state, and returns the cents that they added to each payable's flow.
+    pub fn finish(&mut self) -> Int {
+        let payables = self.graph.accounts(Payable);
+        let unit = payables.spread(&self.state.take(UNIT, &self.graph.firms));
+        let [below, first_below] =
+            [RESIDUAL[0], FIRST_BELOW].map(|key| self.state.take(key, payables.inner()));
+        [ROOT].into_iter().chain(RESIDUAL).chain(BASE).chain(GAIN.0).for_each(|key| self.state.remove(key));
+        (below - first_below).shifted_left(&unit)
+    }
+
+    /// Both in the direction of a sweep. A receivable's residual capacity is its payable's in the other.
+    fn residuals_and_excess(&mut self, sweep: usize) -> Result<(Sides<Int>, Int), Abort> {
+        let (graph, turn) = (self.graph, sweep % 2);
+        let [ahead, back] =
+            [turn, 1 - turn].map(|way| self.state.get(RESIDUAL[way], graph.accounts(Payable).inner()));
+        let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &back)?;
+        let residuals = Sides([ahead, receivables]);
+        let sum = |side| graph.accounts(side).sum(&residuals[side]);
+        let excess = self.state.get(BASE[turn], &graph.firms) + sum(Payable) + sum(Receivable);
+        Ok((residuals, excess))
+    }
+
+    fn accounts(&mut self, keys: Sides<Key<Vector>>) -> Sides<Int> {
+        Sides::from_fn(|side| self.state.get(keys[side], self.graph.accounts(side).inner()))
+    }
+}
+
+/// The absolute value, less one if it is negative. This is free.
+fn magnitude(value: &Int) -> Int {
+    let most = *value.range().end().max(&!value.range().start());
+    Int::from_fn(0..=most, |i| value.bit(i) ^ value.is_negative())
+}
+
+fn wrapped(excess: &Int) -> Int {
+    excess.assume_range(-1 << (EXCESS_BITS - 1)..=(1 << (EXCESS_BITS - 1)) - 1)
+}
+
+fn modulo(residual: &Int) -> Int {
+    residual.assume_range(0..=(1 << RESIDUAL_BITS) - 1)
+}
+
+/// The exponent of each firm's flow unit.
+const UNIT: Key<Vector> = Key::new("sweeps: flow units");
+const ROOT: Key<Vector> = Key::new("sweeps: roots");
+/// Each account's gain: its sign, and then its size.
+const GAIN: Sides<Key<Vector>> =
+    Sides([Key::new("sweeps: payables' gains"), Key::new("sweeps: receivables' gains")]);
+const FIRST_BELOW: Key<Vector> = Key::new("sweeps: first residual capacities below");
+/// Of the payables, for a surplus and for a shortfall.
+const RESIDUAL: [Key<Vector>; 2] =
+    [Key::new("sweeps: residual capacities below"), Key::new("sweeps: residual capacities above")];
+const BASE: [Key<Vector>; 2] =
+    [Key::new("sweeps: bases of surpluses"), Key::new("sweeps: bases of shortfalls")];
+/// These two are of the sweep that is under way.
+const EXCESS: Key<Vector> = Key::new("sweeps: excesses");
+const RECEIVABLES_RESIDUAL: Key<Vector> = Key::new("sweeps: receivables' residual capacities");
