@@ -46,6 +46,19 @@ fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
     }
 }
 
+/// PDHG's last steps are then millions of cents long, and it overshoots a capacity by as much.
+#[test]
+fn so_it_does_when_all_debts_are_huge() {
+    let mut dice = fastrand::Rng::with_seed(1);
+    for _ in 0..6 {
+        let row =
+            |i: u32| Row::new(i % 5, (i + 1 + i % 2) % 5, dice.u64(MAX_AMOUNT_CENTS / 2..MAX_AMOUNT_CENTS));
+        let economy = Economy::numbered((0..60).map(row).collect());
+        let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
+        assert!(!audit.fell_back && audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
+    }
+}
+
 #[test]
 fn until_optimal_is_exact_and_proves_it() {
     let hard = [Kind::Deep, Kind::Wild, Kind::Nightly].map(|kind| economy(kind, 300, 1));

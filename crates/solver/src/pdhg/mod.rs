@@ -115,7 +115,7 @@ impl Pdhg {
     }
 
     /// For each firm, the exponent of its cell's unit in an epoch.
-    fn unit(&self, epoch: &Epoch) -> Int {
+    pub fn unit(&self, epoch: &Epoch) -> Int {
         let for_largest = self.largest.plus(-epoch.fall - STEP_BITS as i128);
         let shortest_step = self.typical.plus(epoch.least).max(&for_largest);
         shortest_step.plus(-(LEAST_STEP_BITS as i128)).positive_part()

@@ -50,7 +50,10 @@ impl Sweeps<'_, '_, '_> {
         let Self { graph, partition, .. } = *self;
         let payables = graph.accounts(Payable);
         let largest = partition.union(self.machine, &magnitude(&(&pdhg.inflow >> FLOW_FRACTION)))?;
-        let unit = largest.bit_length().plus(-IMBALANCE_BITS).positive_part();
+        // Each flow may exceed its capacity by one of PDHG's units, and to cut that off adds to the imbalance.
+        let last_unit = pdhg.unit(self.schedule.epochs.last().expect("PDHG has an epoch"));
+        let cut_off = last_unit.plus(graph.most_accounts().ilog2() as i128 + 1 - FLOW_FRACTION as i128);
+        let unit = largest.bit_length().max(&cut_off).plus(-IMBALANCE_BITS).positive_part();
         let one = Int::constant(&graph.firms, 1).shifted_left(&unit);
         let fraction = payables.spread(&one.plus(-1));
         let round_down = |cents: &Int| Int::from_fn(cents.range(), |i| cents.bit(i) & !fraction.bit(i));
