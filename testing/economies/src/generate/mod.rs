@@ -1,10 +1,12 @@
 //! Made-up economies. `docs/economies.md` describes them.
 
+mod thin;
 mod trade;
 mod variations;
 
 use rand::{Rng, SeedableRng};
 
+use self::thin::Reach;
 use crate::{Economy, Row, optimum};
 pub use variations::Variations;
 
@@ -29,6 +31,21 @@ pub enum Kind {
     /// An ordinary night: what earlier nights' clearing left of a market, and one day's invoices.
     /// About 70% of the invoices asked for are still outstanding.
     Nightly,
+    /// Like a real payment network: most firms have a few invoices and hubs tens of thousands, a pair has
+    /// one or two, half are round sums, and the largest 1% hold over half of the value.
+    Payments,
+    /// The same, with over 95% of the value in the largest 1%.
+    WildPayments,
+    /// A market in which a pair has one invoice, which is the dearest kind to clear.
+    Spot,
+    /// Firms of one size on a square, trading within two steps.
+    Plane,
+    /// Villages of 50 firms in a line, trading with the next on either side.
+    Line,
+    /// The same, but three in four of the debts between villages run one way.
+    River,
+    /// Firms of one size, trading with anyone. With few invoices a firm, its cycles are long.
+    Uniform,
 }
 
 /// All that determines an economy.
@@ -59,7 +76,12 @@ impl Recipe {
     pub fn generate(&self) -> Economy {
         assert!(self.firms >= 2, "it takes two firms to trade");
         let random = &mut Random::seed_from_u64(self.seed);
+        let mut thin = |reach| thin::invoices(reach, self.firms, self.invoices, random);
         let mut rows = match self.kind {
+            Kind::Plane => thin(Reach::Plane(2)),
+            Kind::Line => thin(Reach::Villages(0.5)),
+            Kind::River => thin(Reach::Villages(0.75)),
+            Kind::Uniform => thin(Reach::Anywhere),
             Kind::Nightly => nightly(self.firms, self.invoices, random),
             kind => trade::invoices(kind, self.firms, self.invoices, random),
         };

@@ -33,6 +33,9 @@ pub struct Variations {
     /// Add this many invoices of about 100,000 times the median. Each three form a triangle.
     #[arg(long = "giants", value_name = "INVOICES", default_value_t)]
     pub outliers: usize,
+    /// Draw every amount afresh, so that each number of bits up to 34 is as likely as any other.
+    #[arg(long)]
+    pub any_size: bool,
     /// Multiply all amounts by this, within 1 cent and 10^12 cents.
     #[arg(long, value_name = "FACTOR")]
     pub scale: Option<f64>,
@@ -49,6 +52,11 @@ impl Variations {
         for row in rows.iter_mut().filter(|row| row.debtor != 0 && row.creditor != 0) {
             if random.random_bool(self.hub) {
                 *(if random.random() { &mut row.debtor } else { &mut row.creditor }) = 0;
+            }
+        }
+        if self.any_size {
+            for row in rows.iter_mut() {
+                *row = Row::new(row.debtor, row.creditor, cents(random.random_range(0.0..34.0_f64).exp2()));
             }
         }
         self.add_outliers(rows, firms, random);
