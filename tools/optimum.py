@@ -52,9 +52,8 @@ def net_debts(debtors, creditors, cents):
     return net
 
 
-def optimum(path):
+def optimum(invoices):
     """The debt that remains is a cheapest flow from net debtors to net creditors."""
-    invoices = read_economy(path)
     pairs = invoices[invoices.cents > 0].groupby(["debtor", "creditor"], as_index=False).cents.sum()
     if pairs.empty:
         return 0
@@ -65,27 +64,27 @@ def optimum(path):
     solver.set_nodes_supplies(np.arange(len(net)), net)
     status = solver.solve()
     if status != solver.OPTIMAL:
-        sys.exit(f"{path}: OR-Tools ended with {status}. Are the sums too large for 64 bits?")
+        sys.exit(f"OR-Tools ended with {status}. Are the sums too large for 64 bits?")
     return sum((cents - solver.flows(arcs)).tolist())
 
 
-def checked_total(economy_path, setoffs_path):
-    """The sum of a result's setoffs. Exits if the result is not valid."""
-    invoices = read_economy(economy_path)
+def checked_setoffs(invoices, setoffs_path):
+    """A result's setoffs. Exits if they are not valid."""
     result = pd.read_csv(setoffs_path, dtype={"invoice": str, "setoff_cents": np.int64}, keep_default_na=False)
     setoffs = result.setoff_cents.to_numpy()
     if not np.array_equal(result.invoice, invoices.invoice):
-        sys.exit(f"{setoffs_path}: its rows are not those of {economy_path}")
+        sys.exit(f"{setoffs_path}: its rows are not those of the economy")
     if ((setoffs < 0) | (setoffs > invoices.cents)).any():
         sys.exit(f"{setoffs_path}: a setoff exceeds what both sides confirmed")
     if net_debts(invoices.debtor.to_numpy(), invoices.creditor.to_numpy(), setoffs).any():
         sys.exit(f"{setoffs_path}: a firm's net position changes")
-    return sum(setoffs.tolist())
+    return setoffs
 
 
 if __name__ == "__main__":
     if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
-    print(optimum(sys.argv[1]))
+    economy = read_economy(sys.argv[1])
+    print(optimum(economy))
     if len(sys.argv) == 3:
-        print(checked_total(*sys.argv[1:]))
+        print(sum(checked_setoffs(economy, sys.argv[2]).tolist()))

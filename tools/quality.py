@@ -1,71 +1,98 @@
 #!/usr/bin/env python3
 """Prints a table of how much of the optimum the circuit clears, and what that costs.
 
-    tools/quality.py --economies market nightly market+chain=200 --firms 4000 40000 --seeds 1 2
-    tools/quality.py --files my-economy.csv --until-optimal
+    tools/quality.py --suite thin attacks --firms 10000 --seeds 1 2 3 --jobs 4
+    tools/quality.py --economies market plane:3+any-size nightly/tube --mode until-balanced
+    tools/quality.py --files my-economy.csv --mode until-optimal --max-blocks 20
 
-After a `+` comes a flag of `gridlock generate`. Each result is checked here, and compared with the
-optimum from OR-Tools. Needs a release build and `pip install ortools pandas`.
+An economy is a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
+each `+` a flag, and after `/` an attack of attacks.py. A seed names the economy and the solver's coins.
+
+Each result is checked here, and compared with the optimum from OR-Tools. Under an attack only invoices
+between honest firms count, and their optimum is that without the colluders, so a share may exceed 100%.
+Needs a release build and `pip install ortools pandas`.
 """
 import argparse
 import itertools
 import json
+import os
 import subprocess
 import sys
 import tempfile
-import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from optimum import checked_total, optimum
+import pandas as pd
+
+from attacks import ATTACKS, write_attacked
+from optimum import checked_setoffs, optimum, read_economy
 
 ROOT = Path(__file__).resolve().parent.parent
-COLUMNS = ["economy", "invoices", "share of optimum", "lost", "ANDs an invoice", "layers", "seconds", "notes"]
+COLUMNS = ["economy", "invoices", "share of optimum", "lost", "ANDs an invoice", "layers", "notes"]
+SUITES = {
+    "ordinary": ["market", "tiers", "regions", "nightly"],
+    "real": ["payments:15", "wild-payments:15", "spot"],
+    "thin": "line:15 river:15 plane:12 plane:3 plane:6+any-size uniform:1.5 uniform:4+any-size circle deep".split(),
+    "attacks": [f"{kind}/{attack}" for kind in ("market", "nightly", "regions") for attack in ATTACKS],
+}
 
 
-def generate(options, economy, firms, seed):
-    path = options.cache / f"{economy}-{firms}-{seed}.csv"
+def cached(path, write):
+    """Has `write` make the file if it is missing. No other job sees half of it."""
     if not path.exists():
-        kind, *variations = economy.split("+")
-        partial = path.with_suffix(".partial")
-        command = [options.binary, "generate", f"--economy={kind}", f"--firms={firms}", f"--seed={seed}"]
-        command += [f"--invoices={30 * firms}", f"--out={partial}", *(f"--{variation}" for variation in variations)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        partial = path.with_suffix(f".{os.getpid()}")
+        write(partial)
         partial.rename(path)
     return path
 
 
-def best_total(options, path):
+def generate(options, economy, firms, seed):
+    path = options.cache / f"{economy.replace('/', '@')}-{firms}-{seed}.csv"
+    base, _, attack = economy.partition("/")
+    if attack:
+        return cached(path, lambda out: write_attacked(attack, generate(options, base, firms, seed), out, seed))
+    kind, *variations = base.split("+")
+    kind, _, invoices_a_firm = kind.partition(":")
+    command = [options.binary, "generate", f"--economy={kind}", f"--firms={firms}", f"--seed={seed}"]
+    command += [f"--invoices={round(float(invoices_a_firm or 30) * firms)}", *(f"--{flag}" for flag in variations)]
+    return cached(path, lambda out: subprocess.run([*command, f"--out={out}"], check=True, stdout=subprocess.DEVNULL))
+
+
+def best_total(options, path, invoices):
     """The optimum, remembered beside the economies that the cache holds."""
     if path.parent != options.cache:
-        return optimum(path)
-    remembered = path.with_suffix(".opt")
-    if not remembered.exists():
-        remembered.write_text(f"{optimum(path)}\n")
-    return int(remembered.read_text())
+        return optimum(invoices)
+    return int(cached(path.with_suffix(".opt"), lambda out: out.write_text(f"{optimum(invoices)}\n")).read_text())
 
 
-def measure(options, case):
-    path = case if isinstance(case, Path) else generate(options, *case)
+def rehearse(options, path, seed, invoices):
     with tempfile.TemporaryDirectory() as scratch:
         out, report = Path(scratch, "out.csv"), Path(scratch, "report.json")
         command = [options.binary, "rehearse", f"--invoices={path}", f"--out={out}", f"--report={report}"]
-        started = time.monotonic()
-        subprocess.run(command + ["--until-optimal", "--max-blocks", options.max_blocks] * options.until_optimal, check=True, stdout=subprocess.DEVNULL)
-        seconds = time.monotonic() - started
-        total, report = checked_total(path, out), json.loads(report.read_text())
-    best = best_total(options, path)
+        command += [f"--seed={seed:x}"] + [f"--{options.mode}"] * (options.mode != "fixed")
+        command += [f"--max-blocks={options.max_blocks}"] * (options.max_blocks is not None)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return checked_setoffs(invoices, out), json.loads(report.read_text())
+
+
+def measure(options, economy, firms, seed):
+    """The share of the optimum, and a row of the table."""
+    path = economy if isinstance(economy, Path) else generate(options, economy, firms, seed)
+    invoices = read_economy(path)
+    setoffs, report = rehearse(options, path, seed, invoices)
+    marks = pd.read_csv(path, usecols=lambda column: column == "honest")
+    counts = marks.honest.to_numpy(bool) if "honest" in marks else slice(None)
+    total, best = sum(setoffs[counts].tolist()), best_total(options, path, invoices[counts])
     share = total / best if best else 1
     notes = ["fell back"] * report["fell_back"] + ["not certified"] * (report["certified"] is False)
     notes += [f"{report['blocks']} more blocks"] * (report["blocks"] > 0)
-    return [
+    return share, [
         path.stem,
         f"{report['invoices']:,}",
         f"{share:.5%}",
-        "0" if total == best else f"{(best - total) / best:.1e}",
+        "0" if total >= best else f"{(best - total) / best:.1e}",
         f"{report['and_gates_per_invoice']:,.0f}",
         f"{report['layers']:,}",
-        f"{seconds:.1f}",
         ", ".join(notes),
     ]
 
@@ -74,14 +101,16 @@ def print_row(cells):
     print("| " + " | ".join(cells) + " |", flush=True)
 
 
-def main(scratch):
+def parse_options(scratch):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--economies", nargs="*", default=["market", "tiers", "regions", "nightly"])
-    parser.add_argument("--firms", nargs="+", type=int, default=[4000], help="each has 30 invoices")
+    parser.add_argument("--suite", nargs="+", default=[], choices=SUITES, help="`ordinary` if nothing else is given")
+    parser.add_argument("--economies", nargs="+", default=[])
+    parser.add_argument("--files", nargs="+", default=[], type=Path)
+    parser.add_argument("--firms", nargs="+", type=int, default=[4000])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2])
-    parser.add_argument("--files", nargs="+", type=Path, help="measure these instead")
-    parser.add_argument("--until-optimal", action="store_true")
-    parser.add_argument("--max-blocks", default="4", help="the cap of --until-optimal")
+    parser.add_argument("--mode", default="fixed", choices=["fixed", "until-balanced", "until-optimal"])
+    parser.add_argument("--max-blocks", type=int, help="the cap of the last two modes")
+    parser.add_argument("--floor", type=float, default=0, help="fail if any share is under this")
     parser.add_argument("--jobs", type=int, default=1, help="cases to measure at once")
     parser.add_argument("--cache", type=Path, default=scratch, help="keep economies and optima here")
     parser.add_argument("--binary", type=Path, default=ROOT / "target/release/gridlock")
@@ -90,14 +119,26 @@ def main(scratch):
         sys.exit(f"{options.binary} is missing. Run `cargo build --release` first.")
     options.binary = options.binary.resolve()
     options.cache.mkdir(parents=True, exist_ok=True)
+    options.economies += [economy for suite in options.suite for economy in SUITES[suite]]
+    if not options.economies and not options.files:
+        options.economies = SUITES["ordinary"]
+    return options
 
-    grid = itertools.product(options.firms, options.economies, options.seeds)
-    cases = options.files or [(economy, firms, seed) for firms, economy, seed in grid]
+
+def main(scratch):
+    options = parse_options(scratch)
+    cases = list(itertools.product(options.economies, options.firms, options.seeds))
+    cases += itertools.product(options.files, [None], options.seeds)
     print_row(COLUMNS)
     print_row(["---"] * len(COLUMNS))
+    shares = []
     with ProcessPoolExecutor(options.jobs) as pool:
-        for row in pool.map(measure, itertools.repeat(options), cases):
+        for share, row in pool.map(measure, itertools.repeat(options), *zip(*cases)):
+            shares.append(share)
             print_row(row)
+    under = (f"{sum(share < limit for share in shares)} under {limit:.1%}" for limit in (0.999, 0.95, 0.5))
+    print(f"\n{len(shares)} runs: {', '.join(under)}. The worst cleared {min(shares):.3%}.")
+    sys.exit(min(shares) < options.floor)
 
 
 if __name__ == "__main__":

@@ -29,7 +29,8 @@ impl Reach {
             Self::Anywhere => Some(random.random_range(0..firms)),
             Self::Plane(steps) => {
                 let side = firms.isqrt();
-                let [row, column] = [buyer / side, buyer % side].map(|at| at + random.random_range(-steps..=steps));
+                let [row, column] =
+                    [buyer / side, buyer % side].map(|at| at + random.random_range(-steps..=steps));
                 (0..side).contains(&column).then_some(row * side + column)
             }
             Self::Villages(downstream) => {
