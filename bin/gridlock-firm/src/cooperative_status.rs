@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlock_client::Firm;
-use gridlock_protocol::{Health, RunId, Status};
+use gridlock_protocol::{RunId, Status};
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -40,7 +40,7 @@ impl CooperativeStatus {
         let median = statuses.get(statuses.len() / 2).cloned().unwrap_or_default();
         let running = median.run.filter(|run| Some(run.run) > median.published);
         Self {
-            servers_up: statuses.iter().filter(|status| status.health == Health::Serving).count(),
+            servers_up: statuses.iter().filter(|status| status.health.takes_part()).count(),
             open_run: median.open_run,
             published: median.published,
             next_cutoff: median

@@ -1,9 +1,10 @@
 //! `gridlock server`: one operator's server.
 
 use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
-use gridlock_server::ServerDir;
+use gridlock_server::{ServerDir, ServerError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -79,7 +80,12 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
                     std::process::exit(0);
                 });
             }
-            match gridlock_server::run(&ServerDir::new(dir))? {}
+            let Err(stopped) = gridlock_server::run(&ServerDir::new(dir));
+            if matches!(stopped, ServerError::MustRestart) {
+                let mut again = std::process::Command::new(std::env::current_exe()?);
+                return Err(again.args(std::env::args_os().skip(1)).exec().into());
+            }
+            return Err(stopped.into());
         }
         Command::Recover { dir, vote_at_once } => {
             let dir = ServerDir::new(dir);

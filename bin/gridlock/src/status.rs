@@ -25,7 +25,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(charter.clone());
     let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(TIMEOUT).await) })?;
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
-    let serving = statuses().filter(|status| status.health == Health::Serving).count();
+    let serving = statuses().filter(|status| status.health.takes_part()).count();
     let summary = summarise(serving, statuses().collect());
 
     if json {
@@ -76,6 +76,7 @@ fn health(status: &Status) -> String {
     match (&status.health, status.books_missing) {
         (Health::Serving, 0) => "serving".into(),
         (Health::Serving, missing) => format!("serving, and still copying {missing} books"),
+        (Health::Copying, _) => "taking part, and still copying older data".into(),
         (Health::CatchingUp, _) => "catching up".into(),
         (Health::Paused(reason), _) => format!("paused: {reason}"),
     }

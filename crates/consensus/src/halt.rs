@@ -11,6 +11,9 @@ pub enum Halted {
     /// A write failed, or a read that the server cannot do without.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// The store of books cannot be read. That may be found long after a start.
+    #[error(transparent)]
+    DamagedBooks(StoreError),
     /// The log readmitted another process with this server's key.
     #[error("another process is running with this server's key; stop one of them")]
     Superseded,
@@ -20,6 +23,13 @@ pub enum Halted {
     /// A task that must run for ever ended, which is a bug.
     #[error("the {0} task ended unexpectedly")]
     TaskEnded(&'static str),
+}
+
+impl Halted {
+    /// For an error from the store of books.
+    pub fn by_books(error: StoreError) -> Self {
+        if matches!(error, StoreError::Damaged(_)) { Self::DamagedBooks(error) } else { Self::Store(error) }
+    }
 }
 
 /// A switch that any part of the server can throw.
@@ -33,7 +43,7 @@ impl Halt {
     }
 
     /// The value, or else the server stops and this never returns.
-    pub async fn unless<T>(&self, outcome: Result<T, StoreError>) -> T {
+    pub async fn unless<T>(&self, outcome: Result<T, impl Into<Halted>>) -> T {
         match outcome {
             Ok(value) => value,
             Err(error) => {

@@ -12,6 +12,11 @@ pub trait Store: Send + Sync {
     /// The value under `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
 
+    /// About how long the value under `key` is. A store of large values tells without reading it.
+    fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
+        Ok(self.get(key)?.map(|value| value.len() as u64))
+    }
+
     /// The keys that start with `prefix`, in order.
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError>;
 

@@ -2,10 +2,12 @@
 //!
 //! The rest of a book is in a log-structured store, which never overwrites, so what is removed from it lingers
 //! in its files. A record here is overwritten at once.
+//!
+//! That store also notes which record each book has, so nothing is read at a start or kept in memory for a book.
+//! The note is only a hint, since a crash or damage can part the two: a record names the book that it belongs to.
 
-use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -17,87 +19,103 @@ use parking_lot::Mutex;
 pub const SEEDS_BYTES: usize = HeldSeeds::COUNT * 32;
 /// The hash of the key, and then the seeds. That is one sector, so a torn write spoils no neighbour.
 const RECORD_BYTES: usize = 32 + SEEDS_BYTES;
+const EMPTY: [u8; RECORD_BYTES] = [0; RECORD_BYTES];
+
+/// The number of a record.
+pub type Record = u64;
 
 /// This server's seeds of every book, under the keys that the books have in their store.
 pub struct BookSeedFile {
     file: File,
-    records: Mutex<Records>,
+    /// How many records it had when it was opened.
+    inherited: Record,
+    spare: Mutex<Spare>,
 }
 
-#[derive(Default)]
-struct Records {
-    taken: HashMap<Digest, u64>,
-    free: Vec<u64>,
-    count: u64,
+struct Spare {
+    free: Vec<Record>,
+    end: Record,
 }
 
 impl BookSeedFile {
-    /// Opens or makes the file, and erases what a crash has left of keys other than these.
-    pub fn open(path: &Path, keys: &[Vec<u8>]) -> io::Result<Self> {
+    /// Opens or makes the file. It uses no record again until [`Self::reclaim`] or [`Self::release`] says so.
+    pub fn open(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
-        let mut names: HashSet<_> = keys.iter().map(|key| Digest::of_bytes(key)).collect();
-        let mut records =
-            Records { count: file.metadata()?.len() / RECORD_BYTES as u64, ..Records::default() };
-        let (mut reader, mut name, mut seeds) = (BufReader::new(&file), Digest([0; 32]), [0; SEEDS_BYTES]);
-        for record in 0..records.count {
-            reader.read_exact(&mut name.0)?;
-            reader.read_exact(&mut seeds)?;
-            if names.remove(&name) {
-                records.taken.insert(name, record);
-                continue;
-            }
-            if seeds != [0; SEEDS_BYTES] {
-                file.write_all_at(&[0; RECORD_BYTES], offset(record))?;
-            }
-            records.free.push(record);
-        }
-        file.sync_data()?;
-        Ok(Self { file, records: Mutex::new(records) })
+        let inherited = file.metadata()?.len() / RECORD_BYTES as u64;
+        Ok(Self { file, inherited, spare: Mutex::new(Spare { free: Vec::new(), end: inherited }) })
     }
 
-    /// The seeds that were cut from the end of the deposit under `key`.
-    pub fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        let (name, mut bytes) = (Digest::of_bytes(key), [0; RECORD_BYTES]);
-        let Some(record) = self.records.lock().taken.get(&name).copied() else { return Ok(None) };
-        self.file.read_exact_at(&mut bytes, offset(record))?;
-        Ok(bytes.strip_prefix(&name.0).map(<[u8]>::to_vec))
-    }
-
-    /// Writes or erases seeds, and syncs. Only one thread may call this.
-    pub fn write<'a>(&self, changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> io::Result<()> {
-        let mut has_written = false;
-        for (key, seeds) in changes {
-            let name = Digest::of_bytes(key);
-            let (record, bytes) = match seeds {
-                Some(seeds) => (Some(self.records.lock().take(name)), [&name.0, seeds].concat()),
-                None => (self.records.lock().release(name), vec![0; RECORD_BYTES]),
-            };
-            if let Some(record) = record {
-                self.file.write_all_at(&bytes, offset(record))?;
-                has_written = true;
+    /// Erases what a crash has left in records other than those that were `taken` when the file was opened, and
+    /// frees them. It may be called once, beside reads and writes.
+    pub fn reclaim(&self, taken: impl Iterator<Item = io::Result<Record>>) -> io::Result<()> {
+        let mut is_taken = vec![false; self.inherited as usize];
+        for record in taken {
+            is_taken.get_mut(record? as usize).into_iter().for_each(|is_taken| *is_taken = true);
+        }
+        let free: Vec<_> = (0..self.inherited).filter(|&record| !is_taken[record as usize]).collect();
+        for &record in &free {
+            if self.read(record)? != EMPTY {
+                self.file.write_all_at(&EMPTY, offset(record))?;
             }
         }
-        if has_written { self.file.sync_data() } else { Ok(()) }
+        self.file.sync_data()?;
+        self.release(free);
+        Ok(())
+    }
+
+    /// The seeds that were cut from the end of the deposit under `key`, if `record` has them.
+    pub fn get(&self, key: &[u8], record: Record) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.read(record)?.strip_prefix(&Digest::of_bytes(key).0).map(<[u8]>::to_vec))
+    }
+
+    /// Writes seeds, over the key's old ones if `record` has them, and says where. Only one thread may write.
+    pub fn write(&self, key: &[u8], record: Option<Record>, seeds: &[u8]) -> io::Result<Record> {
+        let record = self.own(key, record)?.unwrap_or_else(|| self.spare.lock().take());
+        self.file.write_all_at(&[&Digest::of_bytes(key).0, seeds].concat(), offset(record))?;
+        Ok(record)
+    }
+
+    /// Overwrites the key's seeds, and gives their record, if `record` has them.
+    pub fn erase(&self, key: &[u8], record: Option<Record>) -> io::Result<Option<Record>> {
+        let Some(record) = self.own(key, record)? else { return Ok(None) };
+        self.file.write_all_at(&EMPTY, offset(record)).map(|()| Some(record))
+    }
+
+    /// Makes all writes and erasures so far survive a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    /// Lets erased records be used again, once no synced note refers to them.
+    pub fn release(&self, records: Vec<Record>) {
+        self.spare.lock().free.extend(records);
+    }
+
+    fn own(&self, key: &[u8], record: Option<Record>) -> io::Result<Option<Record>> {
+        let Some(record) = record else { return Ok(None) };
+        Ok(self.get(key, record)?.map(|_| record))
+    }
+
+    fn read(&self, record: Record) -> io::Result<[u8; RECORD_BYTES]> {
+        let mut bytes = EMPTY;
+        match self.file.read_exact_at(&mut bytes, offset(record)) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(EMPTY),
+            outcome => outcome.map(|()| bytes),
+        }
     }
 }
 
-impl Records {
-    fn take(&mut self, name: Digest) -> u64 {
-        *self.taken.entry(name).or_insert_with(|| {
-            self.free.pop().unwrap_or_else(|| {
-                self.count += 1;
-                self.count - 1
-            })
+impl Spare {
+    fn take(&mut self) -> Record {
+        self.free.pop().unwrap_or_else(|| {
+            self.end += 1;
+            self.end - 1
         })
     }
-
-    fn release(&mut self, name: Digest) -> Option<u64> {
-        self.taken.remove(&name).inspect(|&record| self.free.push(record))
-    }
 }
 
-fn offset(record: u64) -> u64 {
+fn offset(record: Record) -> u64 {
     record * RECORD_BYTES as u64
 }

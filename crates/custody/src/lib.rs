@@ -71,7 +71,7 @@ mod dealing;
 mod repair;
 mod run_seed_store;
 
-pub use book_seed_file::{BookSeedFile, SEEDS_BYTES};
+pub use book_seed_file::{BookSeedFile, Record, SEEDS_BYTES};
 pub use dealing::{DealingLinks, Purpose, SealingSeeds, SeedsRef, deal};
 pub use repair::Repair;
 pub use run_seed_store::RunSeedStore;

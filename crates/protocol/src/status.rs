@@ -44,10 +44,19 @@ pub enum Health {
     /// It has just started, and is checking with its peers or catching up.
     #[default]
     CatchingUp,
-    /// It votes and answers.
+    /// It votes and answers, and holds all that it should.
     Serving,
     /// It cannot make progress, for this reason.
     Paused(String),
+    /// It votes, answers and can compute, but is still copying older books and results from its peers.
+    Copying,
+}
+
+impl Health {
+    /// Whether it votes and answers.
+    pub fn takes_part(&self) -> bool {
+        matches!(self, Self::Serving | Self::Copying)
+    }
 }
 
 /// How a run is going.

@@ -2,6 +2,7 @@
 //!
 //! That one rule serves a stand-by that follows the checkpoints, a server that returns with an empty,
 //! old or damaged disk, the erasure of old checkpoints and their seeds, and the end of retention.
+//! Older results are fetched by a thread of their own, so that a checkpoint never waits behind them.
 
 use std::{
     collections::BTreeSet,
@@ -9,7 +10,7 @@ use std::{
 };
 
 use gridlock_protocol::Digest;
-use gridlock_rules::run::Artifact;
+use gridlock_rules::run::{Artifact, RunState};
 
 use crate::{
     artifact::{OnDisk, has},
@@ -22,21 +23,34 @@ use crate::{
 /// How often it looks for missing files when the log has not moved, or after a failure to get one.
 const RESCAN: Duration = Duration::from_secs(1);
 
-pub(crate) fn run(cx: &Context) {
+pub(crate) fn follow_newest(cx: &Context) {
+    follow(cx, RunState::newest_artifacts);
+}
+
+pub(crate) fn follow_older(cx: &Context) {
+    follow(cx, RunState::older_artifacts);
+}
+
+fn follow(cx: &Context, which: fn(&RunState) -> Vec<Artifact>) {
+    let due_now = || cx.host.state().map(|state| which(&state));
     let mut fetcher = Fetcher::default();
     let (mut seen, mut seen_at) = (Vec::new(), Instant::now());
     while cx.pause() {
-        let Some(due) = artifacts_now(cx) else { continue };
+        let Some(due) = due_now() else { continue };
         if due == seen && seen_at.elapsed() < RESCAN {
             continue;
         }
         // Erasing comes first, because a full disk is one reason for a file to be missing.
         sweep(cx);
-        for artifact in &due {
+        let mut absent = due.iter().map(Artifact::manifest).filter(|&it| !cx.store.has_blob(it)).peekable();
+        if absent.peek().is_some() {
+            absent.for_each(|manifest| _ = fetcher.fetch(cx, &Wanted::Blob(manifest)));
+            // Nothing could be erased without them. A stand-by that is kept behind the committee has no
+            // other moment at which it holds the newest manifest.
+            sweep(cx);
+        }
+        for artifact in due.iter().take_while(|_| due_now().as_ref() == Some(&due)) {
             fetch(artifact, cx, &mut fetcher);
-            if artifacts_now(cx).as_ref() != Some(&due) {
-                break;
-            }
         }
         (seen, seen_at) = (due, Instant::now());
     }
@@ -44,11 +58,7 @@ pub(crate) fn run(cx: &Context) {
 
 /// Whether all that the log refers to is on disk.
 pub(crate) fn holds_all(cx: &Context) -> bool {
-    artifacts_now(cx).is_some_and(|due| due.iter().all(|artifact| artifact.is_complete(&cx.store)))
-}
-
-fn artifacts_now(cx: &Context) -> Option<Vec<Artifact>> {
-    Some(cx.host.state()?.artifacts())
+    cx.host.state().is_some_and(|state| state.artifacts().iter().all(|it| it.is_complete(&cx.store)))
 }
 
 fn sweep(cx: &Context) {
@@ -67,17 +77,6 @@ fn names(store: &RunStore, artifacts: &[Artifact]) -> Option<BTreeSet<Digest>> {
 }
 
 fn fetch(artifact: &Artifact, cx: &Context, fetcher: &mut Fetcher) {
-    if !cx.store.has_blob(artifact.manifest()) {
-        if !fetcher.fetch(cx, &Wanted::Blob(artifact.manifest())) {
-            return;
-        }
-        // Nothing could be erased without it. A stand-by that is kept behind the committee has no
-        // other moment at which it holds the newest manifest.
-        sweep(cx);
-        if !artifacts_now(cx).is_some_and(|due| due.contains(artifact)) {
-            return;
-        }
-    }
     for file in artifact.files(&cx.store).unwrap_or_default() {
         // Stopping at the first failure spares us asking for a checkpoint that peers have erased.
         if !has(&cx.store, &file) && !fetcher.fetch(cx, &file) {

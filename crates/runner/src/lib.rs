@@ -144,7 +144,8 @@ impl Runner {
         });
         let mut runner = Self { cx, threads: Vec::new() };
         runner.spawn("run-worker", worker::run)?;
-        runner.spawn("run-file-sync", file_sync::run)?;
+        runner.spawn("run-sync-newest", file_sync::follow_newest)?;
+        runner.spawn("run-sync-older", file_sync::follow_older)?;
         runner.spawn("run-probe", round_trip_probe::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();

@@ -68,7 +68,7 @@ impl Api {
     async fn try_handle(&self, session: Session, request: &Request) -> Result<Response, Refusal> {
         match request {
             Request::Status => Ok(Response::Status(Box::new(self.status()))),
-            _ if !self.node.books.is_complete() => Err(Refusal::Unavailable("it is catching up".into())),
+            _ if !self.node.books.is_ready() => Err(Refusal::Unavailable("it is catching up".into())),
             Request::Save(deposit) => Ok(Response::Receipt(Box::new(self.node.books.save(deposit).await?))),
             Request::Ask(question) => self.ask(session, question).await,
             Request::Enrol(batch) => self.enrol(batch).await,
@@ -234,10 +234,11 @@ impl Api {
             true if reachable < QUORUM => Health::Paused(format!(
                 "only {reachable} of the {SERVERS} servers can be reached, and {QUORUM} are needed"
             )),
-            true if books.is_complete() => Health::Paused(format!(
+            true if books.is_ready() => Health::Paused(format!(
                 "the log has stalled although {reachable} servers can be reached: fewer than {QUORUM} are voting"
             )),
             _ if books.is_complete() && self.runs.has_caught_up() => Health::Serving,
+            _ if books.is_ready() => Health::Copying,
             _ => Health::CatchingUp,
         };
         let (run, books_missing, log_height) =

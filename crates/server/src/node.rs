@@ -102,7 +102,8 @@ pub struct Node {
     pub core: Arc<Core>,
     /// The books on its disk.
     pub books: Arc<Books>,
-    stores: [Arc<dyn Store>; 2],
+    log_store: Arc<dyn Store>,
+    book_store: Arc<dyn Store>,
 }
 
 impl Node {
@@ -121,14 +122,14 @@ impl Node {
         } = parts;
         let peers = Arc::new(Peers::new(me, transport, platform.clone()));
         let replica = Arc::new(Replica::new(charter.clone()));
-        let (halt, stores) = (Halt::default(), [log_store.clone(), book_store.clone()]);
+        let halt = Halt::default();
         let log = Log::open(log::Parts {
             charter: charter.clone(),
             me,
             key: key.clone(),
             platform: platform.clone(),
             peers: peers.clone(),
-            store: log_store,
+            store: log_store.clone(),
             machine: replica.clone(),
             halt: halt.clone(),
             journal,
@@ -137,8 +138,8 @@ impl Node {
         let log = log.map_err(OpenError::Log)?;
         let rate_limits = RateLimits::new(platform.clone());
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
-        let books = Books::open(core.clone(), book_store).map_err(OpenError::Books)?;
-        Ok(Self { core, books, stores })
+        let books = Books::open(core.clone(), book_store.clone());
+        Ok(Self { core, books, log_store, book_store })
     }
 
     /// Runs the server until it cannot go on.
@@ -161,7 +162,8 @@ impl Node {
         tokio::select! {
             biased;
             reason = self.core.halt.reason() => reason,
-            (error, ..) = select_all(self.stores.iter().map(|store| store.failure())) => error.into(),
+            error = self.log_store.failure() => error.into(),
+            error = self.book_store.failure() => Halted::by_books(error),
             (name, ..) = select_all(running) => Halted::TaskEnded(name),
         }
     }

@@ -93,6 +93,36 @@ fn all_seven_disks_are_replaced_two_at_a_time() {
     });
 }
 
+#[test]
+fn older_books_are_not_indexed_and_are_mended_and_erased_unasked() {
+    simulate(16, 0, async |world| {
+        start_with_books(world).await;
+        let (me, owner) = (ServerId::ALL[0], fixtures::firm(0, 0).1);
+        let mut keys = Vec::new();
+        for night in 1..=3 {
+            let last = clients::runs(world).1;
+            let book = fixtures::book(&world.charter, &owner, 1 + night, last, 4);
+            clients::save(world, &ServerId::ALL, &book).await.unwrap();
+            keys.push((owner.tag, book.id()));
+            settle(world).await;
+            until(world, "the run", || clients::runs(world).1 == Some(RunId(night))).await;
+        }
+        let books = world.api(me).unwrap().node.books;
+        assert_eq!(keys.iter().map(|&key| books.holds(key)).collect::<Vec<_>>(), [false, false, true]);
+        assert_eq!(keys.iter().map(|&key| books.get(key).is_some()).collect::<Vec<_>>(), [false, true, true]);
+
+        world.crash(me);
+        world.rng.pause(1_000..1_100).await;
+        for stored in world.disks(me)[1].lock().records.values_mut() {
+            *stored = stored.slice(1..);
+        }
+        world.start(me);
+        let is_whole = || world.api(me).is_some_and(|api| world.checker.has_the_right_books(world, &api.node));
+        serving(world, &[me]).await;
+        until(world, "the repairs", is_whole).await;
+    });
+}
+
 /// With four others up, the log needs this server. It must rather stall than vote.
 #[test]
 fn a_server_with_an_empty_or_old_disk_neither_votes_nor_answers() {
@@ -415,7 +445,7 @@ fn a_peer_has_one_large_book_read_for_it_at_a_time() {
 
         let store = Mounted::new(&world.disks(me)[1], &world.rng.0);
         let store = Arc::new(Crowded { store, readers: 0.into(), most_readers: 0.into() });
-        let books = Books::open(world.api(me).unwrap().node.core, store.clone()).unwrap();
+        let books = Books::open(world.api(me).unwrap().node.core, store.clone());
         store.most_readers.store(0, Ordering::SeqCst);
         std::thread::scope(|scope| {
             (0..12).for_each(|_| _ = scope.spawn(|| books.copies_for(liar, &[key], true)))

@@ -22,6 +22,8 @@ use crate::store::{Batch, StoreError};
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
+/// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
+const MAX_REPLAY_BYTES: u64 = 192 << 20;
 pub(super) const KEPT: usize = 2;
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
@@ -80,10 +82,10 @@ impl Snapshots {
     }
 
     /// Snapshots the machine at `position`, and sets when the next is due: once the log has grown by as
-    /// much again, so that snapshots cost no more than the blocks that they replace.
+    /// much again, so that snapshots cost no more than the blocks that they replace, or else by [`MAX_REPLAY_BYTES`].
     pub(super) fn take(self: &Arc<Self>, position: &mut Position) {
         let state = self.machine.snapshot();
-        position.bytes_to_snapshot = self.every_bytes.max(state.len() as u64);
+        position.bytes_to_snapshot = self.every_bytes.max(MAX_REPLAY_BYTES.min(state.len() as u64));
         let (snapshots, position) = (self.clone(), *position);
         drop(self.env.platform.spawn(async move {
             let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();

@@ -53,20 +53,26 @@ impl Artifact {
 impl RunState {
     /// What every server should have on its disk, the most urgent first.
     pub fn artifacts(&self) -> Vec<Artifact> {
+        [self.newest_artifacts(), self.older_artifacts()].concat()
+    }
+
+    /// Those of the run in progress, and the last result.
+    pub fn newest_artifacts(&self) -> Vec<Artifact> {
         let active = self.active().and_then(|active| match &active.stage {
             RunStage::Releasing(release) => Some(Artifact::Unreleased((*release.outcome).clone())),
             _ => active.checkpoint.map(|checkpoint| Artifact::Checkpoint(checkpoint.manifest)),
         });
-        let mut published =
-            self.published().values().rev().map(|run| Artifact::Published(run.outcome.clone()));
-        let archives =
-            [active.as_ref().and_then(Artifact::new_archive), self.archive().map(Artifact::Archive)];
-        active
-            .into_iter()
-            .chain(published.next())
-            .chain(archives.into_iter().flatten())
-            .chain(published)
-            .collect()
+        let last = self.published().values().next_back().map(|run| Artifact::Published(run.outcome.clone()));
+        let archive = active.as_ref().and_then(Artifact::new_archive);
+        [active, last, archive].into_iter().flatten().collect()
+    }
+
+    /// The others. A run reads the archive, the oldest result, from which it adds to the archive, and the
+    /// results that books leave out, which are the latest ones.
+    pub fn older_artifacts(&self) -> Vec<Artifact> {
+        let mut results = self.published().values().rev().skip(1).map(|run| run.outcome.clone());
+        let results = results.next_back().into_iter().chain(results).map(Artifact::Published);
+        self.archive().map(Artifact::Archive).into_iter().chain(results).collect()
     }
 
     /// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
 use self::firm::Horizon;
-pub use self::firm::{BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
+pub use self::firm::{Admitted, BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
 
 /// The most books in one [`Command::Stored`]. A longer one is void, so that no entry takes long to apply.
 pub const BOOKS_AN_ENTRY: usize = 4096;
@@ -206,6 +206,16 @@ impl State {
         let retained = self.runs.published().keys().copied().filter(|&run| firm.book_in(run).is_some());
         let last = self.published().into_iter().flat_map(|run| firm.last_statements(run, &self.abandoned));
         last.map(|(_, run)| run).chain(retained).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The newest of `firm`'s books, and those that a run which is not published yet may read. Its older ones
+    /// are kept only for its statements, and in case a later book leaves out their runs.
+    pub fn books_in_use<'a>(&self, firm: &'a Firm) -> &'a [Admitted] {
+        let unread = firm.books.iter().rev().take_while(|book| Some(book.first_run) > self.published());
+        let first_run =
+            unread.map(|book| RunId::after(book.summary.accounts_for)).fold(self.first_undecided(), RunId::min);
+        let older = firm.books.partition_point(|book| book.last_run < first_run);
+        &firm.books[older.min(firm.books.len().saturating_sub(1))..]
     }
 
     /// The runs that the operators gave up.

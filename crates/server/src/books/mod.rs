@@ -4,32 +4,37 @@
 //! the replicated state admits the book, and only then does `reconcile` sign a receipt. `reconcile` also
 //! erases what the state no longer needs, and lists what it needs and this server lacks, which `repair`
 //! fetches. The seeds of a book are stored, repaired and erased by [`gridlock_custody`].
+//!
+//! Only the books [in use](gridlock_rules::state::State::books_in_use) are indexed in memory, and only they are
+//! read before a server takes part, so neither grows with the nights. `scrub` looks after the older ones.
 
 mod intake;
 mod reconcile;
 pub mod repair;
+mod scrub;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use gridlock_book::FirmTag;
 use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, ServerId, decode, encode};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use tokio::sync::oneshot;
 
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
+use gridlock_consensus::halt::Halted;
 use gridlock_consensus::watched::Watched;
 use gridlock_rules::state::{BookKey, SMALL_BOOK_BYTES, Summary};
 
 const KEY_PREFIX: &[u8] = b"book/";
 /// Batches being repaired at once.
 const REPAIRERS: usize = 4;
+const REPAIR_POLL: Duration = Duration::from_millis(20);
 
 /// This server's books.
 pub struct Books {
@@ -39,8 +44,12 @@ pub struct Books {
     index: Mutex<Index>,
     /// Books on disk of which the log has not been told.
     unlogged: Watched<Vec<Summary>>,
-    /// Whether every book admitted before this server started is on its disk.
+    /// Whether the books that were in use when this server started are on its disk, and intact.
+    is_ready: Watched<bool>,
+    /// Whether the older ones are there too.
     is_complete: AtomicBool,
+    /// Whether the state may have dropped older books since `scrub` last began.
+    is_scrub_due: Watched<bool>,
     /// Held while large books are read for a peer, since the largest takes a gigabyte until it is encoded.
     copying: Mutex<()>,
     /// Held while any books are read for this peer.
@@ -51,10 +60,36 @@ pub struct Books {
 /// disk sees them in the order in which they were decided.
 #[derive(Default)]
 struct Index {
+    /// The books in use, and those that are not admitted yet.
     entries: BTreeMap<BookKey, Entry>,
-    missing: BTreeSet<BookKey>,
-    /// The missing books, with when each was noticed or last tried. It may list some that have come.
-    repairs: VecDeque<(SystemTime, BookKey)>,
+    /// Admitted books that are not known to be on the disk.
+    missing: BTreeMap<BookKey, Priority>,
+    /// The missing books by [`Priority`], with when each was noticed or last tried. They may list some that have come.
+    repairs: [VecDeque<(SystemTime, BookKey)>; 2],
+    /// Ends once all erasures that were queued so far are done.
+    last_erasure: Option<Shared<BoxFuture<'static, Result<(), StoreError>>>>,
+}
+
+/// Which missing books are fetched first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// A run or a firm needs it.
+    Urgent,
+    /// It is only kept.
+    Background,
+}
+
+impl Index {
+    fn list_missing(&mut self, key: BookKey, priority: Priority, now: SystemTime) {
+        if self.missing.get(&key).is_none_or(|&listed| priority < listed) {
+            self.missing.insert(key, priority);
+            self.repairs[priority as usize].push_back((now, key));
+        }
+    }
+
+    fn holds(&self, key: BookKey) -> bool {
+        self.entries.get(&key).is_some_and(|entry| entry.is_durable)
+    }
 }
 
 /// One book that is on the disk, or on its way there.
@@ -64,8 +99,6 @@ struct Entry {
     is_durable: bool,
     /// Writes and log entries under way, which must end before the book may be erased.
     pins: u32,
-    /// See [`Summary::bytes`].
-    bytes: u64,
     /// Kept if the book is large, so that a firm's account can be told without reading it.
     header: Option<Box<BookHeader>>,
     /// Firms waiting for a receipt.
@@ -78,8 +111,7 @@ fn store_key((firm, id): BookKey) -> Vec<u8> {
 
 impl Entry {
     fn describe(&mut self, header: &BookHeader) {
-        self.bytes = Summary::of(header, 0).bytes();
-        self.header = (self.bytes > SMALL_BOOK_BYTES).then(|| header.clone().into());
+        self.header = (Summary::of(header, 0).bytes() > SMALL_BOOK_BYTES).then(|| header.clone().into());
     }
 }
 
@@ -88,37 +120,29 @@ fn keys_of(firm: FirmTag) -> std::ops::RangeInclusive<BookKey> {
 }
 
 impl Books {
-    /// Reads and checks every book on the disk. Those that fail are dropped, to be fetched again.
-    pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
-        let keys = store.keys(KEY_PREFIX)?;
-        let (index, unlogged, is_complete, copying, copying_for) = Default::default();
-        let books = Self { core, store, index, unlogged, is_complete, copying, copying_for };
-        let check = |stored_under: &Vec<u8>| {
-            Ok(books.load(stored_under)?.map(|(key, deposit)| (key, deposit.signed.header)))
-        };
-        let intact: Vec<_> = keys.par_iter().map(check).collect::<Result<_, StoreError>>()?;
-        let damaged = keys.into_iter().zip(&intact).filter(|(_, intact)| intact.is_none());
-        drop(books.store.write(Batch::remove(damaged.map(|(key, _)| key))));
-        let on_disk = |(key, header)| {
-            let mut entry = Entry { is_durable: true, ..Entry::default() };
-            entry.describe(&header);
-            (key, entry)
-        };
-        books.index.lock().entries = intact.into_iter().flatten().map(on_disk).collect();
-        Ok(Arc::new(books))
+    /// Reads nothing yet: only the replicated state can tell which books are in use.
+    pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Arc<Self> {
+        let (index, unlogged, is_ready, is_complete, is_scrub_due, copying, copying_for) = Default::default();
+        Arc::new(Self { core, store, index, unlogged, is_ready, is_complete, is_scrub_due, copying, copying_for })
     }
 
     /// The tasks that keep the books in step, by name. None of them ends.
     pub fn tasks(self: &Arc<Self>) -> Vec<(&'static str, BoxFuture<'static, ()>)> {
         let mut tasks = vec![
             ("reconcile", self.clone().reconcile().boxed()),
+            ("scrub", self.clone().scrub().boxed()),
             ("intake", self.clone().log_stored().boxed()),
         ];
         tasks.extend((0..REPAIRERS).map(|_| ("repair", self.clone().repair().boxed())));
         tasks
     }
 
-    /// Whether this server has caught up with the log and holds all that was admitted before it started.
+    /// Whether this server has caught up with the log and holds the books in use, so that it can answer and compute.
+    pub fn is_ready(&self) -> bool {
+        *self.is_ready.read()
+    }
+
+    /// Whether it holds all books that were admitted before it started, however old.
     pub fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Acquire)
     }
@@ -128,25 +152,25 @@ impl Books {
         self.index.lock().missing.len()
     }
 
-    /// Whether this book is on the disk.
+    /// Whether this book, which is in use or not yet admitted, is on the disk.
     pub fn holds(&self, key: BookKey) -> bool {
-        self.index.lock().entries.get(&key).is_some_and(|entry| entry.is_durable)
+        self.index.lock().holds(key)
     }
 
-    /// A book, checked against its id. One that has gone bad is fetched again.
+    /// A book, checked against its id. One that is missing or has gone bad is fetched.
     pub fn get(&self, key: BookKey) -> Option<Deposit> {
-        if !self.holds(key) {
+        if self.index.lock().entries.get(&key).is_some_and(|entry| !entry.is_durable) {
             return None;
         }
-        let found = self.load(&store_key(key)).ok().flatten();
-        if found.is_none()
-            && let Some(entry) = self.index.lock().entries.get_mut(&key)
-        {
-            tracing::warn!(book = %key.1, "a stored book is damaged");
-            entry.is_durable = false;
+        let found = self.load(key);
+        if found.is_none() {
+            let mut index = self.index.lock();
+            index.entries.entry(key).and_modify(|entry| entry.is_durable = false);
+            index.list_missing(key, Priority::Urgent, self.core.platform.now());
+            drop(index);
             self.core.replica.touch([key.0]);
         }
-        found.map(|(_, deposit)| deposit)
+        found
     }
 
     /// The header of a book. It reads no large one.
@@ -155,12 +179,37 @@ impl Books {
         kept.or_else(|| Some(self.get(key)?.signed.header))
     }
 
-    fn load(&self, stored_under: &[u8]) -> Result<Option<(BookKey, Deposit)>, StoreError> {
-        let deposit = self.store.get(stored_under)?.and_then(|bytes| decode::<Deposit>(&bytes).ok());
-        Ok(deposit.and_then(|deposit| {
-            let key = (deposit.signed.header.firm, deposit.signed.header.id());
-            (store_key(key) == stored_under && deposit.check(self.core.me).is_ok()).then_some((key, deposit))
-        }))
+    fn load(&self, key: BookKey) -> Option<Deposit> {
+        let is_the_book = |deposit: &Deposit| {
+            let header = &deposit.signed.header;
+            (header.firm, header.id()) == key && deposit.check(self.core.me).is_ok()
+        };
+        let stored = self.store.get(&store_key(key)).transpose()?;
+        let intact = stored.ok().and_then(|bytes| decode(&bytes).ok()).filter(is_the_book);
+        if intact.is_none() {
+            tracing::warn!(book = %key.1, "a stored book is damaged");
+        }
+        intact
+    }
+
+    /// Queues the erasure of books. If it is lost, the next start erases them again.
+    fn erase(&self, index: &mut Index, keys: Vec<Vec<u8>>) {
+        if !keys.is_empty() {
+            index.last_erasure = Some(self.store.write(Batch::remove(keys)).shared());
+        }
+    }
+
+    /// Waits until the books that are now missing, with this priority or more, have come or are no longer needed.
+    async fn await_backlog(&self, priority: Priority) {
+        let is_awaited = |(&key, &listed): (&BookKey, &Priority)| (listed <= priority).then_some(key);
+        let mut backlog: Vec<_> = self.index.lock().missing.iter().filter_map(is_awaited).collect();
+        while let Some(last) = backlog.last() {
+            if self.index.lock().missing.contains_key(last) {
+                self.core.platform.sleep(REPAIR_POLL).await;
+            } else {
+                backlog.pop();
+            }
+        }
     }
 
     /// Queues checked deposits for the disk, and leaves a pin on each. The future says when they are there,
@@ -185,7 +234,7 @@ impl Books {
         }
         let (written, books) = (self.store.write(batch), self.clone());
         async move {
-            books.core.halt.unless(written.await).await;
+            books.core.halt.unless(written.await.map_err(Halted::by_books)).await;
             let mut index = books.index.lock();
             for key in keys {
                 index.entries.entry(key).or_default().is_durable = true;

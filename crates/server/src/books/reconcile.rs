@@ -1,21 +1,18 @@
 //! Compares the index with the replicated state, one firm at a time: signs receipts, erases, and lists repairs.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Admission, Receipt, Refusal};
 use tokio::sync::oneshot;
 
-use super::{Books, Index, keys_of, store_key};
-use crate::store::Batch;
+use super::{Books, Index, Priority, keys_of, store_key};
 use gridlock_rules::state::{BookKey, State};
 
 /// Firms looked at under one hold of the locks, and so roughly the receipts under one signature.
 const FIRMS_A_TURN: usize = 2048;
 const TURN_GAP: Duration = Duration::from_millis(1);
-const COMPLETENESS_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct Actions {
@@ -31,7 +28,7 @@ impl Books {
         while self.take_turn() {
             self.core.platform.sleep(TURN_GAP).await;
         }
-        futures::join!(self.await_backlog(), async {
+        futures::join!(self.become_ready(), async {
             loop {
                 self.core.replica.touched.when(|touched| touched.everyone || !touched.firms.is_empty()).await;
                 self.take_turn();
@@ -40,19 +37,11 @@ impl Books {
         });
     }
 
-    /// Declares this server complete once the books that are missing now have come or are not needed.
-    async fn await_backlog(&self) {
-        let mut backlog: Vec<_> = self.index.lock().missing.iter().copied().collect();
-        tracing::info!(missing = backlog.len(), "compared the stored books with the state");
-        while let Some(last) = backlog.last() {
-            if self.index.lock().missing.contains(last) {
-                self.core.platform.sleep(COMPLETENESS_POLL).await;
-            } else {
-                backlog.pop();
-            }
-        }
-        tracing::info!("holding all books, and answering");
-        self.is_complete.store(true, Ordering::Release);
+    /// Declares this server ready once the books in use have been found on its disk, or fetched.
+    async fn become_ready(&self) {
+        self.await_backlog(Priority::Urgent).await;
+        tracing::info!("holding the books in use, and answering");
+        self.is_ready.update(|is_ready| *is_ready = true);
     }
 
     /// Looks at some of the touched firms. True if there may be more.
@@ -61,6 +50,7 @@ impl Books {
         if core.replica.touched.update(|touched| std::mem::take(&mut touched.everyone)) {
             let everyone: Vec<_> = core.replica.state.read().firms().keys().copied().collect();
             core.replica.touch(everyone);
+            self.is_scrub_due.update(|is_due| *is_due = true);
         }
         let firms: Vec<_> = core
             .replica
@@ -74,10 +64,7 @@ impl Books {
                 self.review_entries(&state, &mut index, firm, &mut actions);
                 self.review_missing(&state, &mut index, firm);
             }
-            if !actions.erase.is_empty() {
-                // If this is lost, the next start erases them again.
-                drop(self.store.write(Batch::remove(actions.erase.into_iter().map(store_key))));
-            }
+            self.erase(&mut index, actions.erase.into_iter().map(store_key).collect());
         }
         if !actions.receipts.is_empty() {
             let (admissions, replies): (Vec<_>, Vec<_>) = actions.receipts.into_iter().unzip();
@@ -89,10 +76,12 @@ impl Books {
         firms.len() == FIRMS_A_TURN
     }
 
-    /// Answers those who wait for a book that the replicated state has decided on, and drops what nothing needs.
+    /// Answers those who wait for a book that the replicated state has decided on, erases what nothing needs,
+    /// and leaves the older books to `scrub`.
     fn review_entries(&self, state: &State, index: &mut Index, tag: FirmTag, actions: &mut Actions) {
         let Ok(firm) = state.firm(tag) else { return };
-        let erased = index.entries.extract_if(keys_of(tag), |&(_, id), entry| {
+        let in_use = state.books_in_use(firm);
+        let dropped = index.entries.extract_if(keys_of(tag), |&(_, id), entry| {
             let is_needed = entry.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
             for (summary, reply) in std::mem::take(&mut entry.waiting) {
                 match state.verdict(&self.core.charter, &summary) {
@@ -103,18 +92,19 @@ impl Books {
                     Ok(_) => {}
                 }
             }
-            !is_needed
+            let is_older = firm.book(id).is_some() && in_use.iter().all(|book| book.summary.id != id);
+            !is_needed || is_older && entry.pins == 0 && entry.waiting.is_empty()
         });
-        actions.erase.extend(erased.map(|(key, _)| key));
+        actions.erase.extend(dropped.map(|(key, _)| key).filter(|&(_, id)| firm.book(id).is_none()));
     }
 
-    /// Lists for repair the firm's admitted books that we lack, and no others.
+    /// Lists for repair the firm's books in use that we are not known to hold, and drops those that are not kept.
     fn review_missing(&self, state: &State, index: &mut Index, tag: FirmTag) {
         let Ok(firm) = state.firm(tag) else { return };
-        index.missing.extract_if(keys_of(tag), |&(_, id)| firm.book(id).is_none()).for_each(drop);
-        for key in firm.books.iter().map(|book| book.summary.key()) {
-            if !index.entries.get(&key).is_some_and(|entry| entry.is_durable) && index.missing.insert(key) {
-                index.repairs.push_back((self.core.platform.now(), key));
+        index.missing.extract_if(keys_of(tag), |&(_, id), _| firm.book(id).is_none()).for_each(drop);
+        for key in state.books_in_use(firm).iter().map(|book| book.summary.key()) {
+            if !index.holds(key) {
+                index.list_missing(key, Priority::Urgent, self.core.platform.now());
             }
         }
     }

@@ -1,6 +1,8 @@
 //! Copying admitted books from peers. Five stored a book when it was admitted, and one of its seeds may
 //! have a single honest holder among them, so the other two fetch it without waiting for a need.
 //!
+//! A server looks on its own disk first, which is how it checks its books after a start.
+//!
 //! A peer hands over only seeds that both servers are meant to hold, which is ten of the asker's fifteen.
 //! Any three peers have them all between them, and the asker learns nothing that the firm would not have
 //! sent it.
@@ -11,10 +13,12 @@ use std::time::Duration;
 use gridlock_custody::Repair;
 use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
 use gridlock_sharing::outgoing::ForPeer;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::Books;
+use super::{Books, Priority, store_key};
 use crate::rate_limit::Spending;
+use gridlock_consensus::halt::Halted;
 use gridlock_consensus::peers::Query;
 use gridlock_rules::state::BookKey;
 
@@ -56,7 +60,7 @@ impl Books {
         let _one_query_at_a_time = self.copying_for[asker.index()].lock();
         let (mut copies, mut bytes, mut one_at_a_time) = (Vec::new(), 0, None);
         for &key in keys.iter().take(BOOKS_A_BATCH) {
-            let size = self.bytes_to_read(key);
+            let size = self.store.size(&store_key(key)).ok().flatten().unwrap_or(0);
             let cost = if with_contents { size } else { size / READS_FOR_A_BYTE_SENT } + COST_OF_A_KEY;
             if bytes > ANSWER_BYTES || self.core.rate_limits.take(Spending::Copied(asker), cost).is_err() {
                 break;
@@ -74,16 +78,17 @@ impl Books {
         encode(&copies)
     }
 
-    /// The size of a book on our disk, or zero if it is not there.
-    fn bytes_to_read(&self, key: BookKey) -> u64 {
-        self.index.lock().entries.get(&key).filter(|entry| entry.is_durable).map_or(0, |entry| entry.bytes)
-    }
-
     pub(super) async fn repair(self: Arc<Self>) {
         loop {
-            let (mut batch, bytes) = self.next_batch();
-            if batch.is_empty() {
+            let mut batches = [Priority::Urgent, Priority::Background].into_iter();
+            let Some((priority, (keys, bytes))) = batches.find_map(|it| Some((it, self.next_batch(it)?))) else {
                 self.core.platform.sleep(POLL).await;
+                continue;
+            };
+            let begin = |key| PartialBook { key, contents: None, seeds: Repair::new(self.core.me) };
+            let mut batch: Vec<_> = self.look_on_disk(keys).await.into_iter().map(begin).collect();
+            if batch.is_empty() {
+                self.core.platform.sleep(Duration::from_millis(1)).await;
                 continue;
             }
             let timeout = PEER_TIMEOUT * (1 + bytes / BATCH_BYTES) as u32;
@@ -97,28 +102,55 @@ impl Books {
 
             let (mut index, now) = (self.index.lock(), self.core.platform.now());
             let failed: Vec<_> =
-                batch.iter().map(|it| it.key).filter(|key| index.missing.contains(key)).collect();
-            index.repairs.extend(failed.into_iter().map(|key| (now, key)));
+                batch.iter().map(|it| it.key).filter(|key| index.missing.contains_key(key)).collect();
+            index.repairs[priority as usize].extend(failed.into_iter().map(|key| (now, key)));
         }
     }
 
-    fn next_batch(&self) -> (Vec<PartialBook>, usize) {
+    /// Indexes the books that are on our disk and intact, and gives the others.
+    async fn look_on_disk(&self, keys: Vec<BookKey>) -> Vec<BookKey> {
+        // A book may have been admitted just after we decided to erase it.
+        let erasure = self.index.lock().last_erasure.clone();
+        if let Some(erasure) = erasure {
+            self.core.halt.unless(erasure.await.map_err(Halted::by_books)).await;
+        }
+        let headers: Vec<_> = keys.par_iter().map(|&key| Some(self.load(key)?.signed.header)).collect();
+        let (mut index, mut absent) = (self.index.lock(), Vec::new());
+        for (&key, header) in keys.iter().zip(headers) {
+            // What is being written can be read before it is synced.
+            match header.filter(|_| index.entries.get(&key).is_none_or(|entry| entry.pins == 0)) {
+                Some(header) => {
+                    let entry = index.entries.entry(key).or_default();
+                    entry.is_durable = true;
+                    entry.describe(&header);
+                    index.missing.remove(&key);
+                }
+                None => absent.push(key),
+            }
+        }
+        drop(index);
+        self.core.replica.touch(keys.iter().map(|key| key.0));
+        absent
+    }
+
+    /// Missing books whose turn has come, and their bytes.
+    fn next_batch(&self, priority: Priority) -> Option<(Vec<BookKey>, usize)> {
         let (state, mut index) = (self.core.replica.state.read(), self.index.lock());
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BOOKS_A_BATCH
             && bytes < BATCH_BYTES
             && let Some((_, key)) =
-                index.repairs.pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
+                index.repairs[priority as usize].pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
         {
-            if index.missing.contains(&key)
+            if index.missing.get(&key) == Some(&priority)
                 && let Ok(firm) = state.firm(key.0)
                 && let Some(book) = firm.book(key.1)
             {
                 bytes += book.summary.bytes() as usize;
-                batch.push(PartialBook { key, contents: None, seeds: Repair::new(self.core.me) });
+                batch.push(key);
             }
         }
-        (batch, bytes)
+        (!batch.is_empty()).then_some((batch, bytes))
     }
 
     /// Asks one peer for the books that lack their contents, and for the seeds that others lack.

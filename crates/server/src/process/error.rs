@@ -11,6 +11,9 @@ use gridlock_consensus::halt::Halted;
 /// Why a server could not be set up, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
+    /// A damaged store was set aside while the server ran.
+    #[error("a damaged store was set aside: start the server again, and it will catch up")]
+    MustRestart,
     /// `init` would overwrite a key.
     #[error("{} already holds a server; if its data is lost, use `gridlock server recover`", .0.display())]
     AlreadyFounded(PathBuf),

@@ -29,6 +29,7 @@ pub use self::settings::Settings;
 use crate::api::Api;
 use crate::node::{Node, OpenError, Parts};
 use crate::store::{BySize, FjallStore, StoreError};
+use gridlock_consensus::halt::Halted;
 use gridlock_consensus::platform::{Platform, run_on_threads};
 use gridlock_rules::state::SMALL_BOOK_BYTES;
 
@@ -108,6 +109,11 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         Err(ServerError::Halted(node.supervise(middleware.tasks(node.tasks(engine))).await))
     });
     for_firms.shutdown_background();
+    if let Err(ServerError::Halted(Halted::DamagedBooks(error))) = &stopped {
+        tracing::error!(%error, "rebuilding the damaged store of books from the peers");
+        dir.set_aside(Data::Books)?;
+        return Err(ServerError::MustRestart);
+    }
     stopped
 }
 

@@ -34,6 +34,7 @@ pub async fn serve(socket: TcpListener, api: Api) {
 fn health(status: &Status) -> (StatusCode, String) {
     match &status.health {
         Health::Serving => (StatusCode::OK, "serving".into()),
+        Health::Copying => (StatusCode::SERVICE_UNAVAILABLE, "copying older data".into()),
         Health::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up".into()),
         Health::Paused(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("paused: {reason}")),
     }

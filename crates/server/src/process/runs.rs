@@ -18,7 +18,7 @@ use gridlock_rules::state::Command;
 
 impl Host for Node {
     fn state(&self) -> Option<Arc<RunState>> {
-        self.books.is_complete().then(|| self.core.replica.runs.read().clone())
+        self.books.is_ready().then(|| self.core.replica.runs.read().clone())
     }
 
     fn submit(&self, entry: RunEntry) {

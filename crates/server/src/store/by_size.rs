@@ -22,6 +22,10 @@ impl<S: Store> Store for BySize<S> {
         self.small.get(key)?.map_or_else(|| self.large.get(key), |value| Ok(Some(value)))
     }
 
+    fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
+        self.small.size(key)?.map_or_else(|| self.large.size(key), |size| Ok(Some(size)))
+    }
+
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         let mut keys = self.small.keys(prefix)?;
         keys.extend(self.large.keys(prefix)?);

@@ -8,10 +8,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch, PersistMode, Slice};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_custody::{BookSeedFile, SEEDS_BYTES};
+use gridlock_custody::{BookSeedFile, Record, SEEDS_BYTES};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,13 +30,22 @@ pub struct FjallStore {
     queue: mpsc::Sender<Queued>,
     /// After `queue`, so that dropping the store ends the thread and then waits for it.
     _writer: Joined,
+    _reclaimer: Joined,
 }
 
 #[derive(Clone)]
 struct Files {
     database: Database,
     keyspace: Keyspace,
-    seed_file: Option<Arc<BookSeedFile>>,
+    seeds: Option<Seeds>,
+}
+
+/// Where the seeds of deposits are kept.
+#[derive(Clone)]
+struct Seeds {
+    file: Arc<BookSeedFile>,
+    /// The record that each key has in it.
+    records: Keyspace,
 }
 
 struct Joined(Option<JoinHandle<()>>);
@@ -78,12 +87,10 @@ impl FjallStore {
         let keyspace = database
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))
             .map_err(classify)?;
+        let seeds = has_seeds.then(|| Seeds::open(&database, dir)).transpose()?;
         sync_directories(dir).map_err(failed)?;
-        let mut files = Files { database, keyspace, seed_file: None };
-        if has_seeds {
-            files.seed_file =
-                Some(Arc::new(BookSeedFile::open(&dir.join("seeds"), &files.keys(&[])?).map_err(failed)?));
-        }
+        let reclaimer = Joined(seeds.as_ref().map(Seeds::start_reclaiming).transpose()?);
+        let files = Files { database, keyspace, seeds };
         let (queue, queued) = mpsc::channel();
         let failure = Failure::default();
         let (written, guard) = (files.clone(), failure.clone());
@@ -91,7 +98,7 @@ impl FjallStore {
             .name("store".into())
             .spawn(move || commit_groups(&written, &guard, &queued))
             .map_err(failed)?;
-        Ok(Self { files, failure, queue, _writer: Joined(Some(writer)) })
+        Ok(Self { files, failure, queue, _writer: Joined(Some(writer)), _reclaimer: reclaimer })
     }
 }
 
@@ -147,6 +154,61 @@ fn commit_groups(files: &Files, failure: &Failure, queued: &mpsc::Receiver<Queue
     }
 }
 
+impl Seeds {
+    fn open(database: &Database, dir: &Path) -> Result<Self, StoreError> {
+        let records = database.keyspace("seed-records", KeyspaceCreateOptions::default).map_err(classify)?;
+        Ok(Self { file: Arc::new(BookSeedFile::open(&dir.join("seeds")).map_err(failed)?), records })
+    }
+
+    /// It reads a note for every book, so it goes on in the background. The iterator is a snapshot, and is
+    /// made before anything is written.
+    fn start_reclaiming(&self) -> Result<JoinHandle<()>, StoreError> {
+        let (file, notes) = (self.file.clone(), self.records.iter());
+        let reclaim = move || {
+            let taken = notes.map(|note| note.value().map_err(std::io::Error::other));
+            if let Err(error) = file.reclaim(taken.filter_map(|note| note.map(record_in).transpose())) {
+                tracing::warn!(%error, "cannot find the unused records of the file of seeds");
+            }
+        };
+        std::thread::Builder::new().name("store-reclaim".into()).spawn(reclaim).map_err(failed)
+    }
+
+    fn record_of(&self, key: &[u8]) -> Result<Option<Record>, StoreError> {
+        Ok(self.records.get(key).map_err(classify)?.and_then(record_in))
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.record_of(key)?.map_or(Ok(None), |record| self.file.get(key, record).map_err(failed))
+    }
+
+    /// Writes or erases seeds, syncs them, and notes their records in `group`. Gives the records that it erased.
+    fn write<'a>(
+        &self,
+        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        group: &mut OwnedWriteBatch,
+    ) -> Result<Vec<Record>, StoreError> {
+        let mut erased = Vec::new();
+        for (key, seeds) in changes {
+            let record = self.record_of(key)?;
+            if let Some(seeds) = seeds {
+                let record = self.file.write(key, record, seeds).map_err(failed)?;
+                group.insert(&self.records, key, record.to_be_bytes());
+            } else if record.is_some() {
+                erased.extend(self.file.erase(key, record).map_err(failed)?);
+                group.remove(&self.records, key);
+            }
+        }
+        if !group.is_empty() {
+            self.file.sync().map_err(failed)?;
+        }
+        Ok(erased)
+    }
+}
+
+fn record_in(note: Slice) -> Option<Record> {
+    Some(Record::from_be_bytes(*note.first_chunk()?))
+}
+
 impl Files {
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         self.keyspace.prefix(prefix).map(|item| Ok(item.key().map_err(classify)?.to_vec())).collect()
@@ -154,36 +216,41 @@ impl Files {
 
     /// The part of a value that goes into fjall, and the rest.
     fn split<'a>(&self, value: &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
-        let parts = self.seed_file.as_ref().and(value.split_last_chunk::<SEEDS_BYTES>());
+        let parts = self.seeds.as_ref().and(value.split_last_chunk::<SEEDS_BYTES>());
         parts.map_or((value, None), |(head, seeds)| (head, Some(seeds)))
     }
 
     fn commit(&self, changes: &BTreeMap<Vec<u8>, Option<Bytes>>) -> Result<(), StoreError> {
-        if let Some(seed_file) = &self.seed_file {
-            let of_values =
-                changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
-            seed_file.write(of_values).map_err(failed)?;
-        }
         let mut group = self.database.batch().durability(Some(PersistMode::SyncData));
+        let of_values =
+            changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
+        let erased = self.seeds.as_ref().map_or(Ok(Vec::new()), |seeds| seeds.write(of_values, &mut group))?;
         for (key, value) in changes {
             match value {
                 Some(value) => group.insert(&self.keyspace, &key[..], self.split(value).0),
                 None => group.remove(&self.keyspace, &key[..]),
             }
         }
-        group.commit().map_err(failed)
+        group.commit().map_err(failed)?;
+        if let Some(seeds) = &self.seeds {
+            seeds.file.release(erased);
+        }
+        Ok(())
     }
 }
 
 impl Store for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let Some(head) = self.files.keyspace.get(key).map_err(classify)? else { return Ok(None) };
-        let seeds =
-            self.files.seed_file.as_ref().map_or(Ok(None), |seed_file| seed_file.get(key)).map_err(failed)?;
+        let seeds = self.files.seeds.as_ref().map_or(Ok(None), |seeds| seeds.get(key))?;
         Ok(Some(match seeds {
             Some(seeds) => [&head[..], &seeds].concat().into(),
             None => Bytes::from_owner(head),
         }))
+    }
+
+    fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
+        Ok(self.files.keyspace.size_of(key).map_err(classify)?.map(u64::from))
     }
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {

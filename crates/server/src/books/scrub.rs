@@ -1,0 +1,106 @@
+//! The older books, which are not indexed in memory: there can be 35 for each firm.
+//!
+//! At each start and after each run, the store's keys are compared with the replicated state, a range at a time.
+//! What the state has dropped is erased, and what the store lacks is listed for repair. After a start, every
+//! older book is also read once, slowly, so that damage is found before the book is needed.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use gridlock_book::FirmTag;
+use gridlock_consensus::halt::Halted;
+use gridlock_rules::state::Summary;
+
+use super::{Books, KEY_PREFIX, Priority, REPAIR_POLL, keys_of, store_key};
+
+/// The comparison waits while this many older books are queued for repair, which bounds the queue's memory.
+const MAX_QUEUED: usize = 1 << 14;
+const RANGE_GAP: Duration = Duration::from_millis(1);
+/// Reading pauses for [`READ_GAP`] after this many bytes, which makes 100 MB/s at most.
+const READ_BYTES: u64 = 1 << 20;
+const READ_GAP: Duration = Duration::from_millis(10);
+
+/// The firms whose tags, and so whose keys in the store, begin with this byte.
+fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
+    let first = u64::from(first_byte) << 56;
+    FirmTag(first)..=FirmTag(first | u64::MAX >> 8)
+}
+
+impl Books {
+    pub(super) async fn scrub(self: Arc<Self>) {
+        self.compare_when_due().await;
+        let at_start = async {
+            self.is_ready.when(|&is_ready| is_ready).await;
+            self.await_backlog(Priority::Background).await;
+            tracing::info!("holding all older books");
+            self.is_complete.store(true, Ordering::Release);
+            self.read_older_books().await;
+        };
+        futures::join!(at_start, async {
+            loop {
+                self.compare_when_due().await;
+            }
+        });
+    }
+
+    async fn compare_when_due(&self) {
+        self.is_scrub_due.when(|&is_due| is_due).await;
+        self.is_scrub_due.update(|is_due| *is_due = false);
+        for first_byte in 0..=u8::MAX {
+            let stored = self.store.keys(&[KEY_PREFIX, &[first_byte]].concat());
+            let stored = self.core.halt.unless(stored.map_err(Halted::by_books)).await;
+            if !self.compare(firms_from(first_byte), stored.into_iter().collect()) {
+                continue;
+            }
+            self.core.platform.sleep(RANGE_GAP).await;
+            while self.index.lock().repairs[Priority::Background as usize].len() > MAX_QUEUED {
+                self.core.platform.sleep(REPAIR_POLL).await;
+            }
+        }
+    }
+
+    /// `stored` may be out of date. Then a book is listed that `repair` finds on the disk, or one is erased that is
+    /// gone already. True if any of the firms has an older book.
+    fn compare(&self, firms: RangeInclusive<FirmTag>, mut stored: BTreeSet<Vec<u8>>) -> bool {
+        let (state, mut index) = (self.core.replica.state.read(), self.index.lock());
+        let (now, mut has_older) = (self.core.platform.now(), false);
+        for (&tag, firm) in state.firms().range(firms) {
+            let older = firm.books.len() - state.books_in_use(firm).len();
+            has_older |= older > 0;
+            for (place, key) in firm.books.iter().map(|book| book.summary.key()).enumerate() {
+                if !stored.remove(&store_key(key)) && place < older {
+                    index.list_missing(key, Priority::Background, now);
+                }
+            }
+            index.entries.range(keys_of(tag)).for_each(|(&key, _)| _ = stored.remove(&store_key(key)));
+        }
+        self.erase(&mut index, stored.into_iter().collect());
+        has_older
+    }
+
+    async fn read_older_books(&self) {
+        let mut bytes = 0;
+        for first_byte in 0..=u8::MAX {
+            for book in self.older_books(firms_from(first_byte)) {
+                // That lists it for repair if it fails.
+                self.core.rate_limits.turn(book.bytes()).await.work(|| self.get(book.key()));
+                bytes += book.bytes();
+                if bytes >= READ_BYTES {
+                    self.core.platform.sleep(READ_GAP * (bytes / READ_BYTES) as u32).await;
+                    bytes %= READ_BYTES;
+                }
+            }
+        }
+        tracing::info!("checked all older books");
+    }
+
+    fn older_books(&self, firms: RangeInclusive<FirmTag>) -> Vec<Summary> {
+        let state = self.core.replica.state.read();
+        let firms = state.firms().range(firms).map(|(_, firm)| firm);
+        let older = firms.flat_map(|firm| &firm.books[..firm.books.len() - state.books_in_use(firm).len()]);
+        older.map(|book| book.summary).collect()
+    }
+}
