@@ -142,12 +142,15 @@ impl Books {
             && let Some((_, key)) =
                 index.repairs[priority as usize].pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
         {
-            if index.missing.get(&key) == Some(&priority)
-                && let Ok(firm) = state.firm(key.0)
-                && let Some(book) = firm.book(key.1)
-            {
+            if index.missing.get(&key) != Some(&priority) {
+                continue;
+            }
+            if let Some(book) = state.firm(key.0).ok().and_then(|firm| firm.book(key.1)) {
                 bytes += book.summary.bytes() as usize;
                 batch.push(key);
+            } else {
+                // If our state is only behind, the book is listed again when it is admitted.
+                index.missing.remove(&key);
             }
         }
         (!batch.is_empty()).then_some((batch, bytes))
