@@ -8,6 +8,7 @@ mod local;
 mod outcome;
 mod progress;
 mod rehearse;
+mod report;
 mod runtime;
 mod server;
 mod simulate;
@@ -48,6 +49,8 @@ enum Command {
     Simulate(simulate::Args),
     /// Show each server's health, and the run's progress.
     Status(status::Args),
+    /// Write a page of charts for the cooperative's manager.
+    Report(report::Args),
     /// Assemble a charter, enrol firms, replace a key, close a run early, abandon one, or audit one.
     Charter(charter::Args),
     /// A firm's own tool: its key, its book, its statements and its web page.
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         Command::Local(args) => local::run(args, json),
         Command::Simulate(args) => simulate::run(args, json),
         Command::Status(args) => status::run(args, json),
+        Command::Report(args) => report::run(args, json),
         Command::Charter(args) => charter::run(args, json),
         Command::Server(args) => server::run(args, json),
     };

@@ -55,7 +55,10 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
 fn print_table(charter: &Charter, answers: &[Answer]) {
     let width =
         charter.terms().operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
-    println!("   {:<width$} {:>5} {:>9} {:>9} {:>9}  Health", "Operator", "Peers", "Log", "Firms", "Books");
+    println!(
+        "   {:<width$} {:>5} {:>9} {:>9} {:>9} {:>8}  Health",
+        "Operator", "Peers", "Log", "Firms", "Books", "Release"
+    );
     for (server, answer) in answers {
         let (counts, health) = match answer {
             Ok(status) => {
@@ -64,15 +67,16 @@ fn print_table(charter: &Charter, answers: &[Answer]) {
             }
             Err(trouble) => (["-"; 4].map(String::from), format!("unreachable: {trouble}")),
         };
+        let release = answer.as_ref().map_or("-".into(), |status| printable(&status.version));
         let ([peers, log, firms, books], name) = (counts, &charter.operator(*server).name);
         println!(
-            "{server}  {name:<width$} {peers:>5} {log:>9} {firms:>9} {books:>9}  {}",
+            "{server}  {name:<width$} {peers:>5} {log:>9} {firms:>9} {books:>9} {release:>8.8}  {}",
             printable(&health)
         );
     }
 }
 
-fn health(status: &Status) -> String {
+pub fn health(status: &Status) -> String {
     match (&status.health, status.books_missing) {
         (Health::Serving, 0) => "serving".into(),
         (Health::Serving, missing) => format!("serving, and still copying {missing} books"),

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, Member,
-    PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle,
-    Status, VERSION, decode,
+    Night, PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature,
+    StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -30,6 +30,8 @@ pub enum Request {
     Member(Endorsed<Lookup>),
     /// Five operators set the open run's cutoff. Answered by [`Response::Rescheduled`] once it is in force.
     Reschedule(Endorsed<Rescheduling>),
+    /// Anyone. Answered by [`Response::Nights`].
+    Nights,
 }
 
 impl Request {
@@ -80,6 +82,8 @@ pub enum Response {
     Member(Box<Member>),
     /// See [`Request::Reschedule`].
     Rescheduled,
+    /// See [`Request::Nights`]. The oldest is first.
+    Nights(Vec<Night>),
 }
 
 impl Response {

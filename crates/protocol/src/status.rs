@@ -12,6 +12,8 @@ use crate::{Cutoff, RunId};
 pub struct Status {
     /// Whether it votes and answers.
     pub health: Health,
+    /// The release that it runs.
+    pub version: String,
     /// The other servers that it has heard from lately.
     pub peers: Vec<ServerId>,
     /// How much of the log it has applied.
@@ -57,6 +59,32 @@ impl Health {
     pub fn takes_part(&self) -> bool {
         matches!(self, Self::Serving | Self::Copying)
     }
+}
+
+/// What one server noted when it saw a run published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Night {
+    /// Which run.
+    pub run: RunId,
+    /// Its signed date.
+    pub cutoff: Timestamp,
+    /// From then until its publication, by this server's clock.
+    pub seconds: u32,
+    /// Firms enrolled.
+    pub firms: u32,
+    /// Those that sent a new book for it.
+    pub sent: u32,
+    /// Those whose earlier book stood.
+    pub standing: u32,
+    /// Those whose last book had expired.
+    pub stale: u32,
+    /// For each server, in how many committees it sat that aborted or fell behind.
+    pub failed_committees: [u16; ServerId::COUNT],
+}
+
+impl Night {
+    /// How many of the latest a server keeps.
+    pub const KEPT: usize = 120;
 }
 
 /// How a run is going.

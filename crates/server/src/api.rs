@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Health, Member, QUORUM,
+    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Health, Member, Night, QUORUM,
     Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable,
     SignedQuestion, StatementBundle, Status,
 };
@@ -33,6 +33,10 @@ pub trait Runs: Send + Sync {
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>>;
     /// The run in progress, or else the last one.
     fn status(&self) -> Option<RunStatus>;
+    /// What this server has seen of past runs.
+    fn nights(&self) -> Vec<Night> {
+        Vec::new()
+    }
     /// Whether it has held the checkpoint and all kept results at some time since the server started.
     fn has_caught_up(&self) -> bool;
 }
@@ -68,6 +72,7 @@ impl Api {
     async fn try_handle(&self, session: Session, request: &Request) -> Result<Response, Refusal> {
         match request {
             Request::Status => Ok(Response::Status(Box::new(self.status()))),
+            Request::Nights => Ok(Response::Nights(self.runs.nights())),
             _ if !self.node.books.is_ready() => Err(Refusal::Unavailable("it is catching up".into())),
             Request::Save(deposit) => Ok(Response::Receipt(Box::new(self.node.books.save(deposit).await?))),
             Request::Ask(question) => self.ask(session, question).await,
@@ -246,6 +251,7 @@ impl Api {
         let state = core.replica.state.read();
         Status {
             health,
+            version: env!("CARGO_PKG_VERSION").into(),
             peers,
             log_height,
             firms: state.firms().len() as u64,

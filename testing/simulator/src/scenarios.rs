@@ -117,7 +117,8 @@ fn older_books_are_not_indexed_and_are_mended_and_erased_unasked() {
             *stored = stored.slice(1..);
         }
         world.start(me);
-        let is_whole = || world.api(me).is_some_and(|api| world.checker.has_the_right_books(world, &api.node));
+        let is_whole =
+            || world.api(me).is_some_and(|api| world.checker.has_the_right_books(world, &api.node));
         serving(world, &[me]).await;
         until(world, "the repairs", is_whole).await;
     });

@@ -173,17 +173,27 @@ async fn witnessed<T: Ord>(charter: &Charter, value: impl Fn(Status) -> Option<T
     values.into_iter().nth_back(WITNESSES - 1)
 }
 
-async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
-    let (charter, key, run) = (args.charter.load()?, load_key(&args.key)?, RunId(args.run));
+/// Reads the auditor's key, and checks that the charter names it.
+pub fn auditor_key(charter: &Charter, path: &Path) -> anyhow::Result<SecretKey> {
+    let key = load_key(path)?;
     anyhow::ensure!(
         charter.terms().auditor == Some(key.public()),
         "{}: the charter does not name this key as the auditor's",
-        args.key.display()
+        path.display()
     );
-    let currency = charter.terms().currency.clone();
-    let bytes = Client::new(charter).audit(&key, run).await?;
+    Ok(key)
+}
+
+pub async fn fetch_audit(client: &Client, key: &SecretKey, run: RunId) -> anyhow::Result<Audit> {
+    let bytes = client.audit(key, run).await?;
+    Ok(Audit::from_bytes(&bytes.try_into().map_err(|_| anyhow!("the audit comes from another release"))?))
+}
+
+async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
+    let (charter, run) = (args.charter.load()?, RunId(args.run));
+    let (key, currency) = (auditor_key(&charter, &args.key)?, charter.terms().currency.clone());
     let Audit { total_cents, upper_bound_cents, fell_back } =
-        Audit::from_bytes(&bytes.try_into().map_err(|_| anyhow!("the audit comes from another release"))?);
+        fetch_audit(&Client::new(charter), &key, run).await?;
     let money = |cents: u128| format!("{} {currency}", crate::words::money(cents));
     let text = format!(
         "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",

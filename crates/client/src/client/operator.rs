@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, QUORUM, Question,
-    Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
+    Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, Night, QUORUM,
+    Question, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
 };
 use tokio::task::JoinSet;
 
@@ -119,6 +119,15 @@ impl Client {
     pub async fn status(&self, server: ServerId, timeout: Duration) -> Result<Status, Trouble> {
         match self.link(server).request(timeout, |_| Request::Status).await? {
             Response::Status(status) => Ok(*status),
+            Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
+            _ => Err(Invalid::Mismatch.into()),
+        }
+    }
+
+    /// Asks one server what it has seen of past runs, once.
+    pub async fn nights(&self, server: ServerId, timeout: Duration) -> Result<Vec<Night>, Trouble> {
+        match self.link(server).request(timeout, |_| Request::Nights).await? {
+            Response::Nights(nights) if nights.len() <= Night::KEPT => Ok(nights),
             Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
             _ => Err(Invalid::Mismatch.into()),
         }

@@ -6,6 +6,7 @@
 mod admission;
 mod calendar;
 mod firm;
+mod night;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -212,8 +213,9 @@ impl State {
     /// are kept only for its statements, and in case a later book leaves out their runs.
     pub fn books_in_use<'a>(&self, firm: &'a Firm) -> &'a [Admitted] {
         let unread = firm.books.iter().rev().take_while(|book| Some(book.first_run) > self.published());
-        let first_run =
-            unread.map(|book| RunId::after(book.summary.accounts_for)).fold(self.first_undecided(), RunId::min);
+        let first_run = unread
+            .map(|book| RunId::after(book.summary.accounts_for))
+            .fold(self.first_undecided(), RunId::min);
         let older = firm.books.partition_point(|book| book.last_run < first_run);
         &firm.books[older.min(firm.books.len().saturating_sub(1))..]
     }

@@ -123,7 +123,17 @@ impl Books {
     /// Reads nothing yet: only the replicated state can tell which books are in use.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Arc<Self> {
         let (index, unlogged, is_ready, is_complete, is_scrub_due, copying, copying_for) = Default::default();
-        Arc::new(Self { core, store, index, unlogged, is_ready, is_complete, is_scrub_due, copying, copying_for })
+        Arc::new(Self {
+            core,
+            store,
+            index,
+            unlogged,
+            is_ready,
+            is_complete,
+            is_scrub_due,
+            copying,
+            copying_for,
+        })
     }
 
     /// The tasks that keep the books in step, by name. None of them ends.

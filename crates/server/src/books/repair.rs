@@ -81,7 +81,8 @@ impl Books {
     pub(super) async fn repair(self: Arc<Self>) {
         loop {
             let mut batches = [Priority::Urgent, Priority::Background].into_iter();
-            let Some((priority, (keys, bytes))) = batches.find_map(|it| Some((it, self.next_batch(it)?))) else {
+            let Some((priority, (keys, bytes))) = batches.find_map(|it| Some((it, self.next_batch(it)?)))
+            else {
                 self.core.platform.sleep(POLL).await;
                 continue;
             };
@@ -139,8 +140,8 @@ impl Books {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BOOKS_A_BATCH
             && bytes < BATCH_BYTES
-            && let Some((_, key)) =
-                index.repairs[priority as usize].pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
+            && let Some((_, key)) = index.repairs[priority as usize]
+                .pop_front_if(|(since, _)| self.core.platform.since(*since) >= GRACE)
         {
             if index.missing.get(&key) != Some(&priority) {
                 continue;

@@ -30,6 +30,8 @@ pub(super) enum Data {
     Books,
     /// Checkpoints and results.
     Runs,
+    /// What it has seen of past nights.
+    Nights,
     /// The id of the charter under which the rest was written.
     CharterId,
 }
@@ -41,6 +43,7 @@ impl Data {
             Self::Votes => "votes",
             Self::Books => "books",
             Self::Runs => "runs",
+            Self::Nights => "nights",
             Self::CharterId => "charter-id",
         }
     }

@@ -3,15 +3,17 @@
 mod dir;
 mod error;
 mod links;
+mod metrics;
 mod middleware;
 mod monitor;
+mod nights;
 mod runs;
 mod settings;
 
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
@@ -24,7 +26,9 @@ use self::dir::Data;
 pub use self::dir::ServerDir;
 pub use self::error::ServerError;
 pub use self::links::TELL;
+use self::metrics::Metrics;
 pub use self::middleware::{Handler, Middleware};
+use self::nights::Nights;
 pub use self::settings::Settings;
 use crate::api::Api;
 use crate::node::{Node, OpenError, Parts};
@@ -80,7 +84,9 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
 
         let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
-        let runs = Arc::new(runs::Blocking::new(start_runner(dir, &settings, &node, for_runs, middleware)?));
+        let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
+        let runs = Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights))));
+        let metrics = Arc::new(Metrics::new(&dir.data_path()));
         let api = Api { node: node.clone(), runs: runs.clone() };
 
         tokio::spawn(links::serve_peers(
@@ -93,12 +99,14 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             tokio::spawn(serve_firms(
                 register(public)?,
                 node.clone(),
-                middleware.api_handler(api_handler(api.clone())),
+                middleware.api_handler(api_handler(api.clone(), metrics.clone())),
             ));
             if let Some(socket) = monitor {
-                tokio::spawn(monitor::serve(register(socket)?, api));
+                tokio::spawn(monitor::serve(register(socket)?, api, metrics));
             }
         }
+        let (noting, followed) = (runs.clone(), node.clone());
+        tokio::spawn(async move { noting.nights.follow(&followed).await });
         let (dir, charter_id) = (dir.clone(), charter.id());
         tokio::spawn(async move {
             runs.catch_up().await;
@@ -182,10 +190,13 @@ fn start_runner(
     middleware.runner(config, node).map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })
 }
 
-fn api_handler(api: Api) -> Handler<Request, Response> {
+fn api_handler(api: Api, metrics: Arc<Metrics>) -> Handler<Request, Response> {
     Arc::new(move |caller: gridlock_net::Caller, request| {
-        let api = api.clone();
-        async move { api.handle(caller.session, request).await }.boxed()
+        let (api, metrics) = (api.clone(), metrics.clone());
+        let (kind, began) = (metrics::kind_of(&request), Instant::now());
+        async move { api.handle(caller.session, request).await }
+            .inspect(move |answer| metrics.count(kind, answer, began.elapsed()))
+            .boxed()
     })
 }
 

@@ -1,5 +1,7 @@
-//! For the operator on call: a status page, Prometheus metrics and a health check. They are made from
-//! the public [`Status`] alone, so they can hold nothing secret.
+//! For the operator on call: a status page, the [`Metrics`] and a health check. The page is made from
+//! the public [`Status`] alone, so it can hold nothing secret.
+
+use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::State;
@@ -9,19 +11,18 @@ use axum::response::Html;
 use axum::routing::get;
 use gridlock_protocol::{Health, RunStatus, ServerId, Status};
 use jiff::Timestamp;
-use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use super::metrics::Metrics;
 use crate::api::Api;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves `/`, `/metrics` and `/health`.
-pub async fn serve(socket: TcpListener, api: Api) {
+pub async fn serve(socket: TcpListener, api: Api, metrics: Arc<Metrics>) {
     let page = async |State(api): State<Api>| Html(page(api.node.core.me, &api.status(), Timestamp::now()));
-    let metrics = async |State(api): State<Api>| ([(CONTENT_TYPE, OPEN_METRICS)], metrics(&api.status()));
+    let metrics =
+        async move |State(api): State<Api>| ([(CONTENT_TYPE, OPEN_METRICS)], metrics.encode(&api.status()));
     let routes = Router::new()
         .route("/", get(page))
         .route("/metrics", get(metrics))
@@ -40,36 +41,6 @@ fn health(status: &Status) -> (StatusCode, String) {
     }
 }
 
-fn metrics(status: &Status) -> String {
-    let of_run = |figure: fn(&RunStatus) -> u64| status.run.as_ref().map_or(0, figure);
-    let counts = [
-        ("serving", "1 while this server votes and answers", u64::from(status.health == Health::Serving)),
-        ("peers", "Other servers that answered lately", status.peers.len() as u64),
-        ("log_height", "Blocks applied", status.log_height),
-        ("firms", "Firms enrolled", status.firms),
-        ("books", "Books for the open run", status.books),
-        ("books_missing", "Admitted books still to be fetched from peers", status.books_missing),
-        ("open_run", "The run for which books are taken", status.open_run.map_or(0, |run| run.0)),
-        ("published_run", "The latest published run", status.published.map_or(0, |run| run.0)),
-        (
-            "run_segments_redone",
-            "Checkpoint intervals that the latest run repeated",
-            of_run(|run| run.segments_redone),
-        ),
-        ("run_sent_bytes", "What this server sent for the latest run", of_run(|run| run.bytes_sent)),
-        ("peak_rss_bytes", "The most memory that this process has used", status.peak_rss_bytes),
-    ];
-    let mut registry = Registry::with_prefix("gridlock");
-    for (name, help, value) in counts {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    let progress = status.run.as_ref().map_or(0.0, |run| run.progress);
-    registry.register("run_progress", "The latest run's progress, from 0 to 1", ConstGauge::new(progress));
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to a string cannot fail");
-    text
-}
-
 fn page(me: ServerId, status: &Status, now: Timestamp) -> String {
     let or_none = |text: Option<String>| text.filter(|text| !text.is_empty()).unwrap_or("none".into());
     let list = |servers: &[ServerId]| {
@@ -77,6 +48,7 @@ fn page(me: ServerId, status: &Status, now: Timestamp) -> String {
     };
     let mut rows = vec![
         ("Health", health(status).1),
+        ("Release", status.version.clone()),
         ("Peers reachable", list(&status.peers)),
         ("Log height", status.log_height.to_string()),
         ("Firms", status.firms.to_string()),

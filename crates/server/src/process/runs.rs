@@ -8,10 +8,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_protocol::{AuditShare, BookId, Refusal, RunId, RunStatus, StatementBundle};
+use gridlock_protocol::{AuditShare, BookId, Night, Refusal, RunId, RunStatus, StatementBundle};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_runner::{HeldBook, Host, Runner};
 
+use super::nights::Nights;
 use crate::api::Runs;
 use crate::node::Node;
 use gridlock_rules::state::Command;
@@ -41,12 +42,13 @@ impl Host for Node {
 /// The runner reads its disk as it answers, so it is asked from threads that may block.
 pub struct Blocking {
     runner: Arc<Runner>,
+    pub nights: Nights,
     has_caught_up: AtomicBool,
 }
 
 impl Blocking {
-    pub fn new(runner: Arc<Runner>) -> Self {
-        Self { runner, has_caught_up: AtomicBool::new(false) }
+    pub fn new(runner: Arc<Runner>, nights: Nights) -> Self {
+        Self { runner, nights, has_caught_up: AtomicBool::new(false) }
     }
 
     /// Returns once the runner holds all that it should.
@@ -79,6 +81,10 @@ impl Runs for Blocking {
 
     fn status(&self) -> Option<RunStatus> {
         self.runner.status()
+    }
+
+    fn nights(&self) -> Vec<Night> {
+        self.nights.list()
     }
 
     fn has_caught_up(&self) -> bool {

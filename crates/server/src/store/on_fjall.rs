@@ -8,7 +8,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch, PersistMode, Slice};
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch,
+    PersistMode, Slice,
+};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_custody::{BookSeedFile, Record, SEEDS_BYTES};
@@ -224,7 +227,8 @@ impl Files {
         let mut group = self.database.batch().durability(Some(PersistMode::SyncData));
         let of_values =
             changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
-        let erased = self.seeds.as_ref().map_or(Ok(Vec::new()), |seeds| seeds.write(of_values, &mut group))?;
+        let erased =
+            self.seeds.as_ref().map_or(Ok(Vec::new()), |seeds| seeds.write(of_values, &mut group))?;
         for (key, value) in changes {
             match value {
                 Some(value) => group.insert(&self.keyspace, &key[..], self.split(value).0),

@@ -1,0 +1,125 @@
+//! `gridlock report`: one page for the cooperative's manager. It is a file without scripts, made from what
+//! servers tell anybody and, if the auditor's key is given, from the audits.
+
+mod chart;
+mod page;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use gridlock_clearing::Audit;
+use gridlock_client::{Client, Trouble};
+use gridlock_protocol::{Night, RunId, SecretKey, ServerId, Status, WITNESSES};
+use serde_json::json;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Which cooperative to report on.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cooperative's charter.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+    /// The auditor's key file. With it, the page shows the value cleared and its bound.
+    #[arg(long, value_name = "FILE")]
+    auditor_key: Option<PathBuf>,
+    /// Where to write the page.
+    #[arg(long, value_name = "FILE", default_value = "report.html")]
+    out: PathBuf,
+}
+
+/// All that the page shows.
+struct Figures {
+    /// Oldest first.
+    nights: Vec<Night>,
+    /// Of the runs that are still kept, unless there is no key.
+    audits: Option<BTreeMap<RunId, Audit>>,
+    statuses: Vec<(ServerId, Result<Status, Trouble>)>,
+}
+
+pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
+    let charter = gridlock_firm::load_charter(&args.charter)?;
+    let auditor = args.auditor_key.map(|path| crate::charter::auditor_key(&charter, &path)).transpose()?;
+    let client = Client::new(charter.clone());
+    let figures = crate::runtime::until_interrupted(gather(&client, auditor.as_ref()))?;
+    let page = page::render(&charter, &figures, jiff::Timestamp::now());
+    std::fs::write(&args.out, page).with_context(|| format!("cannot write {}", args.out.display()))?;
+    if json {
+        println!("{}", json!({ "page": args.out, "nights": figures.nights }));
+    } else {
+        println!("Wrote {}, with {} nights. Open it in a browser.", args.out.display(), figures.nights.len());
+    }
+    Ok(())
+}
+
+async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<Figures> {
+    let records = join_all(ServerId::ALL.map(|server| client.nights(server, TIMEOUT)));
+    let (records, statuses) = futures::join!(records, client.statuses(TIMEOUT));
+    let records: Vec<_> = records.into_iter().flatten().collect();
+    ensure!(records.len() >= WITNESSES, "fewer than {WITNESSES} servers answer: see `gridlock status`");
+    let nights = medians(&records);
+    let mut audits = auditor.map(|_| BTreeMap::new());
+    if let Some((key, audits)) = auditor.zip(audits.as_mut()) {
+        let kept = client.charter().limits().statement_retention_runs as u64;
+        let newest = nights.last().map_or(0, |night| night.run.0);
+        for Night { run, .. } in nights.iter().filter(|night| night.run.0 + kept > newest) {
+            match crate::charter::fetch_audit(client, key, *run).await {
+                Ok(audit) => _ = audits.insert(*run, audit),
+                Err(error) => eprintln!("There is no audit of run {run}: {error:#}"),
+            }
+        }
+    }
+    Ok(Figures { nights, audits, statuses })
+}
+
+/// The median of each figure, for the nights that three servers have seen. If five have, two liars cannot
+/// move it outside what honest servers say.
+fn medians(records: &[Vec<Night>]) -> Vec<Night> {
+    let mut seen: BTreeMap<RunId, BTreeMap<usize, Night>> = BTreeMap::new();
+    for (server, record) in records.iter().enumerate() {
+        record.iter().for_each(|night| _ = seen.entry(night.run).or_default().insert(server, *night));
+    }
+    let median_night = |(run, seen): (RunId, BTreeMap<usize, Night>)| Night {
+        run,
+        cutoff: median(&seen, |night| night.cutoff),
+        seconds: median(&seen, |night| night.seconds),
+        firms: median(&seen, |night| night.firms),
+        sent: median(&seen, |night| night.sent),
+        standing: median(&seen, |night| night.standing),
+        stale: median(&seen, |night| night.stale),
+        failed_committees: std::array::from_fn(|server| {
+            median(&seen, |night| night.failed_committees[server])
+        }),
+    };
+    seen.into_iter().filter(|(_, seen)| seen.len() >= WITNESSES).map(median_night).collect()
+}
+
+fn median<T: Ord>(seen: &BTreeMap<usize, Night>, figure: impl Fn(&Night) -> T) -> T {
+    let mut figures: Vec<_> = seen.values().map(figure).collect();
+    figures.sort();
+    figures.swap_remove(figures.len() / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_liars_can_neither_invent_a_night_nor_change_one() {
+        let night = |run, figure: u32| Night {
+            run: RunId(run),
+            cutoff: jiff::Timestamp::UNIX_EPOCH,
+            seconds: figure,
+            firms: figure,
+            sent: figure,
+            standing: 0,
+            stale: 0,
+            failed_committees: [figure as u16; 7],
+        };
+        let (truth, lies) = (vec![night(1, 5)], vec![night(1, 99), night(1, 99), night(2, 1), night(2, 1)]);
+        assert_eq!(medians(&[&lies, &truth, &lies, &truth, &truth].map(Vec::clone)), truth);
+    }
+}
