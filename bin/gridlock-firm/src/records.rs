@@ -115,6 +115,9 @@ fn as_text(statement: &Statement) -> Result<String> {
     Ok(text.trim_end().to_owned())
 }
 
+pub const SUSPENDED: &str =
+    "The operators have suspended you: none of your invoices is set off until they readmit you.";
+
 pub async fn status(session: &Session, out: Output) -> Result<()> {
     let (cooperative, account) = tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
     let account = account?;
@@ -142,6 +145,9 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     } else {
         "The servers hold no book of yours.\n"
     };
+    if account.is_suspended {
+        writeln!(text, "{SUSPENDED}")?;
+    }
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
@@ -149,7 +155,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "is_suspended": account.is_suspended, "statements": statements}),
         text,
     )
 }

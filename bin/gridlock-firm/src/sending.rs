@@ -146,6 +146,9 @@ async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
         }
     };
     let saved = session.firm.send(show).await.context("not saved")?;
+    if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
+        eprintln!("{}", super::records::SUSPENDED);
+    }
     let doubts = session.firm.doubts()?;
     for doubt in &doubts {
         eprintln!(

@@ -90,8 +90,8 @@ pub struct Names {
 }
 
 impl Names {
-    /// From the [`NAME_BITS`] columns of the books' names.
-    pub fn new(layout: &Layout, mut table: Vec<Bits>) -> Self {
+    /// From the [`NAME_BITS`] columns of the books' names. Both sides of a book that `is_left_out` count as malformed.
+    pub fn new(layout: &Layout, mut table: Vec<Bits>, is_left_out: impl Fn(usize) -> bool) -> Self {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
         let (reference, counterparty) = (table.split_off(64), table);
 
@@ -105,7 +105,10 @@ impl Names {
         );
         let ends_account = !(!changes).expand(&next.early);
 
-        let allowed: Vec<i64> = layout.sides().map(|(shape, side)| shape.accounts_on(side) as i64).collect();
+        let mut allowed: Vec<i64> =
+            layout.sides().map(|(shape, side)| shape.accounts_on(side) as i64).collect();
+        // Every side has an account, and so too many if it is allowed none.
+        (0..allowed.len()).filter(|side| is_left_out(side / 2)).for_each(|side| allowed[side] = 0);
         let allowed = Int::public(sides.outer(), 0..=sides.longest() as i128, |side| allowed[side]);
         let malformed = sides.any(&(!ascends).expand(&next.early))
             | allowed.is_below(&sides.sum(&Int::from(&ends_account)));

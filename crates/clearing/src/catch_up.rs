@@ -58,7 +58,7 @@ impl<'a> CatchUp<'a> {
         let missed = missed.pick(old.chosen(), NAME_BITS + AMOUNT_BITS, |slot| slot);
         let both =
             present.iter().zip(&missed).map(|(present, missed)| present.expand(&new) ^ missed.expand(&old));
-        let names = Names::new(&self.layout, both.collect());
+        let names = Names::new(&self.layout, both.collect(), |_| false);
 
         let (sides, groups) = (&self.layout.slots, 2 * self.pairs.len());
         let group =

@@ -65,6 +65,9 @@ pub struct Participant {
     pub shape: Shape,
     /// What earlier runs did that the book's amounts do not show.
     pub history: History,
+    /// Whether none of its invoices may match. Its book is still brought up to date, and it gets a statement, so
+    /// that its next run starts from the right amounts.
+    pub is_suspended: bool,
 }
 
 /// The setoffs that must be taken from a book's amounts before it is cleared.
@@ -83,7 +86,7 @@ pub enum History {
 impl Participant {
     /// A firm whose book is new, and has missed no run.
     pub fn up_to_date(tag: FirmTag, shape: Shape) -> Self {
-        Self { tag, shape, history: History::New { missed: Vec::new() } }
+        Self { tag, shape, history: History::New { missed: Vec::new() }, is_suspended: false }
     }
 
     pub(crate) fn missed(&self) -> &[Shape] {

@@ -209,6 +209,8 @@ pub struct Account {
     pub generation: u32,
     /// Its quota.
     pub max_slots: u32,
+    /// See [`Member::is_suspended`].
+    pub is_suspended: bool,
     /// The sequence number of its newest admitted book, even if that has expired; 0 before the first.
     pub sequence: u64,
     /// Its newest admitted book, while that is kept. Servers may hold different signatures on it, so an account

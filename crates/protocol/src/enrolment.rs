@@ -59,9 +59,16 @@ pub struct Member {
     pub replaces: Option<Digest>,
     /// The most slots in its book: all that it can add to a run.
     pub max_slots: u32,
+    /// Whether its invoices match nothing in the runs that close while this record is in force.
+    pub is_suspended: bool,
 }
 
 impl Member {
+    /// A firm's first record.
+    pub fn new(id: FirmId, key: PublicKey, max_slots: u32) -> Self {
+        Self { id, key, replaces: None, max_slots, is_suspended: false }
+    }
+
     /// What the firm's next record must name.
     pub fn digest(&self) -> Digest {
         Digest::of("gridlock v1 member", self)
@@ -69,7 +76,12 @@ impl Member {
 
     /// The record that replaces this one with another key or quota.
     pub fn successor(&self, key: PublicKey, max_slots: u32) -> Self {
-        Self { id: self.id.clone(), key, replaces: Some(self.digest()), max_slots }
+        Self { key, replaces: Some(self.digest()), max_slots, ..self.clone() }
+    }
+
+    /// The record that replaces this one to suspend or readmit the firm, and changes nothing else.
+    pub fn with_suspension(&self, is_suspended: bool) -> Self {
+        Self { is_suspended, ..self.successor(self.key, self.max_slots) }
     }
 
     /// Whether this record takes effect, where `in_force` is the one that has its tag.
@@ -78,7 +90,7 @@ impl Member {
     }
 }
 
-/// New firms, and new keys or quotas for old ones. Each record takes effect on its own, if it
+/// New firms, and new keys, quotas or suspensions for old ones. Each record takes effect on its own, if it
 /// [follows](Member::follows) the one in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {

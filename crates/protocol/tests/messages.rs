@@ -61,7 +61,7 @@ fn receipt(server: ServerId, run: u64) -> Receipt {
 
 fn enrolment() -> Enrolment {
     let id = FirmId::new("SI12345678").unwrap();
-    Enrolment { members: vec![Member { id, key: key(9).public(), replaces: None, max_slots: 64 }] }
+    Enrolment { members: vec![Member::new(id, key(9).public(), 64)] }
 }
 
 fn question() -> SignedQuestion {

@@ -140,6 +140,7 @@ impl Api {
             let account = Account {
                 generation: firm.generation,
                 max_slots: firm.quota(core.charter.limits()),
+                is_suspended: firm.member.is_suspended,
                 sequence: firm.sequence,
                 book: None,
                 open_run: state.open_run(),

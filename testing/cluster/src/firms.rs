@@ -115,7 +115,7 @@ impl<'a> SimulatedFirms<'a> {
         let max_slots = charter.limits().max_book_slots;
         let member = |&firm: &usize| {
             let id = FirmId::new(&self.books.member_ids()[firm])?;
-            Ok(Member { id, key: self.owner(firm).key.public(), replaces: None, max_slots })
+            Ok(Member::new(id, self.owner(firm).key.public(), max_slots))
         };
         self.firms.par_iter().map(member).collect()
     }

@@ -108,6 +108,11 @@ impl OwnList {
                 name(record)
             );
             ensure!(
+                record.is_suspended == old.is_suspended,
+                "this also suspends or readmits {}, which takes a proposal of its own",
+                name(record)
+            );
+            ensure!(
                 record.max_slots == self.quota.max_slots.unwrap_or(old.max_slots),
                 "this sets the quota of {} to {} slots, from {}. If that is right, give it as --max-slots",
                 name(record),
@@ -127,6 +132,7 @@ impl OwnList {
             let why = match own.get(&record.id) {
                 None => "is not on your list".to_owned(),
                 Some(own) if own.key != record.key => format!("has the key {}, not {}", record.key, own.key),
+                Some(_) if record.is_suspended => "would be suspended".to_owned(),
                 Some(own) if own != record => {
                     format!("has {} slots, not {}", record.max_slots, own.max_slots)
                 }
@@ -173,7 +179,8 @@ pub fn describe_in_force(record: &Member) -> String {
 }
 
 pub fn describe(verb: &str, record: &Member) -> String {
-    format!("{verb} {}: key {}, at most {} slots.", name(record), record.key, record.max_slots)
+    let standing = if record.is_suspended { ", suspended" } else { "" };
+    format!("{verb} {}: key {}, at most {} slots{standing}.", name(record), record.key, record.max_slots)
 }
 
 /// An id in a proposal is untrusted text, and must not steer the terminal.
@@ -190,7 +197,7 @@ async fn propose(members: &[Member], signing: Signing) -> anyhow::Result<Report>
 /// Ids are enrolled in the one spelling into which firms' clients put those on their invoices.
 fn member(id: &str, key: PublicKey, max_slots: u32) -> anyhow::Result<Member> {
     ensure!(key.is_usable(), "the key of {id} is not a valid public key: was it copied correctly?");
-    Ok(Member { id: FirmId::new(normalise_firm_id(id))?, key, replaces: None, max_slots })
+    Ok(Member::new(FirmId::new(normalise_firm_id(id))?, key, max_slots))
 }
 
 fn read_firms(path: &Path, usual_slots: u32) -> anyhow::Result<Vec<Member>> {

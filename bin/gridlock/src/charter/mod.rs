@@ -3,6 +3,7 @@
 mod enrolment;
 mod founding;
 mod proposal;
+mod suspension;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -36,6 +37,10 @@ enum Command {
     Enrol(enrolment::Enrol),
     /// Propose a new key, or a new quota, for a firm.
     ReplaceKey(enrolment::ReplaceKey),
+    /// Propose to leave a firm out of all runs from the open one on.
+    Suspend(suspension::Args),
+    /// Propose to let a suspended firm in again, from the open run on.
+    Readmit(suspension::Args),
     /// Propose to close the open run now.
     Close(Close),
     /// Propose to give up the run in progress, for good. Its books stay for the next.
@@ -123,6 +128,8 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             Command::Show(charter) => Ok(founding::describe(&charter.load()?)),
             Command::Enrol(args) => enrolment::enrol(args).await,
             Command::ReplaceKey(args) => enrolment::replace_key(args).await,
+            Command::Suspend(args) => suspension::propose(args, true).await,
+            Command::Readmit(args) => suspension::propose(args, false).await,
             Command::Close(args) => close(args).await,
             Command::Abandon(args) => abandon(args).await,
             Command::Reschedule(args) => reschedule(args).await,

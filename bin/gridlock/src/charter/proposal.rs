@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::enrolment::{self, OwnList};
-use super::{CharterFile, Report, load_key};
+use super::{CharterFile, Report, load_key, suspension};
 
 const BATCHES_IN_FLIGHT: usize = 8;
 
@@ -53,6 +53,7 @@ pub enum Proposal {
     Close(Endorsed<EarlyClose>),
     Abandon(Endorsed<Abandonment>),
     Reschedule(Endorsed<Rescheduling>),
+    Suspension(Endorsed<Enrolment>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +88,11 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     );
     if !args.keys.is_empty() || args.list.is_given() {
         args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;
+    }
+    if let Proposal::Suspension(batch) = &proposal
+        && !args.keys.is_empty()
+    {
+        suspension::check(&client, &args.keys, &batch.message).await.context("nothing was signed")?;
     }
     let mut replaced = String::new();
     for record in records.iter().filter(|record| record.replaces.is_some() && !args.keys.is_empty()) {
@@ -131,7 +137,7 @@ impl Proposal {
         Ok(Report { text: format!("{}\n{outcome}", self.describe()), json })
     }
 
-    /// The firms' records in it, if any.
+    /// The records that it enrols or gives a new key.
     fn records(&self) -> Vec<&Member> {
         let Self::Enrol(batches) = self else { return Vec::new() };
         batches.iter().flat_map(|batch| &batch.message.members).collect()
@@ -140,6 +146,7 @@ impl Proposal {
     fn endorse(&mut self, charter: &Charter, key: &SecretKey) -> Result<(), Invalid> {
         match self {
             Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
+            Self::Suspension(batch) => batch.endorse(charter, key),
             Self::Close(wish) => wish.endorse(charter, key),
             Self::Abandon(wish) => wish.endorse(charter, key),
             Self::Reschedule(wish) => wish.endorse(charter, key),
@@ -155,6 +162,7 @@ impl Proposal {
             Self::Enrol(batches) => batches
                 .iter()
                 .try_fold(0, |most, batch| Ok(missing(batch.check(charter).map(drop))?.max(most))),
+            Self::Suspension(batch) => missing(batch.check(charter).map(drop)),
             Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Reschedule(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
@@ -166,6 +174,11 @@ impl Proposal {
             Self::Close(wish) => return Ok(client.close(wish).await?),
             Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
             Self::Reschedule(wish) => return Ok(client.reschedule(wish).await?),
+            Self::Suspension(batch) => {
+                let is_in_force = client.enrol(batch).await?.is_empty();
+                ensure!(is_in_force, "the firm's record has changed since: make a new proposal");
+                return Ok(());
+            }
             Self::Enrol(batches) => batches,
         };
         let enrol = async |batch: &Endorsed<Enrolment>| {
@@ -201,6 +214,9 @@ impl Proposal {
             }
             Self::Abandon(wish) => {
                 format!("ABANDON run {} for good. It sets nothing off, and its books stay.", wish.message.run)
+            }
+            Self::Suspension(batch) => {
+                batch.message.members.iter().map(suspension::describe).collect::<Vec<_>>().join("\n")
             }
             Self::Enrol(_) => {
                 let mut records = self.records();

@@ -9,13 +9,13 @@ use gridlock_protocol::{Limits, ServerId};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
-const CHARTER: &str = "--charter coop/charter.toml";
+pub const CHARTER: &str = "--charter coop/charter.toml";
 
-struct Workdir<'a>(&'a Path);
+pub struct Workdir<'a>(pub &'a Path);
 
 impl Workdir<'_> {
     /// What a command printed as JSON, or its error.
-    fn run(&self, line: &str) -> Result<Value, String> {
+    pub fn run(&self, line: &str) -> Result<Value, String> {
         let mut command = Command::new(BINARY);
         let output = command.arg("--json").args(line.split(' ')).current_dir(self.0).output().unwrap();
         if output.status.success() {
@@ -25,13 +25,13 @@ impl Workdir<'_> {
         }
     }
 
-    fn as_operators(&self, line: &str) {
+    pub fn as_operators(&self, line: &str) {
         let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
         self.run(&format!("charter {line} {CHARTER}{keys}")).unwrap();
     }
 
     /// Starts seven servers, and enrols these firms.
-    fn found(&self, limits: Limits, firms: &[&str]) -> Cluster {
+    pub fn found(&self, limits: Limits, firms: &[&str]) -> Cluster {
         let coop = self.0.join("coop");
         Cluster::found(&coop, &Founding { limits, ..Founding::default() }).unwrap();
         let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
@@ -44,20 +44,20 @@ impl Workdir<'_> {
     }
 
     /// The setoffs of a firm's payables in each statement that `status` lists.
-    fn to_book(&self, firm: &str) -> Vec<Value> {
+    pub fn to_book(&self, firm: &str) -> Vec<Value> {
         let status = self.run(&format!("firm status --dir {firm}")).unwrap();
         let statement = |run| self.run(&format!("firm statement --dir {firm} --run {run}")).unwrap();
         let runs = status["statements"].as_array().unwrap().iter();
         runs.map(|run| statement(run)["payables"]["setoff_cents"].clone()).collect()
     }
 
-    fn send(&self, firm: &str, rows: &str, flags: &str) -> Result<Value, String> {
+    pub fn send(&self, firm: &str, rows: &str, flags: &str) -> Result<Value, String> {
         std::fs::write(self.0.join("open.csv"), format!("side,counterparty,number,amount\n{rows}")).unwrap();
         self.run(&format!("firm send --dir {firm} open.csv{flags}"))
     }
 
     /// Closes a run, and returns the totals of a firm's payables in it.
-    fn clear(&self, firm: &str, run: u64) -> Value {
+    pub fn clear(&self, firm: &str, run: u64) -> Value {
         self.as_operators(&format!("close --run {run}"));
         for _ in 0..1200 {
             if let Ok(statement) = self.run(&format!("firm statement --dir {firm} --run {run}")) {

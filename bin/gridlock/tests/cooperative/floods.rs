@@ -147,7 +147,7 @@ async fn honest_firms_save_and_fetch_in_time_under_each_flood() {
     let enrol = |firm| {
         let (id, key) = (FirmId::new(format!("F{firm}")).unwrap(), SecretKey::generate());
         let owner = Owner { tag: id.tag(), key };
-        (Member { id, key: owner.key.public(), replaces: None, max_slots: 1 << 20 }, owner)
+        (Member::new(id, owner.key.public(), 1 << 20), owner)
     };
     let (members, owners): (Vec<_>, Vec<_>) = (0..HOSTILE + HONEST).map(enrol).unzip();
     assert_eq!(operators.enrol(client, &members).await.unwrap(), []);

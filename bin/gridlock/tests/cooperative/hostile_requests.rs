@@ -30,7 +30,8 @@ impl Target {
 
     async fn enrol(&self, id: &str, replaced: Option<&Member>, max_slots: u32) -> (Owner, Member) {
         let (id, key) = (FirmId::new(id).unwrap(), SecretKey::generate());
-        let member = Member { id, key: key.public(), replaces: replaced.map(Member::digest), max_slots };
+        let member =
+            Member { replaces: replaced.map(Member::digest), ..Member::new(id, key.public(), max_slots) };
         assert_eq!(
             self.cooperative
                 .cluster

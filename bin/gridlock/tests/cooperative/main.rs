@@ -14,6 +14,7 @@ mod nights;
 mod power_cuts;
 mod promises;
 mod secrets;
+mod suspension;
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};

@@ -125,7 +125,7 @@ impl Witness {
         let (id, next, previous) = (IDS[firm], (firm + 1) % 3, (firm + 2) % 3);
         let owner = Owner { tag: FirmTag::of(id), key: SecretKey::generate() };
         let key = owner.key.public();
-        let member = Member { id: FirmId::new(id).unwrap(), key, replaces: None, max_slots: 64 };
+        let member = Member::new(FirmId::new(id).unwrap(), key, 64);
         cluster.operators().enrol(client, &[member]).await.unwrap();
 
         let entry = |side, other: usize, invoice: usize| Entry {

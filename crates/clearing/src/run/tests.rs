@@ -43,7 +43,7 @@ fn night() -> (Job, Vec<u8>) {
         let missed_run = [bytes.clone(), lines.flat_map(u64::to_le_bytes).collect()].concat();
         input.extend([bytes, missed_run.repeat(runs_behind as usize)].concat());
         let history = History::New { missed: vec![shape; runs_behind as usize] };
-        firms.push(Participant { tag: FirmTag(firm), shape, history });
+        firms.push(Participant { tag: FirmTag(firm), shape, history, is_suspended: false });
     }
     (Job { firms, mode: Mode::Fixed, audited: true, coins: Coins::default() }, input)
 }

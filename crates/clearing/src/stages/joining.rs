@@ -79,7 +79,7 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
         let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
-        let names = Names::new(self.layout, table);
+        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
         let account = accounts::numbers(self.layout, &names.ends_account);
         self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
         self.state.put(self.machine, &[ENDS_ACCOUNT.with(&Int::from(&names.ends_account))])?;

@@ -86,3 +86,25 @@ proptest! {
         }
     }
 }
+
+/// Firms 0 and 1 are suspended, and so are both ends of a pair. Firm 1's new book has missed the first night.
+#[test]
+fn a_suspended_firm_matches_nothing_and_still_catches_up() {
+    let mut invoices = vec![(1, 2, 10), (2, 1, 4)];
+    let old = lay_out(&agreed(4, &invoices));
+    let (first, input) = first_night(&old, Mode::Fixed);
+    let statements = rehearse(&first, &input, |_| {}).unwrap().statements;
+
+    invoices.extend([(0, 1, 5), (1, 0, 5), (1, 3, 6), (3, 1, 6), (2, 3, 7), (3, 2, 7)]);
+    let books = lay_out(&agreed(4, &invoices));
+    let (mut job, _) = first_night(&books, Mode::Fixed);
+    job.firms[..2].iter_mut().for_each(|firm| firm.is_suspended = true);
+    job.firms[1].history = History::New { missed: vec![old[1].shape] };
+    let missed = [&old[1].bytes[..], cut(&first, &statements)[1]].concat();
+    let input = [&books[0].bytes[..], &books[1].bytes, &missed, &books[2].bytes, &books[3].bytes].concat();
+    let lines = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
+
+    let total = |firm: usize| lines[firm].iter().map(|line| line.setoff_cents).sum::<u64>();
+    assert_eq!([0, 1, 2, 3].map(total), [0, 0, 14, 14]);
+    assert_eq!(lines[1][books[1].slot_of[0] as usize].open_cents, 6);
+}

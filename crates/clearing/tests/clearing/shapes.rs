@@ -28,7 +28,7 @@ proptest! {
         lanes in 2..=20usize,
         filler in vec(prop_oneof![Just(0), Just(1), any::<u8>()], 1..50),
     ) {
-        let firm = |(tag, (shape, history))| Participant { tag: FirmTag(tag), shape, history };
+        let firm = |(tag, (shape, history))| Participant { tag: FirmTag(tag), shape, history, is_suspended: false };
         let firms: Vec<_> = (0..).zip(firms).map(firm).collect();
         let input: Vec<u8> = filler.into_iter().cycle().take(firms.iter().map(Participant::input_bytes).sum()).collect();
         let job = Job { firms, mode: Mode::UntilOptimal { max_blocks: 1 }, audited: true, coins: Coins::default() };

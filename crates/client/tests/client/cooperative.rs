@@ -267,6 +267,7 @@ impl Cooperative {
             Question::Account(_) => {
                 let newest = model.newest(firm, RunId(u64::MAX));
                 Response::Account(Box::new(Account {
+                    is_suspended: false,
                     generation: 0,
                     max_slots: u32::MAX,
                     sequence: newest.map_or(0, |book| book.header().sequence),

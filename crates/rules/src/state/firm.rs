@@ -93,7 +93,7 @@ pub(super) struct Horizon {
 pub struct Firm {
     /// As the operators enrolled it.
     pub member: Member,
-    /// How often that record has been replaced.
+    /// How often that record has been replaced, other than to suspend or readmit the firm.
     pub generation: u32,
     /// The sequence number of its newest admitted book.
     pub sequence: u64,
@@ -287,9 +287,14 @@ impl Firm {
     }
 
     /// Takes a new key or quota. What the old key still had under way is void, and a thief who used up
-    /// the firm's books for this run does not keep it from replacing the last of them.
+    /// the firm's books for this run does not keep it from replacing the last of them. A record that only
+    /// suspends or readmits the firm voids nothing.
     pub(super) fn re_enrol(&mut self, member: Member) {
+        let keeps_the_key = member == self.member.with_suspension(!self.member.is_suspended);
         self.member = member;
+        if keeps_the_key {
+            return;
+        }
         self.generation = self.generation.wrapping_add(1);
         self.pending.clear();
         self.replacements = 0;

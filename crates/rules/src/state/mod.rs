@@ -74,10 +74,17 @@ pub struct State {
     /// For each server, the large books that it may be holding for want of five attestations.
     attested: [admission::Attested; ServerId::COUNT],
     /// The runs that are closed, and waiting, in progress or still kept.
-    closed: BTreeMap<RunId, Cutoff>,
+    closed: BTreeMap<RunId, ClosedRun>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
     abandoned: BTreeSet<RunId>,
     runs: RunState,
+}
+
+/// What a run's close fixes, besides its books.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ClosedRun {
+    cutoff: Cutoff,
+    suspended: BTreeSet<FirmTag>,
 }
 
 impl Default for State {
@@ -251,7 +258,9 @@ impl State {
 
     /// From here on, no book is admitted for this run. That alone fixes its input.
     fn close(&mut self, cutoff: Cutoff) {
-        self.closed.insert(self.open, cutoff);
+        let suspended = self.firms.iter().filter(|(_, firm)| firm.member.is_suspended);
+        let suspended = suspended.map(|(&tag, _)| tag).collect();
+        self.closed.insert(self.open, ClosedRun { cutoff, suspended });
         self.open = self.open.next();
         self.count_open_run();
         self.begin_next_run();

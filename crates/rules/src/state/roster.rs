@@ -4,14 +4,14 @@ use crate::run::{Roster, Sources};
 use gridlock_clearing::{Coins, History, Job, Mode, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
 
-use super::{State, oldest_retained};
+use super::{ClosedRun, State, oldest_retained};
 
 impl State {
     /// The roster of the run in progress: each firm's newest book from before the close, and the
     /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {
         self.runs.active().filter(|active| active.run == run)?;
-        let cutoff = self.closed.get(&run)?;
+        let ClosedRun { cutoff, suspended } = self.closed.get(&run)?;
         let mode = match cutoff.mode {
             ScheduleMode::Fixed => Mode::Fixed,
             ScheduleMode::UntilOptimal => {
@@ -29,7 +29,12 @@ impl State {
                 }
             };
             Some((
-                Participant { tag, shape: book.summary.shape, history },
+                Participant {
+                    tag,
+                    shape: book.summary.shape,
+                    history,
+                    is_suspended: suspended.contains(&tag),
+                },
                 Sources { book: book.summary.id, earlier },
             ))
         });

@@ -521,3 +521,26 @@ fn a_book_that_is_logged_before_an_overdue_close_is_in_no_run_whose_cutoff_has_p
         assert_eq!(coop.state.firm(book.firm).unwrap().book_in(RunId::FIRST).unwrap().summary.sequence, 1);
     }
 }
+
+#[test]
+fn a_suspension_holds_for_the_runs_that_close_under_it_and_voids_no_book() {
+    let mut coop = Cooperative::new();
+    let suspend = |coop: &mut Cooperative, is_suspended| {
+        let record = coop.state.firm(coop.book(0, 1, 0).firm).unwrap().member.with_suspension(is_suspended);
+        coop.say(&ALL[..1], Command::Enrol(fixtures::enrolment(&coop.charter, vec![record])));
+    };
+    assert_eq!(coop.store(&ALL[..4], coop.book(0, 1, 0)), Ok(None));
+    suspend(&mut coop, true);
+    assert_eq!(coop.store(&ALL[4..5], coop.book(0, 1, 0)), Ok(Some(1)));
+    coop.close();
+    suspend(&mut coop, false);
+    coop.close();
+    suspend(&mut coop, true);
+    for (run, is_suspended) in [(1, true), (2, false)] {
+        assert_eq!(
+            coop.state.roster(&coop.charter, RunId(run)).unwrap().job.firms[0].is_suspended,
+            is_suspended
+        );
+        coop.publish();
+    }
+}

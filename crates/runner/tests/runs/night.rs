@@ -86,7 +86,12 @@ impl Night {
         };
         let (mut books, mut input) = (Vec::new(), Vec::new());
         for (book, history, earlier, past) in firms {
-            roster.job.firms.push(Participant { tag: book.tag, shape: book.shape, history });
+            roster.job.firms.push(Participant {
+                tag: book.tag,
+                shape: book.shape,
+                history,
+                is_suspended: false,
+            });
             roster.sources.push(Sources { book: book.id, earlier });
             input.extend(book.plain.iter().chain(&past));
             books.push(book);

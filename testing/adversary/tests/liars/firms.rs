@@ -75,12 +75,7 @@ impl Firms {
 
     pub fn members(&self, charter: &Charter) -> Vec<Member> {
         let max_slots = charter.limits().max_book_slots;
-        let member = |firm: &Firm| Member {
-            id: firm.id.clone(),
-            key: firm.owner.key.public(),
-            replaces: None,
-            max_slots,
-        };
+        let member = |firm: &Firm| Member::new(firm.id.clone(), firm.owner.key.public(), max_slots);
         self.honest.iter().chain(&self.hostile).map(member).collect()
     }
 
@@ -147,7 +142,7 @@ impl Firms {
                 }
             };
             input.extend(firm.last_run.iter().flat_map(|(_, statement)| statement));
-            job.firms.push(Participant { tag: firm.owner.tag, shape, history });
+            job.firms.push(Participant { tag: firm.owner.tag, shape, history, is_suspended: false });
         }
         let seeds_of = |firm: &&mut Firm| firm.owner.seeds(firm.saved.as_ref().unwrap().header().salt);
         let seeds: Vec<_> = firms.iter().map(seeds_of).collect();

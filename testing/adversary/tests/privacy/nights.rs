@@ -161,7 +161,7 @@ impl Nights {
     async fn enrol(&self) {
         let member = |(firm, owner): (usize, &Owner)| {
             let (id, key) = (FirmId::new(id(firm)).unwrap(), owner.key.public());
-            Member { id, key, replaces: None, max_slots: 64 }
+            Member::new(id, key, 64)
         };
         let members: Vec<_> = self.owners.iter().enumerate().map(member).collect();
         self.cluster.operators().enrol(&self.client, &members).await.unwrap();

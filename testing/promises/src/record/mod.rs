@@ -147,9 +147,8 @@ impl<'a> Recording<'a> {
 
     async fn enrol(&self) -> anyhow::Result<()> {
         let max_slots = self.operators.charter().limits().max_book_slots;
-        let member = |(id, owner): (&String, &Owner)| {
-            Ok(Member { id: FirmId::new(id)?, key: owner.key.public(), replaces: None, max_slots })
-        };
+        let member =
+            |(id, owner): (&String, &Owner)| Ok(Member::new(FirmId::new(id)?, owner.key.public(), max_slots));
         let members = self.clients.ids.iter().zip(&self.clients.owners).map(member);
         let members = members.collect::<anyhow::Result<Vec<_>>>()?;
         let client = self.clients.client_of(None);

@@ -77,8 +77,7 @@ impl Nights {
         let id = |firm| FirmId::new(firm_id(firm)).unwrap();
         let owners: Vec<_> =
             (0..FIRMS).map(|firm| Owner { tag: id(firm).tag(), key: SecretKey::generate() }).collect();
-        let member =
-            |firm| Member { id: id(firm), key: owners[firm].key.public(), replaces: None, max_slots: 1000 };
+        let member = |firm| Member::new(id(firm), owners[firm].key.public(), 1000);
         let Cooperative { cluster, client, dir } = &cooperative;
         cluster.operators().enrol(client, &(0..FIRMS).map(member).collect::<Vec<_>>()).await.unwrap();
         let bookkeeper =

@@ -1,0 +1,46 @@
+//! Operators suspend a firm and readmit it, with two servers down.
+
+use gridlock_protocol::{Limits, ServerId};
+use serde_json::{Value, json};
+
+use crate::firm::{CHARTER, Workdir};
+
+#[test]
+fn a_suspended_firm_has_no_setoffs_and_keeps_its_statements_and_its_book() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A", "B", "C"]);
+    cluster.kill(&ServerId::ALL[5..]);
+    workdir
+        .send("A", "payable,b,1,100.00\nreceivable,b,2,30.00\npayable,c,3,5.00\nreceivable,c,4,5.00", "")
+        .unwrap();
+    workdir.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
+    workdir.send("C", "receivable,a,3,5.00\npayable,a,4,5.00", "").unwrap();
+
+    let key = |server| format!("{CHARTER} --key coop/server-{server}/identity.key");
+    let proposed = workdir.run(&format!("charter suspend --id b --out b.json {}", key(1))).unwrap();
+    assert_eq!(proposed["signatures_missing"], 2);
+
+    // The same signatures could give B another key, so nobody signs a suspension that does.
+    let mut forged: Value = crate::json(&crate::read(dir.path(), "b.json"));
+    let batch = &mut forged["proposal"]["suspension"];
+    batch["signatures"] = json!([]);
+    batch["message"]["members"][0]["key"] = json!(cluster.operators().charter().terms().operators[0].key);
+    std::fs::write(dir.path().join("forged.json"), forged.to_string()).unwrap();
+    let refusal = workdir.run(&format!("charter sign forged.json {}", key(2))).unwrap_err();
+    assert!(refusal.contains("does more than suspend"), "{refusal}");
+
+    [2, 3]
+        .iter()
+        .for_each(|&server| _ = workdir.run(&format!("charter sign b.json {}", key(server))).unwrap());
+    assert_eq!(workdir.run("firm status --dir B").unwrap()["is_suspended"], true);
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 500);
+    assert_eq!(workdir.to_book("B"), [0]);
+
+    workdir.as_operators("readmit --id B");
+    let replay = workdir.run(&format!("charter sign b.json {CHARTER}")).unwrap_err();
+    assert!(replay.contains("has changed since"), "{replay}");
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 3000);
+    workdir.as_operators("suspend --id B");
+    assert_eq!(workdir.to_book("B"), [0, 3000]);
+}
