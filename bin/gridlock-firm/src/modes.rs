@@ -36,6 +36,12 @@ impl fmt::Display for Modes {
                         "{runs} are fixed: nobody learns anything of the invoices from how they go."
                     )?;
                 }
+                Some(ScheduleMode::UntilBalanced) => writeln!(
+                    f,
+                    "{runs} are until-balanced: everybody learns after which stage they stopped, with up to {} further \
+                     blocks of work. That depends on the invoices, so colluding firms can learn a little about others' debts.",
+                    self.max_further_blocks
+                )?,
                 Some(ScheduleMode::UntilOptimal) => writeln!(
                     f,
                     "{runs} are until-optimal: everybody learns how many further blocks of work they took, up to \

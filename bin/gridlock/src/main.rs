@@ -5,6 +5,7 @@ mod charter;
 mod demo;
 mod generate;
 mod local;
+mod mode_flags;
 mod outcome;
 mod progress;
 mod rehearse;

@@ -9,6 +9,7 @@ use gridlock_economies::{Economy, Totals};
 use gridlock_protocol::Limits;
 use serde::Serialize;
 
+use crate::mode_flags::ModeFlags;
 use crate::words::{grouped, money};
 
 /// How to run, and where to write the result.
@@ -20,11 +21,10 @@ pub struct Options {
     /// Write the run's totals and costs to this JSON file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Go on after the fixed schedule until the result is proved optimal, or --max-blocks are spent.
-    #[arg(long)]
-    pub until_optimal: bool,
-    /// The cap of --until-optimal, as in a charter. The default costs about four fixed runs.
-    #[arg(long, value_name = "N", requires = "until_optimal", default_value_t = Limits::default().max_further_blocks)]
+    #[command(flatten)]
+    pub mode: ModeFlags,
+    /// The cap of either mode, as in a charter. The default costs about four fixed runs.
+    #[arg(long, value_name = "N", requires = "mode", default_value_t = Limits::default().max_further_blocks)]
     pub max_blocks: u32,
     /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
     #[arg(long)]
@@ -76,7 +76,7 @@ pub struct Outcome {
     certified: Option<bool>,
     /// `rehearse --seed` repeats the run with this.
     seed: String,
-    /// Blocks of rounds beyond the fixed schedule.
+    /// Blocks of work beyond the fixed schedule.
     blocks: u32,
     and_gates: u64,
     and_gates_per_invoice: f64,
@@ -157,9 +157,13 @@ impl Outcome {
             );
         }
         if self.fell_back == Some(true) {
-            let advice = if self.certified.is_none() { " --until-optimal goes on for longer." } else { "" };
+            let advice = if self.certified.is_none() {
+                " --until-balanced and --max-blocks go on for longer."
+            } else {
+                ""
+            };
             eprintln!(
-                "warning: the solver fell back: it ran out of rounds, or met a long chain or a giant account. \
+                "warning: the solver fell back: some part of the economy did not balance, or has a giant account. \
                  The result is valid, but may be well short of the optimum.{advice}"
             );
         }

@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::Context;
 use gridlock_clearing::{Coins, Mode, rehearse};
 use gridlock_economies::{Books, Economy, check};
+use gridlock_rules::state::circuit_mode;
 use serde::Serialize;
 
 use crate::outcome::{Circuit, Options, Outcome};
@@ -49,11 +50,7 @@ pub fn run(Args { invoices, options, seed }: Args, json: bool) -> anyhow::Result
     progress.describe("reading the invoices");
     let economy = Economy::read(&invoices)?;
     let books = Books::of(&economy);
-    let mode = if options.until_optimal {
-        Mode::UntilOptimal { max_blocks: options.max_blocks }
-    } else {
-        Mode::Fixed
-    };
+    let mode = circuit_mode(options.mode.mode(), options.max_blocks);
     let (mut job, input) = books.job(mode, options.audit)?;
     job.coins = seed;
 
@@ -72,7 +69,7 @@ pub fn run(Args { invoices, options, seed }: Args, json: bool) -> anyhow::Result
     let per_invoice = |and_gates: u64| and_gates as f64 / economy.rows().len().max(1) as f64;
     let circuit = Circuit {
         audit: Some(rehearsal.audit),
-        is_bounded: options.audit || options.until_optimal,
+        is_bounded: options.audit || matches!(mode, Mode::UntilOptimal { .. }),
         certified: rehearsal.certified,
         coins: seed,
         blocks: rehearsal.blocks,

@@ -2,7 +2,11 @@
 
 use gridlock_book::{FirmTag, Shape};
 use gridlock_circuit::Coins;
+use gridlock_solver::Schedule;
 use serde::{Deserialize, Serialize};
+
+/// The most further attempts of a run that has the exact method still to come.
+const ATTEMPTS_BEFORE_EXACT: u32 = 1;
 
 /// One run's public shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +31,17 @@ impl Job {
         self.firms.iter().map(Participant::input_bytes).sum()
     }
 
+    pub(crate) fn schedule(&self) -> Schedule {
+        let firms = self.firms.len();
+        match self.mode {
+            Mode::Fixed => Schedule::fixed(firms),
+            Mode::UntilBalanced { max_blocks } => Schedule::until_balanced(firms, max_blocks),
+            Mode::UntilOptimal { max_blocks } => {
+                Schedule::until_balanced(firms, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
+            }
+        }
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         self.firms.is_sorted_by(|a, b| a.tag < b.tag)
             && self
@@ -42,10 +57,15 @@ impl Job {
 pub enum Mode {
     /// After a schedule that depends on the shape alone.
     Fixed,
-    /// After the fixed schedule, and after each further block, one bit is opened: is the result
-    /// certified optimal?
+    /// After each stage of a longer schedule, one bit is opened: is the night balanced?
+    UntilBalanced {
+        /// Stop after this many attempts beyond those of the fixed schedule, with the best valid result.
+        max_blocks: u32,
+    },
+    /// It begins as that does. Then, and after each refinement, one bit is opened: is the result certified
+    /// optimal?
     UntilOptimal {
-        /// Stop after this many further blocks, with the best valid result.
+        /// Stop after this many refinements, with the best valid result.
         max_blocks: u32,
     },
 }
@@ -115,8 +135,8 @@ pub struct Audit {
     pub total_cents: u128,
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
-    /// Whether the solver gave something up: it ran out of rounds, cut a long chain loose, or saw only
-    /// part of a huge account.
+    /// Whether the solver gave something up: some account was never seen in full inside a cell that
+    /// balanced.
     pub fell_back: bool,
 }
 

@@ -7,8 +7,8 @@ use gridlock_graph::Sides;
 use gridlock_solver::{SolveStage, SolverStage};
 
 use crate::layout::Layout;
-use crate::stages::Stage;
 use crate::stages::joining::{CAPACITY, REVERSE_ARCS};
+use crate::stages::{Stage, Verdicts};
 use crate::{Cost, Error, Job, Run, join};
 
 /// Where a [`mock_up`] stands.
@@ -25,21 +25,24 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run = Run::at(
         job,
-        Some(Stage::Solve(SolverStage::Begin)),
+        Some(Stage::Solve(SolverStage::Begin, Verdicts::default())),
         joined(&mut *Opener::new(backend)?, job)?,
         Cost::default(),
     );
     while !matches!(
         run.stage,
-        Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration: 1.. }, .. }))
+        Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration: 1.. }, .. }, _))
     ) {
         run.step(backend)?;
     }
     if landmark == Landmark::Sweeps {
-        run.stage = Some(Stage::Solve(SolverStage::Attempt { attempt: 0, stage: SolveStage::Round }));
+        run.stage = Some(Stage::Solve(
+            SolverStage::Attempt { attempt: 0, stage: SolveStage::Round },
+            Verdicts::default(),
+        ));
         while !matches!(
             run.stage,
-            Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { .. }, .. }))
+            Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { .. }, .. }, _))
         ) {
             run.step(backend)?;
         }

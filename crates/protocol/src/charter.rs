@@ -84,8 +84,8 @@ pub struct Limits {
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
     /// can replace a key can read that firm's book.
     pub enrolment_signatures: u8,
-    /// The most blocks by which an `until-optimal` run goes on beyond the fixed schedule. Each has about the
-    /// layers of a whole fixed run and half its gates, and colluding firms can make a run use them all.
+    /// The most blocks by which an `until-balanced` or `until-optimal` run goes on beyond the fixed schedule.
+    /// Each costs a little over half of a fixed run, and colluding firms can make a run use them all.
     pub max_further_blocks: u32,
 }
 

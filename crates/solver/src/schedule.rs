@@ -242,6 +242,11 @@ impl Schedule {
         schedule
     }
 
+    /// How often a run may ask whether it is balanced: at each check, and between two attempts.
+    pub fn most_verdicts(&self) -> u32 {
+        self.further_attempts.saturating_add((self.checks.len() + self.attempts.len() - 1) as u32)
+    }
+
     /// The counts for an attempt, by its number.
     pub fn attempt(&self, number: u32) -> &SolveSchedule {
         self.attempts.get(number as usize).unwrap_or(&self.further)

@@ -105,19 +105,15 @@ pub enum Next {
         /// Where to go on otherwise, or without looking.
         resume: SolverStage,
     },
-    /// The schedule has ended, and [`Solver::flow`] is valid.
+    /// The schedule has ended, and [`Solver::flow`] is valid. The caller may go on at [`SolverStage::Certify`].
     Feasible {
         /// How many attempts followed those of the fixed schedule.
         further_attempts: u32,
-        /// Where to go on, for a proof of optimality.
-        resume: SolverStage,
     },
     /// A certificate was checked.
     Certificate {
         /// A scalar: whether [`Solver::flow`] is proved optimal.
         optimal: Bits,
-        /// How many refinements have followed the schedule.
-        refinements: u32,
         /// Where to go on, for a better flow.
         resume: SolverStage,
     },
@@ -220,10 +216,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         let price = self.state.take(PRICE, &self.graph.firms);
         [IS_UNSETTLED, TIGHT, ROUGH].into_iter().for_each(|key| self.state.remove(key));
         Exact::start(self.machine, start, &price).store(self.machine, self.state)?;
-        Ok(Next::Feasible {
-            further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32),
-            resume: SolverStage::Certify { refinements: 0 },
-        })
+        Ok(Next::Feasible { further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32) })
     }
 
     /// Ends a refinement, if there was one, and checks whether the best flow is proved optimal.
@@ -238,7 +231,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         let optimal = exact.certifies(self.machine, graph, &best, self.schedule.certificate_passes)?;
         self.state
             .put(self.machine, &[BEST.with(&best), FELL_BACK.with(&Int::from(&(fell_back & !&optimal)))])?;
-        Ok(Next::Certificate { optimal, refinements, resume: SolverStage::Refine { refinements, phase: 0 } })
+        Ok(Next::Certificate { optimal, resume: SolverStage::Refine { refinements, phase: 0 } })
     }
 
     fn refine(&mut self, refinements: u32, phase: usize) -> Result<SolverStage, Abort> {

@@ -12,13 +12,13 @@ use anyhow::{Context, anyhow};
 use gridlock_clearing::Audit;
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Charter, EarlyClose, Endorsed, Rescheduling, RunId, ScheduleMode, SecretKey, Status,
-    WITNESSES,
+    Abandonment, Charter, EarlyClose, Endorsed, Rescheduling, RunId, SecretKey, Status, WITNESSES,
 };
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use self::proposal::{Proposal, Signing};
+use crate::mode_flags::ModeFlags;
 
 /// Which of the operators' common tasks to do.
 #[derive(clap::Args)]
@@ -77,10 +77,8 @@ struct Close {
     /// The run to close. By default, the one that is open.
     #[arg(long, value_name = "N")]
     run: Option<u64>,
-    /// Let the solver go on until the result is proved optimal, within the charter's cap. That opens how
-    /// hard the run was.
-    #[arg(long)]
-    until_optimal: bool,
+    #[command(flatten)]
+    mode: ModeFlags,
     #[command(flatten)]
     signing: Signing,
 }
@@ -154,7 +152,7 @@ async fn close(args: Close) -> anyhow::Result<Report> {
             "fewer than three servers say which run is open: see `gridlock status`, or give --run",
         )?,
     };
-    let mode = if args.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+    let mode = args.mode.mode();
     args.signing.begin(&charter, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
 }
 

@@ -201,10 +201,10 @@ impl Proposal {
         match self {
             Self::Close(wish) => {
                 let EarlyClose { run, mode } = wish.message;
-                let how = if mode == ScheduleMode::Fixed {
-                    "on the fixed schedule"
-                } else {
-                    "until it is optimal, which opens how hard it was"
+                let how = match mode {
+                    ScheduleMode::Fixed => "on the fixed schedule",
+                    ScheduleMode::UntilBalanced => "until it is balanced, which opens how hard it was",
+                    ScheduleMode::UntilOptimal => "until it is optimal, which opens how hard it was",
                 };
                 format!("Close run {run} now, and compute it {how}.")
             }

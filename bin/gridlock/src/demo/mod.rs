@@ -13,7 +13,7 @@ use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_cluster::{Fetched, FirmOutcome, RunCosts, SimulatedFirms};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::{Books, Economy, check, optimum};
-use gridlock_protocol::{Limits, RunId, ScheduleMode, ServerId};
+use gridlock_protocol::{Limits, RunId, ServerId};
 use serde::Serialize;
 
 use crate::outcome::{Circuit, Options, Outcome};
@@ -202,7 +202,7 @@ impl Night<'_> {
     }
 
     async fn clear(&self, client: &Client) -> anyhow::Result<RunCosts> {
-        let mode = if self.options.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+        let mode = self.options.mode.mode();
         let mut written = 0.0;
         let report = |done: f64| {
             // A write that fails is tried again with the next news.

@@ -12,10 +12,11 @@ use gridlock_client::Client;
 use gridlock_cluster::read_operators;
 use gridlock_cluster::{Arrivals, BookVersion, FirmOutcome, Operators, RunCosts, SimulatedFirms, Watch};
 use gridlock_economies::{Books, Economy};
-use gridlock_protocol::{Charter, Digest, QUORUM, RunId, ScheduleMode, SecretKey, Status};
+use gridlock_protocol::{Charter, Digest, QUORUM, RunId, SecretKey, Status};
 use serde::Serialize;
 
 use self::tally::{History, Summary, Tally};
+use crate::mode_flags::ModeFlags;
 use crate::progress::{Progress, follow_run};
 
 /// Whom to play, and how.
@@ -40,9 +41,8 @@ pub struct Args {
     /// The run to close or fetch. By default the open run, or if it only fetches, the last one closed.
     #[arg(long)]
     run: Option<u64>,
-    /// Close the run in the mode that goes on until the result is proved optimal.
-    #[arg(long)]
-    until_optimal: bool,
+    #[command(flatten)]
+    mode: ModeFlags,
     /// The file's amounts already show the setoffs of this run and those before.
     #[arg(long, value_name = "RUN")]
     after_run: Option<u64>,
@@ -187,7 +187,7 @@ async fn play(
     }
     let mut closed_at = None;
     if let Some(operators) = operators_for(Step::Close) {
-        let mode = if args.until_optimal { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+        let mode = args.mode.mode();
         closed_at = Some(Instant::now());
         operators.close(&client, run, mode).await?;
     }

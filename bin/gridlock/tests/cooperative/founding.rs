@@ -209,6 +209,7 @@ fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
         ("a", "", "fixed", "fixed"),
         ("b", " --month-end-mode until-optimal", "fixed", "until-optimal"),
         ("c", " --nightly-mode until-optimal", "until-optimal", "fixed"),
+        ("e", " --nightly-mode until-balanced", "until-balanced", "fixed"),
     ] {
         let told =
             gridlock(dir, &assemble(&format!("--nightly 22:00 --month-end 18:00 --out {name}.toml{flags}")));

@@ -78,6 +78,7 @@ impl Trace {
                 SolverStage::Begin
                 | SolverStage::Attempt { stage: SolveStage::Round, .. }
                 | SolverStage::Conclude { .. },
+                _,
             )
             | Stage::Done(_) = stage
             {
@@ -98,12 +99,12 @@ impl Trace {
         [
             count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
             count(
-                &|stage| matches!(stage, Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration }, .. }) if !is_first(*iteration)),
+                &|stage| matches!(stage, Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration }, .. }, _) if !is_first(*iteration)),
             ),
             count(&|stage| {
                 matches!(
                     stage,
-                    Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { pass: 1.., .. }, .. })
+                    Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { pass: 1.., .. }, .. }, _)
                 )
             }),
         ]

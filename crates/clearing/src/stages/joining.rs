@@ -5,7 +5,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
 use gridlock_graph::{Graph, Sides};
 use gridlock_solver::SolverStage;
 
-use super::{INPUT, Stage, StepContext};
+use super::{INPUT, Stage, StepContext, Verdicts};
 use crate::accounts::{self, Grouping};
 use crate::books::{self, NAME_BITS, Names};
 use crate::catch_up::{self, CatchUp};
@@ -124,7 +124,7 @@ impl<'a> StepContext<'a, '_> {
         let links = self.state.take(LINKS, accounts[Payable].chosen());
         let reverse_arcs = join::reverse_arcs(self.machine, &is_linked, &links)?;
         self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
-        Ok(Stage::Solve(SolverStage::Begin))
+        Ok(Stage::Solve(SolverStage::Begin, Verdicts::default()))
     }
 
     /// Sets up the route between each account and its reverse arc.

@@ -116,15 +116,20 @@ impl Backend for Recorder {
     }
 }
 
-/// Very different economies of one shape: no invoices, a ring, one pair many times over, a market.
+/// Very different economies of one shape: no invoices, a ring, one pair many times over, a market, and
+/// small debts beside a giant one.
 fn economies() -> Vec<(Job, Vec<u8>)> {
     let firms = FIRMS as u64;
     let market = Recipe::plain(Kind::Wild, FIRMS as u32, 100, 1).generate();
-    let invoices: [Vec<(u64, u64, u64)>; 4] = [
+    let invoices: [Vec<(u64, u64, u64)>; 5] = [
         Vec::new(),
         (0..firms).map(|firm| (firm, (firm + 1) % firms, 1 << 39)).collect(),
         (0..60).map(|i| (i % 2, 1 - i % 2, 5)).collect(),
         market.rows().iter().map(|row| (row.debtor.into(), row.creditor.into(), row.amount_cents)).collect(),
+        (0..firms)
+            .map(|firm| (firm, (firm + 1) % firms, 100))
+            .chain([(3, 9, 1 << 39), (9, 3, 1 << 39)])
+            .collect(),
     ];
     let padding = Padding { min_slots_a_side: 48, hide_partners: true };
     let books = |invoices: &Vec<_>| {
@@ -136,31 +141,50 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
     invoices.iter().map(|invoices| first_night(&books(invoices), Mode::Fixed)).collect()
 }
 
-#[test]
-fn economies_of_one_shape_make_the_same_calls() {
-    let record = |(job, input): &(Job, Vec<u8>)| {
-        let mut recorder = Recorder::new(0);
-        let (mut run, mut steps) = (Run::start(job, Column::from_bytes(input)).unwrap(), Vec::new());
-        let mut tours = 0;
-        while !run.is_done() {
-            let phase = run.phase();
-            run.step(&mut recorder).unwrap();
-            let (calls, opened) = recorder.take();
-            // Nothing may be opened but the outcomes of the sort, and the tours of the sweeps.
-            if is_level_of_a_sort(&calls) {
-                assert_eq!(phase, "join");
-            } else {
-                assert!(opened.iter().all(|opened| is_tour(opened)), "{phase}");
-                tours += opened.len();
-                steps.push(calls);
+/// The calls of each step that is no level of the join's sort, and the verdicts that were opened.
+fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
+    let (mut recorder, mut run) = (Recorder::new(0), Run::start(job, Column::from_bytes(input)).unwrap());
+    let (mut steps, mut verdicts, mut tours) = (Vec::new(), Vec::new(), 0);
+    while !run.is_done() {
+        let phase = run.phase();
+        run.step(&mut recorder).unwrap();
+        let (calls, opened) = recorder.take();
+        if phase == "join" && is_level_of_a_sort(&calls) {
+            continue;
+        }
+        // Nothing else may be opened but single bits, and the tours of the sweeps.
+        for (call, opened) in calls.iter().filter(|call| call.0 == "open").zip(opened) {
+            match call.1[0] {
+                1 => verdicts.push(opened[0] & 1 == 1),
+                _ if is_tour(&opened) => tours += 1,
+                len => panic!("{phase} opened {len} bits"),
             }
         }
-        assert!(tours > 0);
-        (job.clone(), steps)
-    };
-    let records: Vec<_> = economies().iter().map(record).collect();
-    assert!(records[0].1.iter().map(Vec::len).sum::<usize>() > 5_000);
+        steps.push(calls);
+    }
+    assert!(tours > 0);
+    (steps, verdicts)
+}
+
+#[test]
+fn economies_of_one_shape_make_the_same_calls() {
+    let records = Vec::from_iter(economies().into_iter().map(|(job, input)| (record(&job, &input), job)));
+    let ((steps, verdicts), _) = &records[0];
+    assert!(steps.iter().map(Vec::len).sum::<usize>() > 5_000 && verdicts.is_empty());
     assert!(records.iter().all(|record| *record == records[0]));
+}
+
+/// The last economy has a giant debt, which the first attempt sees only in part.
+#[test]
+fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
+    let mut by_verdicts = BTreeMap::new();
+    for (job, input) in economies() {
+        let (steps, verdicts) = record(&Job { mode: Mode::UntilBalanced { max_blocks: 1 }, ..job }, &input);
+        assert!(verdicts.iter().rev().skip(1).all(|&is_balanced| !is_balanced), "{verdicts:?}");
+        assert!(*by_verdicts.entry(verdicts).or_insert_with(|| steps.clone()) == steps);
+    }
+    let verdicts = Vec::from_iter(by_verdicts.into_keys());
+    assert!(verdicts.len() == 2 && verdicts[0].len() > 1 && verdicts[1] == [true], "{verdicts:?}");
 }
 
 /// Tonight's books, each of which has missed `runs_behind(firm)` runs. In those its firm had its book
@@ -203,7 +227,7 @@ fn a_second_night_makes_the_same_calls_and_opens_the_same_book_numbers() {
         (job, steps)
     };
     let mut economies = economies();
-    economies.push((economies[0].0.clone(), vec![7; economies[0].1.len()]));
+    economies[4].1.fill(7);
     let night = |(new, old): (usize, usize)| second_night(&economies[new], &economies[old], |firm| firm % 3);
     let records = [(0, 0), (3, 3), (2, 2), (1, 3), (3, 0), (0, 2), (4, 4), (3, 4)].map(night).map(record);
     assert!(records[0].1.iter().filter(|(_, opened)| !opened.is_empty()).count() > 1, "too few batches");

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::calendar::Calendar;
 use self::firm::Horizon;
 pub use self::firm::{Admitted, BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
+pub use self::roster::circuit_mode;
 
 /// The most books in one [`Command::Stored`]. A longer one is void, so that no entry takes long to apply.
 pub const BOOKS_AN_ENTRY: usize = 4096;

@@ -6,18 +6,22 @@ use gridlock_protocol::{Charter, RunId, ScheduleMode};
 
 use super::{ClosedRun, State, oldest_retained};
 
+/// A charter's mode and its cap, as the circuit takes them.
+pub fn circuit_mode(mode: ScheduleMode, max_blocks: u32) -> Mode {
+    match mode {
+        ScheduleMode::Fixed => Mode::Fixed,
+        ScheduleMode::UntilBalanced => Mode::UntilBalanced { max_blocks },
+        ScheduleMode::UntilOptimal => Mode::UntilOptimal { max_blocks },
+    }
+}
+
 impl State {
     /// The roster of the run in progress: each firm's newest book from before the close, and the
     /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {
         self.runs.active().filter(|active| active.run == run)?;
         let ClosedRun { cutoff, suspended } = self.closed.get(&run)?;
-        let mode = match cutoff.mode {
-            ScheduleMode::Fixed => Mode::Fixed,
-            ScheduleMode::UntilOptimal => {
-                Mode::UntilOptimal { max_blocks: charter.limits().max_further_blocks }
-            }
-        };
+        let mode = circuit_mode(cutoff.mode, charter.limits().max_further_blocks);
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
             let (history, earlier) = match self.published().filter(|&last| book.first_run <= last) {

@@ -152,8 +152,11 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
             layouts.push(layout);
         }
         let max_blocks = facts.setting.limits.max_further_blocks;
-        let mode =
-            if close.mode == ScheduleMode::Fixed { Mode::Fixed } else { Mode::UntilOptimal { max_blocks } };
+        let mode = match close.mode {
+            ScheduleMode::Fixed => Mode::Fixed,
+            ScheduleMode::UntilBalanced => Mode::UntilBalanced { max_blocks },
+            ScheduleMode::UntilOptimal => Mode::UntilOptimal { max_blocks },
+        };
         let coins = Coins { seed: statements.first().map_or([0; 32], |statement| statement.seed.0) };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
         let mut output =

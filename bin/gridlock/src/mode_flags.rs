@@ -1,0 +1,26 @@
+//! The flags by which a command chooses a run's mode.
+
+use gridlock_protocol::ScheduleMode;
+
+/// With neither, the run is on the fixed schedule.
+#[derive(clap::Args)]
+#[group(id = "mode", multiple = false)]
+pub struct ModeFlags {
+    /// Stop as soon as the night is balanced, and go on for longer if it is not. That opens how hard it was.
+    #[arg(long)]
+    until_balanced: bool,
+    /// Go on from there until the result is proved optimal, or the cap is reached. That opens more.
+    #[arg(long)]
+    until_optimal: bool,
+}
+
+impl ModeFlags {
+    /// The mode that they choose.
+    pub fn mode(&self) -> ScheduleMode {
+        match self {
+            Self { until_optimal: true, .. } => ScheduleMode::UntilOptimal,
+            Self { until_balanced: true, .. } => ScheduleMode::UntilBalanced,
+            _ => ScheduleMode::Fixed,
+        }
+    }
+}
