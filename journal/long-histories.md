@@ -54,3 +54,5 @@ off again, and its statement shows too little open. Nothing is set off against t
 In the first and third, invoices that the same run had set off in full were gone from the export, which speaks for the run having been booked.
 The client weighs that only when it is told that a run *was* booked. Asking whenever an invoice with a setoff is said to be unbooked would catch all five.
 The client now asks [unless the amounts confirm the answer](absences-and-wrong-answers.md#checking-the-answer).
+
+With that change, on ab54a1d, seeds 1 and 3 played all 60 nights again and kept every promise: 1,186 saved books, and 120 runs that each cleared the optimum.
