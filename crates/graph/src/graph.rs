@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, Route, Segments, Span};
+use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Route, Segments, Span};
 
 use crate::partition::PartitionCache;
 use crate::sides::Sides;
@@ -149,6 +149,24 @@ impl Graph {
     /// Each firm's number from whichever side has one that is not zero. This is free.
     pub fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
         firms(Payable).xor(&firms(Receivable))
+    }
+
+    /// Marks the first set bit of each firm, payables first.
+    pub fn first(&self, bits: &Sides<Bits>) -> Sides<OneHot> {
+        let marks = Sides::from_fn(|side| self.groups[side].first_in_each(&bits[side]));
+        let mut group = Sides::from_fn(|side| self.groups[side].first_group(&marks[side].groups()));
+        let has_payable = self.groups[Payable].by_segment().xor(&Int::from(&group[Payable])).bit(0);
+        group[Receivable] =
+            &group[Receivable] & self.groups[Receivable].by_segment().spread_bits(&!has_payable);
+        Sides::from_fn(|side| marks[side].when(&group[side]))
+    }
+
+    /// Each firm's number at its one marked account, or zero.
+    pub fn read(&self, marks: &Sides<OneHot>, values: &Sides<Int>) -> Int {
+        self.lone(|side| {
+            let groups = &self.groups[side];
+            groups.by_segment().xor(&marks[side].pick(&groups.split(&values[side])))
+        })
     }
 
     /// What each firm's payables carry beyond its receivables.

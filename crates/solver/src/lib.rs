@@ -14,6 +14,7 @@
 //!
 //! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::Begin`] on.
 
+mod clustering;
 mod exact;
 mod labels;
 mod pdhg;
@@ -23,6 +24,7 @@ mod solve;
 mod stages;
 mod sweeps;
 
+pub use clustering::{ClusterSchedule, ClusterStage};
 pub use schedule::{Epoch, Period, Schedule, SolveSchedule, StepSizes, Sweep};
 pub use solve::SolveStage;
 pub use stages::{Next, Solver, SolverStage};

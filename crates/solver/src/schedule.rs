@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::clustering::ClusterSchedule;
+
 /// The sizes at which the solver cuts its work into steps differently. No result depends on them, so a
 /// test lowers them to send a small economy the way of a large one.
 #[derive(Clone, Copy)]
@@ -188,6 +190,8 @@ impl SolveSchedule {
 pub struct Schedule {
     /// The attempts of the fixed schedule. The first is on the whole economy, and the others are in cells.
     pub attempts: Vec<SolveSchedule>,
+    /// How the cells are found, for each attempt after the first. Further attempts repeat the last.
+    pub clusterings: Vec<ClusterSchedule>,
     /// Before these sweeps of the first, the solver offers to tell whether the night is balanced already.
     pub checks: Vec<usize>,
     /// Each further attempt in cells.
@@ -221,6 +225,7 @@ impl Schedule {
         };
         Self {
             attempts,
+            clusterings: vec![ClusterSchedule::for_firms(firms)],
             checks: Vec::new(),
             further: attempt(4, 12),
             further_attempts: 0,
@@ -245,6 +250,11 @@ impl Schedule {
     /// How often a run may ask whether it is balanced: at each check, and between two attempts.
     pub fn most_verdicts(&self) -> u32 {
         self.further_attempts.saturating_add((self.checks.len() + self.attempts.len() - 1) as u32)
+    }
+
+    /// The counts for the cells of an attempt, by its number.
+    pub fn clustering(&self, number: u32) -> &ClusterSchedule {
+        &self.clusterings[(number as usize).min(self.clusterings.len()) - 1]
     }
 
     /// The counts for an attempt, by its number.

@@ -5,6 +5,7 @@ use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Vector
 use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
+use crate::clustering::{CELLS, ClusterStage, Clustering, Guide, IS_INSIDE};
 use crate::exact::Exact;
 use crate::labels::Direction;
 use crate::schedule::Schedule;
@@ -26,6 +27,18 @@ const PRICE: Key<Vector> = Key::new("prices");
 pub enum SolverStage {
     /// Sets up the attempt on the whole economy, which has the number 0.
     Begin,
+    /// Weighs the accounts for an attempt in cells.
+    Weigh {
+        /// Its number.
+        attempt: u32,
+    },
+    /// A step of finding those cells.
+    Cluster {
+        /// The number of the attempt.
+        attempt: u32,
+        /// Which step.
+        stage: ClusterStage,
+    },
     /// A step of an attempt.
     Attempt {
         /// How many came before it.
@@ -64,6 +77,7 @@ impl SolverStage {
             Self::Attempt { attempt: 0, stage } if stage.is_balancing() => "settlement",
             Self::Begin | Self::Attempt { attempt: 0, .. } => "descent",
             Self::Check { .. } | Self::Conclude { .. } => "settlement",
+            Self::Weigh { .. } | Self::Cluster { .. } => "cells: clustering",
             Self::Attempt { stage, .. } if stage.is_balancing() => "cells: settlement",
             Self::Attempt { .. } => "cells: descent",
             Self::Certify { .. } => "certificate",
@@ -73,7 +87,8 @@ impl SolverStage {
 
     /// Whether this is one of many like steps.
     pub fn is_iterating(self) -> bool {
-        matches!(self, Self::Attempt { stage, .. } if stage.is_iterating())
+        matches!(self, Self::Cluster { .. })
+            || matches!(self, Self::Attempt { stage, .. } if stage.is_iterating())
     }
 
     /// A rough share of the solver's work that is done. What follows the fixed schedule counts for nothing.
@@ -84,6 +99,7 @@ impl SolverStage {
         };
         match self {
             Self::Begin => 0.0,
+            Self::Weigh { attempt } | Self::Cluster { attempt, .. } => within(attempt, SolveStage::Scale),
             Self::Attempt { attempt, stage } => within(attempt, stage),
             Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
             Self::Conclude { .. } => 0.97,
@@ -138,6 +154,8 @@ impl<'a, 'b> Solver<'a, 'b> {
     pub fn step(&mut self, stage: SolverStage) -> Result<Next, Abort> {
         match stage {
             SolverStage::Begin => self.begin().map(Next::Continue),
+            SolverStage::Weigh { attempt } => self.weigh(attempt).map(Next::Continue),
+            SolverStage::Cluster { attempt, stage } => self.cluster(attempt, stage).map(Next::Continue),
             SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
             SolverStage::Check { sweep } => self.check(sweep),
             SolverStage::Conclude { attempts } => self.conclude(attempts),
@@ -169,8 +187,30 @@ impl<'a, 'b> Solver<'a, 'b> {
         Ok(SolverStage::Attempt { attempt: 0, stage })
     }
 
+    fn weigh(&mut self, attempt: u32) -> Result<SolverStage, Abort> {
+        let [flow, capacity] = [ROUGH, TIGHT].map(|key| self.payables(key));
+        let was_cut = match attempt {
+            1 => Bits::constant(flow.span(), false),
+            _ => !self.payables(IS_INSIDE).bit(0),
+        };
+        let stage = self.clustering(attempt).begin(&Guide { flow, capacity, was_cut })?;
+        Ok(SolverStage::Cluster { attempt, stage })
+    }
+
+    fn cluster(&mut self, attempt: u32, stage: ClusterStage) -> Result<SolverStage, Abort> {
+        if let Some(stage) = self.clustering(attempt).step(stage)? {
+            return Ok(SolverStage::Cluster { attempt, stage });
+        }
+        let [flow, capacity, is_inside] = [BEST, TIGHT, IS_INSIDE].map(|key| self.payables(key));
+        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0) };
+        Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
+    }
+
     fn attempt(&mut self, attempt: u32, stage: SolveStage) -> Result<Next, Abort> {
-        let partition = Partition::whole(&self.graph.firms);
+        let partition = match attempt {
+            0 => Partition::whole(&self.graph.firms),
+            _ => Partition::load(self.machine, self.state, CELLS, &self.graph.firms)?,
+        };
         Ok(Next::Continue(match self.solve(attempt, &partition).step(stage)? {
             Some(SolveStage::Flood { sweep, pass: 0 })
                 if attempt == 0 && self.schedule.checks.contains(&sweep) =>
@@ -205,7 +245,12 @@ impl<'a, 'b> Solver<'a, 'b> {
         let fell_back = Int::from(&self.machine.any(&is_unsettled.bit(0))?);
         let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
         self.state.put(self.machine, &parts)?;
-        Ok(Next::Continue(SolverStage::Conclude { attempts: attempt + 1 }))
+        Partition::remove(self.machine, self.state, CELLS);
+        let attempts = attempt + 1;
+        Ok(Next::Continue(match (attempts as usize) < self.schedule.attempts.len() {
+            true => SolverStage::Weigh { attempt: attempts },
+            false => SolverStage::Conclude { attempts },
+        }))
     }
 
     /// Leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
@@ -214,7 +259,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         let best = self.flow();
         let start = Int::choose(&self.fell_back().fill(best.span()), &self.payables(ROUGH), &best);
         let price = self.state.take(PRICE, &self.graph.firms);
-        [IS_UNSETTLED, TIGHT, ROUGH].into_iter().for_each(|key| self.state.remove(key));
+        [IS_UNSETTLED, IS_INSIDE, TIGHT, ROUGH].into_iter().for_each(|key| self.state.remove(key));
         Exact::start(self.machine, start, &price).store(self.machine, self.state)?;
         Ok(Next::Feasible { further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32) })
     }
@@ -247,6 +292,12 @@ impl<'a, 'b> Solver<'a, 'b> {
     fn solve<'s>(&'s mut self, attempt: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
         let schedule = self.schedule.attempt(attempt);
         Solve { machine: self.machine, state: self.state, graph: self.graph, partition, schedule }
+    }
+
+    fn clustering<'s>(&'s mut self, attempt: u32) -> Clustering<'s, 'a, 'b> {
+        let Self { graph, schedule, coins, .. } = *self;
+        let schedule = schedule.clustering(attempt);
+        Clustering { machine: self.machine, state: self.state, graph, schedule, coins, number: attempt }
     }
 
     fn payables(&mut self, key: Key<Vector>) -> Int {

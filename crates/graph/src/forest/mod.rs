@@ -58,7 +58,7 @@ impl<'a> Forest<'a> {
 
     /// Each firm's number at its account to its parent, and zero for a root.
     pub fn at_parent_arc(&self, values: &Sides<Int>) -> Int {
-        read(self.parents.graph, &self.parents.marks, values)
+        self.parents.graph.read(&self.parents.marks, values)
     }
 
     /// Moves the firms' numbers to the span on which [`Forest::descendant_sums`] works.
@@ -93,12 +93,12 @@ impl<'a> Parents<'a> {
     ) -> Result<Self, Abort> {
         // The bounds of an `Int` are the caller's claim, so only its bits are used.
         let height = Int::unsigned(height.bits());
-        let first = first_of_each_firm(graph, candidates);
+        let first = graph.first(candidates);
         // A firm without a mark reads zero, and so does one whose reverse arc is a row of padding. Zero is
         // above no height.
         let heard = graph.neighbours(machine, height.bits())?;
         let has_parent =
-            height.is_below(&read(graph, &first, &Sides::from_fn(|side| Int::unsigned(&heard[side]))));
+            height.is_below(&graph.read(&first, &Sides::from_fn(|side| Int::unsigned(&heard[side]))));
 
         let marks = Sides::from_fn(|side| {
             first[side].when(&graph.groups(side).by_segment().spread_bits(&has_parent))
@@ -140,7 +140,7 @@ impl<'a> Parents<'a> {
             place(&graph.accounts(side).prefix_sums(&starts[side], &to_child[side]).0).bits().to_vec()
         });
         let heard = graph.swap(machine, &told)?;
-        let as_child = read(graph, marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
+        let as_child = graph.read(marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
         let as_child = Int::unsigned(&machine.regroup(as_child.bits(), 0, firms.inner())?);
         let after_child = place(&as_child.shallow_add(&Int::constant(firms.inner(), 1)));
         Ok(Places {
@@ -150,21 +150,4 @@ impl<'a> Parents<'a> {
             after_exit: Int::choose(is_root, &after_root, &after_child),
         })
     }
-}
-
-/// Marks the first set bit of each firm, payables first.
-fn first_of_each_firm(graph: &Graph, bits: &Sides<Bits>) -> Sides<OneHot> {
-    let marks = Sides::from_fn(|side| graph.groups(side).first_in_each(&bits[side]));
-    let mut group = Sides::from_fn(|side| graph.groups(side).first_group(&marks[side].groups()));
-    let has_payable = graph.groups(Payable).by_segment().xor(&Int::from(&group[Payable])).bit(0);
-    group[Receivable] = &group[Receivable] & graph.groups(Receivable).by_segment().spread_bits(&!has_payable);
-    Sides::from_fn(|side| marks[side].when(&group[side]))
-}
-
-/// Each firm's number at its one marked account, or zero.
-fn read(graph: &Graph, marks: &Sides<OneHot>, values: &Sides<Int>) -> Int {
-    graph.lone(|side| {
-        let groups = graph.groups(side);
-        groups.by_segment().xor(&marks[side].pick(&groups.split(&values[side])))
-    })
 }

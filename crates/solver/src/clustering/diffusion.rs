@@ -1,0 +1,70 @@
+//! Finds the *core*: the firms among which a short random walk mixes with the largest cell.
+//!
+//! A few random pieces of that cell start hot, and in each pass a firm's *heat* moves towards the weighted mean of
+//! its neighbours'. In an expander the heat soon becomes the same everywhere. A set with volume `V` and border `B`
+//! gains or loses at most `B / V` of the whole range in a pass, so it stays colder or hotter than the rest. This is
+//! the test of Spielman and Teng's Nibble (2004) and of SybilRank (Cao et al., 2012), with random seeds for
+//! trusted ones, and so with a limit on both sides.
+
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::{Graph, Sides};
+
+use super::weights::{OCTAVE, Weights, exceeds, logarithm, sum};
+
+const HOTTEST: i128 = (1 << 12) - 1;
+
+/// A median heat under 8 is mostly rounding error.
+const MEASURABLE: i128 = 4 * OCTAVE;
+/// The walk has *mixed* if half of the largest cell is within a factor of 1.2 of the median.
+const FLAT: i128 = OCTAVE / 4;
+/// Then the core is all firms, of any cell, within a factor of 1.4.
+const WIDTH_IF_MIXED: i128 = OCTAVE / 2;
+/// Otherwise it is the largest cell's firms within a factor of 8.
+const WIDTH_OTHERWISE: i128 = 3 * OCTAVE;
+/// In either case a firm must get an eighth as much heat along flows as along capacities.
+const FLOW_LAG: i128 = 3 * OCTAVE;
+
+/// The heat before the first pass.
+pub fn start(is_seed: &Bits) -> Int {
+    Int::constant(is_seed.span(), HOTTEST).when(is_seed)
+}
+
+/// One step of a lazy random walk. Each weight must be a power of two.
+pub fn pass(machine: &mut Machine, graph: &Graph, weights: &Weights, heat: &Int) -> Result<Int, Abort> {
+    let far_end = graph.neighbours(machine, heat.bits())?;
+    let gap = Sides::from_fn(|side| heat.with_bits(&far_end[side]) - graph.accounts(side).spread(heat));
+    let pull = sum(graph, |side| {
+        Int::select(weights.accounts[side].bits().iter().enumerate().map(|(i, is)| (is, &gap[side] << i)))
+    });
+    // Dividing by the next power of two above the volume spares a division, and leaves the walk lazy.
+    let least_length = weights.accounts.0[0].bits().len();
+    let further = (&weights.volume >> least_length).bit_length();
+    let doubled = (&pull >> (least_length - 1)).shifted_right(&further, heat.bits().len() + 2);
+    Ok(heat.plus_rounded(&doubled, 1).assume_range(0..=HOTTEST))
+}
+
+/// Takes the last heat along capacities and along flows.
+///
+/// Capacities show an honest market as it is, however colluders divert its flow. Flows are a circulation, so
+/// debts that can never be set off do not tie anybody to the core.
+pub fn core(machine: &mut Machine, is_in_largest: &Bits, heats: [Int; 2]) -> Result<Bits, Abort> {
+    let firms = is_in_largest.span();
+    let [heat, flow_heat] = heats.each_ref().map(logarithm);
+    let thresholds =
+        heat.one_hot(is_in_largest).into_iter().rev().scan(Bits::constant(firms, false), |seen, is| {
+            *seen = &*seen ^ is;
+            Some(Int::from(&*seen))
+        });
+    let mut at_least = machine.totals(&Vec::from_iter(thresholds))?;
+    let size = at_least.pop().expect("all are at least zero");
+    let is_half = |count: &Int| !(count << 1).is_below(&size);
+    let median = Int::reading(&Vec::from_iter(at_least.iter().rev().map(is_half))).fill(firms);
+
+    let distance = (&heat - &median).abs();
+    let is_within = |width: i128| distance.plus(-width - 1).is_negative();
+    let is_flat = is_within(FLAT) & is_in_largest;
+    let is_mixed = is_half(&machine.total(&Int::from(&is_flat))?).fill(firms);
+    let is_near = is_mixed.choose(&is_within(WIDTH_IF_MIXED), &(is_within(WIDTH_OTHERWISE) & is_in_largest));
+    let is_core = is_near & exceeds(&flow_heat, &heat.min(&median), -FLOW_LAG);
+    Ok(median.plus(-MEASURABLE).is_negative().choose(is_in_largest, &is_core))
+}

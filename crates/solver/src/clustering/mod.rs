@@ -1,0 +1,320 @@
+//! Cuts the economy into cells that an [attempt](crate::solve) can solve, across little weight.
+//!
+//! 1. Cells [`merge`] until they are sealed, which cuts whatever is long into short pieces.
+//! 2. A random walk ([`diffusion`]) finds the *core*, an expander that is one cell however large it is.
+//! 3. Firms at a border move to the cell with which they trade most (label propagation: Raghavan et al., 2007).
+//! 4. Firms that trade mostly with the core become its *leaves*, and give up their accounts with each other.
+//!
+//! Every partition is safe. Only the value that is cleared depends on it. `docs/clustering.md` has the bounds.
+
+mod diffusion;
+mod merge;
+mod survey;
+mod weights;
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Machine, Reduction, SecretState, Span, Vector};
+use gridlock_graph::{Graph, Oblivious, Partition, Sides};
+use serde::{Deserialize, Serialize};
+
+use self::survey::Survey;
+use self::weights::{Measure, OCTAVE, Weights, logarithm};
+
+/// The result: a stored [`Partition`].
+pub const CELLS: Key<Vector> = Key::new("cells");
+/// The result: the payables whose flow an attempt in those cells may change.
+pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
+
+const LABEL: Key<Vector> = Key::new("clustering: labels");
+/// The logarithm of each payable's [`Measure::Blend`].
+const BLEND: Key<Vector> = Key::new("clustering: blended weights");
+/// The logarithm of each cell's size, before the last level.
+const SIZE: Key<Vector> = Key::new("clustering: sizes");
+const IS_SEED: Key<Vector> = Key::new("clustering: seeds");
+/// The largest cell, and after the diffusion the core.
+const IS_CORE: Key<Vector> = Key::new("clustering: core");
+const HEAT: Key<Vector> = Key::new("clustering: heat");
+
+/// An account weighs at least a quarter of its capacity, whatever its flow.
+const FLOW_BONUS: i128 = 2 * OCTAVE;
+/// An account that the last partition cut weighs 8 times as much, so that the next cuts elsewhere.
+const CUT_BONUS: i128 = 3 * OCTAVE;
+/// The cells at the start of this level are the pieces from which the seeds are drawn…
+const SEED_LEVEL: usize = 3;
+/// …each if this many coins show tails.
+const SEED_COINS: usize = 5;
+/// A firm sits a round of label propagation out if this many coins show tails, so that two do not swap for ever.
+const REST_COINS: usize = 3;
+/// The bits of the uniform number behind a priority.
+const PRIORITY_COINS: usize = 12;
+const PASSES_PER_STEP: usize = 4;
+/// The measures along which heat spreads.
+const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
+
+/// The counts for one partition.
+#[derive(Clone, Copy)]
+pub struct ClusterSchedule {
+    /// Levels of merging. Each makes cells about three times as large.
+    pub levels: usize,
+    /// A cell is sealed once its volume is `2^(seal / 8)` times its border.
+    pub seal: i128,
+    /// Steps of the random walk.
+    pub passes: usize,
+    /// Rounds of label propagation.
+    pub rounds: usize,
+}
+
+impl ClusterSchedule {
+    /// The usual counts for so many firms.
+    pub fn for_firms(firms: usize) -> Self {
+        let (levels, passes, rounds) = match firms {
+            0..=255 => (4, 0, 1),
+            256..=2047 => (6, 16, 1),
+            _ => (8, 20, 2),
+        };
+        Self { levels, seal: 29, passes, rounds }
+    }
+}
+
+/// The next step of the clustering.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ClusterStage {
+    /// Lets each cell join a neighbour.
+    Merge {
+        /// How many levels came before.
+        level: usize,
+    },
+    /// Sorts the firms by cell.
+    Sort {
+        /// The level that follows.
+        level: usize,
+    },
+    /// Heats some pieces of the largest cell.
+    Seed,
+    /// A few steps of the random walk.
+    Diffuse {
+        /// The first of them.
+        pass: usize,
+    },
+    /// Reads the core off the heat.
+    FindCore,
+    /// A round of label propagation.
+    Propagate {
+        /// How many came before.
+        round: usize,
+    },
+    /// Attaches the leaves, and stores the result.
+    Finish,
+}
+
+impl ClusterStage {
+    /// A rough share of the work that is done.
+    pub fn progress(self, schedule: &ClusterSchedule) -> f64 {
+        match self {
+            Self::Merge { level } | Self::Sort { level } => 0.6 * level as f64 / schedule.levels as f64,
+            Self::Seed => 0.6,
+            Self::Diffuse { pass } => 0.6 + 0.3 * pass as f64 / schedule.passes as f64,
+            Self::FindCore | Self::Propagate { .. } | Self::Finish => 0.9,
+        }
+    }
+}
+
+/// What the clustering starts from, on the payables.
+pub struct Guide {
+    /// A flow that is nearly a circulation and nearly the largest.
+    pub flow: Int,
+    pub capacity: Int,
+    /// The accounts that the last partition cut.
+    pub was_cut: Bits,
+}
+
+/// What a step of the clustering works with.
+pub struct Clustering<'a, 'o, 'b> {
+    pub machine: &'a mut Oblivious<'o, 'b>,
+    pub state: &'a mut SecretState,
+    pub graph: &'a Graph,
+    pub schedule: &'a ClusterSchedule,
+    pub coins: Coins,
+    /// Partitions with different numbers draw independent coins.
+    pub number: u32,
+}
+
+impl Clustering<'_, '_, '_> {
+    /// Weighs the accounts, and returns the first stage.
+    pub fn begin(&mut self, guide: &Guide) -> Result<ClusterStage, Abort> {
+        let [flow, capacity] = [&guide.flow, &guide.capacity].map(logarithm);
+        let bonus = |bonus: i128, to: &Bits| Int::constant(to.span(), bonus).when(to);
+        let blend = (&flow + bonus(FLOW_BONUS, &flow.is_nonzero())).max(&capacity)
+            + bonus(CUT_BONUS, &(capacity.is_nonzero() & &guide.was_cut));
+        let label = Int::positions(&self.graph.firms);
+        let is_seed = Int::constant(&self.graph.firms, 0);
+        self.machine.schedule_early(&[flow.bits(), capacity.bits()].concat());
+        self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label), IS_SEED.with(&is_seed)])?;
+        for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity, flow]) {
+            let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
+            weights.store(self.machine, self.state, measure)?;
+        }
+        Ok(ClusterStage::Merge { level: 0 })
+    }
+
+    /// Does one stage and returns the next. After the last, the state holds [`CELLS`] and [`IS_INSIDE`].
+    pub fn step(&mut self, stage: ClusterStage) -> Result<Option<ClusterStage>, Abort> {
+        Ok(Some(match stage {
+            ClusterStage::Merge { level } => self.merge(level)?,
+            ClusterStage::Sort { level } => {
+                let label = self.firms(LABEL);
+                self.store_cells(&label)?;
+                ClusterStage::Merge { level }
+            }
+            ClusterStage::Seed => self.seed()?,
+            ClusterStage::Diffuse { pass } => self.diffuse(pass)?,
+            ClusterStage::FindCore => self.find_core()?,
+            ClusterStage::Propagate { round } => self.propagate(round)?,
+            ClusterStage::Finish => return self.finish().map(|()| None),
+        }))
+    }
+
+    fn merge(&mut self, level: usize) -> Result<ClusterStage, Abort> {
+        let Self { graph, schedule, .. } = *self;
+        let (label, priority) = (self.firms(LABEL), self.priority("merge", level));
+        let weights = Weights::load(self.state, graph, Measure::Blend);
+        let load = || Partition::load(self.machine, self.state, CELLS, &graph.firms);
+        let cells = (level > 0).then(load).transpose()?;
+        if let Some(cells) = cells.as_ref().filter(|_| level == SEED_LEVEL) {
+            // The XOR of its firms' coins is as good a coin for the cell.
+            let coins = self.draw("seeds", 0, &graph.firms, SEED_COINS);
+            let is_seed = !cells.xor(self.machine, &coins)?.is_nonzero();
+            self.state.put(self.machine, &[IS_SEED.with(&Int::from(&is_seed))])?;
+        }
+        let survey = Survey::take(self.machine, graph, &weights, &label, cells.as_ref(), &priority)?;
+        let label = merge::merge(self.machine, &survey, &label, schedule.seal)?;
+        self.state.put(self.machine, &[LABEL.with(&label), SIZE.with(&survey.size)])?;
+        Partition::remove(self.machine, self.state, CELLS);
+        Ok(if level + 1 < schedule.levels {
+            ClusterStage::Sort { level: level + 1 }
+        } else {
+            ClusterStage::Seed
+        })
+    }
+
+    fn seed(&mut self) -> Result<ClusterStage, Abort> {
+        let firms = &self.graph.firms;
+        let (label, size) = (self.firms(LABEL), self.state.take(SIZE, firms));
+        let by_size = Int::unsigned(&[label.bits(), size.bits()].concat());
+        let largest = self.machine.reduce(&[(Reduction::Max, by_size)])?.remove(0).fill(firms);
+        let is_in_largest = !Bits::differ(label.bits(), &largest.low_bits(label.bits().len()));
+        let heat = diffusion::start(&(self.state.take(IS_SEED, firms).bit(0) & &is_in_largest));
+        let is_in_largest = Int::from(&is_in_largest);
+        let [first, second] = WALKS.map(|measure| HEAT.numbered(measure as usize).with(&heat));
+        self.state.put(self.machine, &[IS_CORE.with(&is_in_largest), first, second])?;
+        Ok(self.before_pass(0))
+    }
+
+    fn diffuse(&mut self, first: usize) -> Result<ClusterStage, Abort> {
+        let end = self.schedule.passes.min(first + PASSES_PER_STEP);
+        let weights = WALKS.map(|measure| Weights::load(self.state, self.graph, measure));
+        let keys = WALKS.map(|measure| HEAT.numbered(measure as usize));
+        let mut heats = keys.map(|key| self.firms(key));
+        for _ in first..end {
+            for (heat, weights) in heats.iter_mut().zip(&weights) {
+                *heat = diffusion::pass(self.machine, self.graph, weights, heat)?;
+            }
+        }
+        self.state.put(self.machine, &[keys[0].with(&heats[0]), keys[1].with(&heats[1])])?;
+        Ok(self.before_pass(end))
+    }
+
+    fn before_pass(&self, pass: usize) -> ClusterStage {
+        if pass < self.schedule.passes { ClusterStage::Diffuse { pass } } else { ClusterStage::FindCore }
+    }
+
+    fn find_core(&mut self) -> Result<ClusterStage, Abort> {
+        let heats = WALKS.map(|measure| self.state.take(HEAT.numbered(measure as usize), &self.graph.firms));
+        let is_in_largest = self.firms(IS_CORE).bit(0);
+        let is_core = diffusion::core(self.machine, &is_in_largest, heats)?;
+        let label = with_core(&self.firms(LABEL), &is_core);
+        self.state.put(self.machine, &[IS_CORE.with(&Int::from(&is_core)), LABEL.with(&label)])?;
+        Ok(self.before_round(0))
+    }
+
+    /// The core takes no part: a chain could enter it here.
+    fn propagate(&mut self, round: usize) -> Result<ClusterStage, Abort> {
+        let graph = self.graph;
+        let (label, priority) = (self.firms(LABEL), self.priority("propagation", round));
+        let is_core = self.firms(IS_CORE);
+        let weights = Weights::load(self.state, graph, Measure::Blend);
+        let survey = Survey::take(self.machine, graph, &weights, &label, None, &priority)?;
+        let [target_is_core, target] = survey.of_target(self.machine, [&is_core, &label])?;
+        let takes_part = self.draw("rests", round, &graph.firms, REST_COINS).is_nonzero() & !is_core.bit(0);
+        let moves = survey.inside.is_below(&survey.shared) & takes_part & !target_is_core.bit(0);
+        self.state.put(self.machine, &[LABEL.with(&Int::choose(&moves, &target, &label))])?;
+        Ok(self.before_round(round + 1))
+    }
+
+    fn before_round(&self, round: usize) -> ClusterStage {
+        if round < self.schedule.rounds { ClusterStage::Propagate { round } } else { ClusterStage::Finish }
+    }
+
+    fn finish(&mut self) -> Result<(), Abort> {
+        let graph = self.graph;
+        let [label, is_core] = [LABEL, IS_CORE].map(|key| self.state.take(key, &graph.firms));
+        let weights = Weights::load(self.state, graph, Measure::Capacity);
+        let (is_inside, label) = attach_leaves(self.machine, graph, &weights, &label, &is_core.bit(0))?;
+        self.machine.schedule_early(label.bits());
+        self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&is_inside))])?;
+        Weights::retire(self.state);
+        self.state.remove(BLEND);
+        self.store_cells(&label)
+    }
+
+    fn store_cells(&mut self, label: &Int) -> Result<(), Abort> {
+        Partition::by_label(self.machine, label)?.store(self.machine, self.state, CELLS)
+    }
+
+    /// For each payable, the logarithm of its weight over the root of a uniform number, or zero without weight
+    /// (priority sampling: Duffield, Lund and Thorup, 2007).
+    fn priority(&mut self, purpose: &str, round: usize) -> Int {
+        let payables = self.graph.accounts(Payable).inner();
+        let uniform = logarithm(&self.draw(purpose, round, payables, PRIORITY_COINS));
+        let luck = Int::constant(payables, *uniform.range().end()) - uniform;
+        let blend = self.state.get(BLEND, payables);
+        &blend + (&luck >> 1).when(&blend.is_nonzero())
+    }
+
+    fn draw(&self, purpose: &str, round: usize, span: &Span, width: usize) -> Int {
+        self.coins.draw(&format!("clustering {}: {purpose}", self.number), round, span, width)
+    }
+
+    fn firms(&mut self, key: Key<Vector>) -> Int {
+        self.state.get(key, &self.graph.firms)
+    }
+}
+
+/// Gives the core a label of its own, which is the number of firms.
+fn with_core(label: &Int, is_core: &Bits) -> Int {
+    Int::choose(is_core, &Int::constant(label.span(), label.span().len() as i128), label)
+}
+
+/// Returns the payables that stay inside, and the final labels.
+///
+/// A leaf keeps only its accounts with the core proper, so leaves add one hop to it, whatever they owe each other.
+fn attach_leaves(
+    machine: &mut Machine,
+    graph: &Graph,
+    weights: &Weights,
+    label: &Int,
+    is_core: &Bits,
+) -> Result<(Bits, Int), Abort> {
+    let payables = graph.accounts(Payable);
+    let is_cut = Bits::differ(payables.spread(label).bits(), graph.of_creditors(machine, label)?.bits());
+    let stays = graph.copy_to_reverse_arcs(machine, &Int::from(&!is_cut))?;
+    let stays = Sides::from_fn(|side| stays[side].bit(0));
+    let to_core = graph.neighbours(machine, std::slice::from_ref(is_core))?;
+    let to_core = Sides::from_fn(|side| to_core[side][0].clone());
+    let is_leaf = weights.of_marked(graph, &stays).is_below(&weights.of_marked(graph, &to_core));
+
+    let from_leaf = payables.spread_bits(&is_leaf);
+    let to_leaf = graph.of_creditors(machine, &Int::from(&is_leaf))?.bit(0);
+    let from_other = to_leaf.choose(&payables.spread_bits(is_core), &stays[Payable]);
+    Ok((from_leaf.choose(&to_core[Payable], &from_other), with_core(label, &is_leaf)))
+}
