@@ -116,6 +116,11 @@ impl Segments {
         Shift { early: self.select(|i, len| i + distance < len), late: self.select(|i, _| i >= distance) }
     }
 
+    /// The length of each segment.
+    pub fn lengths(&self) -> impl Iterator<Item = usize> {
+        self.lengths.iter().flatten().copied()
+    }
+
     /// The length of the longest segment.
     pub fn longest(&self) -> usize {
         self.lengths.iter().flatten().copied().max().unwrap_or(1)

@@ -3,13 +3,13 @@
 //! The solver's work depends on the job's shape alone, so the books need not be read or joined.
 
 use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
-use gridlock_graph::Sides;
+use gridlock_graph::{Sides, permutation_span};
 use gridlock_solver::{SolveStage, SolverStage};
 
 use crate::layout::Layout;
 use crate::stages::joining::{CAPACITY, REVERSE_ARCS};
 use crate::stages::{Stage, Verdicts};
-use crate::{Cost, Error, Job, Run, join};
+use crate::{Cost, Error, Job, Run};
 
 /// Where a [`mock_up`] stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,10 +54,8 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
 fn joined(machine: &mut Machine, job: &Job) -> Result<SecretState, Error> {
     let layout = Layout::of(job, machine.lanes());
     let accounts = Sides::from_fn(|side| layout.accounts(side));
-    let reverse_arcs = Int::positions(&join::reverse_arc_span(
-        machine.lanes(),
-        Sides::from_fn(|side| accounts[side].inner()),
-    ));
+    let reverse_arcs =
+        Int::positions(&permutation_span(machine.lanes(), Sides::from_fn(|side| accounts[side].inner())));
     let mut state = SecretState::default();
     for side in gridlock_book::Side::BOTH {
         let capacity = Int::public(accounts[side].inner(), 0..=(1 << 48) - 1, |_| 1);

@@ -18,8 +18,6 @@ const GROUP_ACCOUNTS: usize = 8;
 pub struct Graph {
     /// One position for each firm.
     pub firms: Span,
-    /// Each firm's public size, by which the largest are found.
-    pub firm_sizes: Vec<usize>,
     accounts: Sides<Segments>,
     groups: Sides<Groups>,
     pairs: Sides<Groups>,
@@ -31,17 +29,11 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// Each firm has one of `firm_sizes`, and a segment of `accounts` on each side. `to_reverse` takes the
+    /// Each firm has a segment of `accounts` on each side. `to_reverse` takes the
     /// accounts of one side to their reverse arcs on the other.
-    pub fn new(
-        firm_sizes: Vec<usize>,
-        accounts: Sides<Segments>,
-        capacity: Sides<Int>,
-        to_reverse: Sides<Route>,
-    ) -> Self {
+    pub fn new(accounts: Sides<Segments>, capacity: Sides<Int>, to_reverse: Sides<Route>) -> Self {
         Self {
             firms: accounts[Payable].outer().clone(),
-            firm_sizes,
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
             pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
             codes: Sides::from_fn(|side| codes(capacity[side].span(), side as u64)),
@@ -176,7 +168,7 @@ impl Graph {
 }
 
 /// A public pseudo-random number from 1 to 127 for each position.
-pub fn codes(span: &Span, salt: u64) -> Int {
+fn codes(span: &Span, salt: u64) -> Int {
     Int::public(span, 0..=127, |position| {
         let hash = (2 * position as u64 + salt).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         1 + ((hash ^ hash >> 31).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as i64 % 127

@@ -4,15 +4,19 @@
 //! the only ones that open anything on its behalf. Each is safe for *every* argument: what it opens has a
 //! distribution that depends on public sizes alone.
 
+mod cycles;
 mod forest;
 mod graph;
 mod oblivious;
 mod partition;
+mod permutation;
 mod sides;
 mod sort;
 
+pub use cycles::cycle_minima;
 pub use forest::Forest;
-pub use graph::{Graph, codes};
+pub use graph::Graph;
 pub use oblivious::Oblivious;
 pub use partition::Partition;
+pub use permutation::{complete_permutation, permutation_span};
 pub use sides::{Sides, opposite};

@@ -1,12 +1,10 @@
 //! What the solver is lent in place of an opener.
 
-use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 
 use gridlock_circuit::{Machine, Opener};
 
 use crate::Graph;
-use crate::partition::PartitionCache;
 
 /// A [`Machine`] that can also do this crate's operations, and can open nothing else.
 ///
@@ -19,13 +17,14 @@ use crate::partition::PartitionCache;
 /// ```
 pub struct Oblivious<'a, 'b> {
     pub(crate) opener: &'a mut Opener<'b>,
-    pub(crate) partitions: &'a RefCell<PartitionCache>,
+    /// The run's own graph, whose routes are known to be each other's inverse.
+    pub(crate) graph: &'a Graph,
 }
 
 impl<'a, 'b> Oblivious<'a, 'b> {
     /// Hides an opener, on whose backend the graph was set up.
     pub fn new(opener: &'a mut Opener<'b>, graph: &'a Graph) -> Self {
-        Self { opener, partitions: &graph.partitions }
+        Self { opener, graph }
     }
 }
 

@@ -65,7 +65,7 @@ impl Partition {
         if label.range().start() == label.range().end() {
             return Ok(Self::whole(firms));
         }
-        let (opener, cache) = (&mut *machine.opener, &mut *machine.partitions.borrow_mut());
+        let (opener, cache) = (&mut *machine.opener, &mut *machine.graph.partitions.borrow_mut());
         let used = Span::even(opener.lanes().min(MOST_LANES), firms.len()).ranges();
         let span = Span::new((0..opener.lanes()).map(|lane| used.get(lane).map_or(0, |piece| piece.len())));
         let Sorted { keys, origins } = sort(opener, label.bits(), &span)?;
@@ -96,7 +96,7 @@ impl Partition {
         state: &mut SecretState,
         key: Key<Vector>,
     ) -> Result<(), Abort> {
-        machine.partitions.borrow_mut().stored.insert(key.name(), self.clone());
+        machine.graph.partitions.borrow_mut().stored.insert(key.name(), self.clone());
         state.put(machine, &[key.with(&self.label)])
     }
 
@@ -107,17 +107,17 @@ impl Partition {
         key: Key<Vector>,
         firms: &Span,
     ) -> Result<Self, Abort> {
-        if let Some(partition) = machine.partitions.borrow().stored.get(&key.name()) {
+        if let Some(partition) = machine.graph.partitions.borrow().stored.get(&key.name()) {
             return Ok(partition.clone());
         }
         let partition = Self::by_label(machine, &state.get(key, firms))?;
-        machine.partitions.borrow_mut().stored.insert(key.name(), partition.clone());
+        machine.graph.partitions.borrow_mut().stored.insert(key.name(), partition.clone());
         Ok(partition)
     }
 
     /// Drops a stored partition.
     pub fn remove(machine: &mut Oblivious, state: &mut SecretState, key: Key<Vector>) {
-        machine.partitions.borrow_mut().stored.remove(&key.name());
+        machine.graph.partitions.borrow_mut().stored.remove(&key.name());
         state.remove(key);
     }
 

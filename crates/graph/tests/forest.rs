@@ -69,7 +69,7 @@ impl Case {
         let forth = opener.route(&reverse, &spans[Receivable], Leak::ShuffledPermutation)?;
         let routes = Sides([forth.clone(), forth.inverse(&spans[Payable])]);
         let capacity = Sides::from_fn(|side| Int::constant(&spans[side], 0));
-        let graph = Graph::new(vec![0; firms], accounts, capacity, routes);
+        let graph = Graph::new(accounts, capacity, routes);
 
         let candidates = Sides::from_fn(|side| {
             Int::public(&spans[side], 0..=1, |i| self.candidates[side][i].into()).bit(0)

@@ -1,7 +1,9 @@
 //! Reductions within cells agree with plain loops.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Clear, Int, Opener, Reduction, Span};
+use gridlock_circuit::{
+    Abort, Backend, Clear, Column, Int, Lane, Opener, PermutationQueue, Reduction, RouteId, Span, Ways,
+};
 use gridlock_graph::{Oblivious, Partition};
 
 mod common;
@@ -75,5 +77,54 @@ fn cost() {
             machine.evaluate(result.bits()).unwrap();
             print(machine, &format!("{how:?} of {width} bits"));
         }
+    }
+}
+
+/// With the firm's number left out of the key, equal labels would always compare alike.
+#[test]
+fn the_sorts_outcomes_are_those_of_a_random_order() {
+    for labels in [[3, 3, 3], [0, 1, 3], [3, 1, 0], [3, 0, 3]] {
+        let mut seen = std::collections::BTreeMap::new();
+        for seed in 0..600 {
+            let mut backend = Eavesdropper { clear: Clear::with_seed(1, seed), opened: Vec::new() };
+            let opener = &mut Opener::new(&mut backend).unwrap();
+            let graph = graph(opener, 3, &[]);
+            let label = secret(opener, &graph.firms, &labels);
+            Partition::by_label(&mut Oblivious::new(opener, &graph), &label).unwrap();
+            *seen.entry(backend.opened).or_insert(0.0) += 1.0;
+        }
+        let chi_squared: f64 = seen.values().map(|count: &f64| (count - 100.0).powi(2) / 100.0).sum();
+        assert!(seen.len() == 6 && chi_squared < 25.0, "{labels:?}: {seen:?}");
+    }
+}
+
+/// A clear backend that keeps all that is opened.
+struct Eavesdropper {
+    clear: Clear,
+    opened: Vec<u64>,
+}
+
+impl Backend for Eavesdropper {
+    fn planes(&self) -> usize {
+        1
+    }
+    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
+        self.clear.engines()
+    }
+    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        self.clear.shuffle(table)
+    }
+    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
+        self.clear.route(destination, ways)
+    }
+    fn forget(&mut self, route: RouteId) {
+        self.clear.forget(route);
+    }
+    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
+        self.opened.extend(column.words());
+        self.clear.open(column)
+    }
+    fn coin(&mut self) -> Result<[u8; 32], Abort> {
+        self.clear.coin()
     }
 }

@@ -7,6 +7,7 @@
 //!    2011). It ends close to the optimum, but not balanced.
 //! 3. `sweeps` restore feasibility, along forests of wide arcs of low reduced cost.
 //!
+//! The first attempt starts from `pair_netting`, which also follows the last. Then come long `rings`.
 //! `exact` can go on from there by ε-relaxation (Bertsekas, 1986), with a dual certificate of optimality.
 //!
 //! This crate is outside the trusted core. It is lent an [`Oblivious`](gridlock_graph::Oblivious) and never
@@ -17,12 +18,17 @@
 mod clustering;
 mod exact;
 mod labels;
+mod pair_netting;
 mod pdhg;
 mod presolve;
+mod rings;
 mod schedule;
 mod solve;
 mod stages;
 mod sweeps;
+#[cfg(test)]
+#[path = "../../graph/tests/common/mod.rs"]
+mod test_graphs;
 
 pub use clustering::{ClusterSchedule, ClusterStage};
 pub use schedule::{Epoch, Period, Schedule, SolveSchedule, StepSizes, Sweep};

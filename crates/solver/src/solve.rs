@@ -17,7 +17,7 @@ use crate::schedule::SolveSchedule;
 use crate::sweeps::Sweeps;
 
 /// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
-const CAPACITY_BITS: usize = 44;
+pub const CAPACITY_BITS: usize = 44;
 /// Passes of bound tightening in one step.
 const TIGHTENINGS_PER_STEP: usize = 4;
 

@@ -9,7 +9,8 @@ use crate::clustering::{CELLS, ClusterStage, Clustering, Guide, IS_INSIDE};
 use crate::exact::Exact;
 use crate::labels::Direction;
 use crate::schedule::Schedule;
-use crate::solve::{Problem, Solve, SolveStage, Solved};
+use crate::solve::{CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
+use crate::{pair_netting, rings};
 
 /// The best valid flow so far.
 const BEST: Key<Vector> = Key::new("best flows");
@@ -25,7 +26,7 @@ const PRICE: Key<Vector> = Key::new("prices");
 /// to resume.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum SolverStage {
-    /// Sets up the attempt on the whole economy, which has the number 0.
+    /// Nets the pairs, and sets up the attempt on the whole economy, which has the number 0.
     Begin,
     /// Weighs the accounts for an attempt in cells.
     Weigh {
@@ -51,6 +52,18 @@ pub enum SolverStage {
         /// The next one.
         sweep: usize,
     },
+    /// Nets what pairs of firms still owe each other after the attempts.
+    NetPairs {
+        /// How many there were.
+        attempts: u32,
+    },
+    /// Clears the long rings that are left.
+    Rings {
+        /// How many attempts there were.
+        attempts: u32,
+        /// How many rounds came before this one.
+        round: usize,
+    },
     /// Ends the schedule.
     Conclude {
         /// How many it made.
@@ -75,9 +88,11 @@ impl SolverStage {
     pub fn name(self) -> &'static str {
         match self {
             Self::Attempt { attempt: 0, stage } if stage.is_balancing() => "settlement",
-            Self::Begin | Self::Attempt { attempt: 0, .. } => "descent",
-            Self::Check { .. } | Self::Conclude { .. } => "settlement",
             Self::Weigh { .. } | Self::Cluster { .. } => "cells: clustering",
+            Self::Begin | Self::NetPairs { .. } => "pair netting",
+            Self::Attempt { attempt: 0, .. } => "descent",
+            Self::Check { .. } => "settlement",
+            Self::Rings { .. } | Self::Conclude { .. } => "rings",
             Self::Attempt { stage, .. } if stage.is_balancing() => "cells: settlement",
             Self::Attempt { .. } => "cells: descent",
             Self::Certify { .. } => "certificate",
@@ -102,7 +117,8 @@ impl SolverStage {
             Self::Weigh { attempt } | Self::Cluster { attempt, .. } => within(attempt, SolveStage::Scale),
             Self::Attempt { attempt, stage } => within(attempt, stage),
             Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
-            Self::Conclude { .. } => 0.97,
+            Self::NetPairs { .. } => 0.97,
+            Self::Rings { .. } | Self::Conclude { .. } => 0.98,
             Self::Certify { .. } | Self::Refine { .. } => 1.0,
         }
     }
@@ -158,6 +174,8 @@ impl<'a, 'b> Solver<'a, 'b> {
             SolverStage::Cluster { attempt, stage } => self.cluster(attempt, stage).map(Next::Continue),
             SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
             SolverStage::Check { sweep } => self.check(sweep),
+            SolverStage::NetPairs { attempts } => self.net_pairs(attempts).map(Next::Continue),
+            SolverStage::Rings { attempts, round } => self.rings(attempts, round).map(Next::Continue),
             SolverStage::Conclude { attempts } => self.conclude(attempts),
             SolverStage::Certify { refinements } => self.certify(refinements),
             SolverStage::Refine { refinements, phase } => self.refine(refinements, phase).map(Next::Continue),
@@ -182,7 +200,8 @@ impl<'a, 'b> Solver<'a, 'b> {
 
     fn begin(&mut self) -> Result<SolverStage, Abort> {
         let capacity = self.graph.capacity(Payable).clone();
-        let (flow, is_inside) = (Int::constant(capacity.span(), 0), Bits::constant(capacity.span(), true));
+        let flow = pair_netting::mutual(self.machine, self.graph, &capacity.saturate(CAPACITY_BITS))?;
+        let is_inside = Bits::constant(capacity.span(), true);
         let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })
     }
@@ -249,8 +268,25 @@ impl<'a, 'b> Solver<'a, 'b> {
         let attempts = attempt + 1;
         Ok(Next::Continue(match (attempts as usize) < self.schedule.attempts.len() {
             true => SolverStage::Weigh { attempt: attempts },
-            false => SolverStage::Conclude { attempts },
+            false => SolverStage::NetPairs { attempts },
         }))
+    }
+
+    fn net_pairs(&mut self, attempts: u32) -> Result<SolverStage, Abort> {
+        let best = self.flow();
+        let best = pair_netting::net(self.machine, self.graph, &best)?;
+        self.state.put(self.machine, &[BEST.with(&best)])?;
+        Ok(SolverStage::Rings { attempts, round: 0 })
+    }
+
+    fn rings(&mut self, attempts: u32, round: usize) -> Result<SolverStage, Abort> {
+        let best = self.flow();
+        let best = rings::clear(self.machine, self.graph, &best, rings::PORTS[round])?;
+        self.state.put(self.machine, &[BEST.with(&best)])?;
+        Ok(match round + 1 {
+            round if round < rings::PORTS.len() => SolverStage::Rings { attempts, round },
+            _ => SolverStage::Conclude { attempts },
+        })
     }
 
     /// Leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
@@ -272,6 +308,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         if refinements > 0 {
             fell_back = fell_back & !exact.end_refinement(self.machine, graph, &mut best)?;
             exact.store(self.machine, self.state)?;
+            best = pair_netting::net(self.machine, graph, &best)?;
         }
         let optimal = exact.certifies(self.machine, graph, &best, self.schedule.certificate_passes)?;
         self.state

@@ -2,7 +2,7 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
-use gridlock_graph::{Graph, Sides};
+use gridlock_graph::{Graph, Sides, complete_permutation, permutation_span};
 use gridlock_solver::SolverStage;
 
 use super::{INPUT, Stage, StepContext, Verdicts};
@@ -122,7 +122,7 @@ impl<'a> StepContext<'a, '_> {
         let is_linked =
             Sides::from_fn(|side| self.state.take(IS_LINKED[side], accounts[side].chosen()).bit(0));
         let links = self.state.take(LINKS, accounts[Payable].chosen());
-        let reverse_arcs = join::reverse_arcs(self.machine, &is_linked, &links)?;
+        let reverse_arcs = complete_permutation(self.machine, &is_linked, &links)?;
         self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
         Ok(Stage::Solve(SolverStage::Begin, Verdicts::default()))
     }
@@ -131,13 +131,12 @@ impl<'a> StepContext<'a, '_> {
     pub(super) fn graph(&mut self) -> Result<Graph, Abort> {
         let capacity =
             Sides::from_fn(|side| self.state.get(CAPACITY[side], self.layout.fronts(side).chosen()));
-        let span = join::reverse_arc_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
+        let span = permutation_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
         let reverse_arcs = self.state.get(REVERSE_ARCS, &span);
         let forth = self.machine.route(&reverse_arcs, &span, Leak::ShuffledPermutation)?;
         let back = forth.inverse(capacity[Payable].span());
         let routes = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
-        let firm_sizes = self.job.firms.iter().map(|firm| firm.shape.slots()).collect();
-        Ok(Graph::new(firm_sizes, Sides::from_fn(|side| self.layout.accounts(side)), capacity, routes))
+        Ok(Graph::new(Sides::from_fn(|side| self.layout.accounts(side)), capacity, routes))
     }
 
     pub(super) fn outstanding_amounts(&mut self) -> Int {

@@ -73,7 +73,7 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
         }
         assert_eq!(net, 0, "firm {owner} does not balance");
     }
-    let (mut total, mut confirmed) = (0, Vec::new());
+    let (mut total, mut confirmed, mut setoffs) = (0, Vec::new(), Vec::new());
     for ((debtor, creditor, _), slots) in by_key {
         match slots[..] {
             [(side, one), (other_side, other)]
@@ -82,6 +82,7 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
                 assert!(one.setoff_cents == other.setoff_cents && one.setoff_cents <= one.open_cents);
                 total += u128::from(one.setoff_cents);
                 confirmed.push(Row::new(debtor as u32, creditor as u32, one.open_cents));
+                setoffs.push(one.setoff_cents);
             }
             _ => assert!(
                 slots.iter().all(|(_, line)| line.setoff_cents == 0),
@@ -89,7 +90,26 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
             ),
         }
     }
+    check_floor(&confirmed, &setoffs);
     (total, best_total(&confirmed))
+}
+
+/// No two firms still owe each other, and netting the pairs alone would not have cleared more.
+fn check_floor(rows: &[Row], setoffs: &[u64]) {
+    let mutual = |cents: &dyn Fn(&Row, u64) -> u64| -> u128 {
+        let mut debts: HashMap<_, u128> = HashMap::new();
+        for (row, &setoff) in rows.iter().zip(setoffs) {
+            *debts.entry((row.debtor, row.creditor)).or_default() += u128::from(cents(row, setoff));
+        }
+        debts
+            .iter()
+            .map(|(&(debtor, creditor), debt)| {
+                debts.get(&(creditor, debtor)).map_or(0, |back| *debt.min(back))
+            })
+            .sum()
+    };
+    assert_eq!(mutual(&|row, setoff| row.amount_cents - setoff), 0, "two firms still owe each other");
+    assert!(mutual(&|row, _| row.amount_cents) <= setoffs.iter().copied().map(u128::from).sum());
 }
 
 pub fn best_total(rows: &[Row]) -> u128 {
@@ -110,5 +130,10 @@ pub fn clear(economy: &Economy, mode: Mode) -> Cleared {
     let setoffs = books.reconcile(&books.read_statements(&job, &rehearsal.statements).unwrap()).unwrap();
     assert_eq!(check(economy, &setoffs).unwrap().cleared_cents, rehearsal.audit.total_cents);
     assert!(rehearsal.audit.upper_bound_cents >= best_total(economy.rows()));
+    let confirmed = |(row, cents): (&Row, u64)| Row::new(row.debtor, row.creditor, cents);
+    check_floor(
+        &Vec::from_iter(economy.rows().iter().zip(economy.capacities_cents()).map(confirmed)),
+        &setoffs,
+    );
     Cleared { setoffs, audit: rehearsal.audit, certified: rehearsal.certified }
 }

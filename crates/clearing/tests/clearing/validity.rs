@@ -81,6 +81,15 @@ proptest! {
         clear_books(&books, Mode::Fixed);
     }
 
+    /// Every rehearsal here checks the floor. These have many mutual debts, some of hundreds of invoices.
+    #[test]
+    fn mutual_debts_of_any_size(
+        debts in vec((0..9u32, 0..9u32, amount(), prop_oneof![4 => 1..3usize, 1 => 17..300usize]), 2..40),
+    ) {
+        let rows = debts.into_iter().flat_map(|(debtor, creditor, amount, times)| vec![Row::new(debtor, creditor, amount); times]);
+        clear(&Economy::numbered(rows.collect()), Mode::Fixed);
+    }
+
     #[test]
     fn without_a_cycle_nothing_is_cleared(invoices in vec((0..30u32, 1..30u32, amount()), 1..150)) {
         let rows = invoices.into_iter().map(|(debtor, ahead, amount)| Row::new(debtor, debtor + ahead, amount));
@@ -154,18 +163,20 @@ fn sums_of_the_largest_amounts_do_not_overflow() {
     let all = 6000 * u128::from(MAX_AMOUNT_CENTS);
     let books = lay_out(&agreed(2, &invoices));
     assert_eq!(clear_books(&books, Mode::UNTIL_OPTIMAL), (all, all));
-    assert_eq!(clear_books(&books, Mode::Fixed), (2 * ((1 << 44) - 1), all), "the limit on one account");
+    assert_eq!(clear_books(&books, Mode::Fixed), (all, all));
 
-    // The same invoices and the same sums at firm 0, in accounts that are within that limit.
+    // The same invoices and the same sums at firm 0, in accounts that the iterative methods see whole.
     let spread = |i: u64| if i.is_multiple_of(2) { (0, 1 + i / 32) } else { (1 + i / 32, 0) };
     let invoices: Vec<_> = (0..6000).map(spread).map(|(from, to)| (from, to, MAX_AMOUNT_CENTS)).collect();
     assert_eq!(clear_books(&lay_out(&agreed(189, &invoices)), Mode::Fixed), (all, all));
 }
 
+/// Firm 0 owes firm 1, and the money comes back by four ways, which is neither a pair nor a ring.
 #[test]
 fn the_auditor_is_told_when_an_account_is_over_the_limit() {
-    for (each_way, is_over) in [(16, false), (17, true)] {
-        let rows = (0..2 * each_way).map(|i| Row::new(i % 2, 1 - i % 2, MAX_AMOUNT_CENTS));
+    for (each_way, is_over) in [(4, false), (100, true)] {
+        let links = (2..6).flat_map(|between| [(0, 1), (1, between), (between, 0)]);
+        let rows = links.flat_map(|(from, to)| vec![Row::new(from, to, MAX_AMOUNT_CENTS); each_way]);
         let audit = clear(&Economy::numbered(rows.collect()), Mode::Fixed).audit;
         assert_eq!((audit.total_cents < audit.upper_bound_cents, audit.fell_back), (is_over, is_over));
     }

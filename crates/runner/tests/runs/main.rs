@@ -47,6 +47,14 @@ fn each_of_the_21_committees_gives_the_clear_result() {
     });
 }
 
+/// Its permutations have a single row.
+#[test]
+fn a_cooperative_of_one_firm_has_a_result() {
+    let (cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(1, Mode::Fixed));
+    cooperative.close(&night);
+    cooperative.check(&night, Servers::ALL);
+}
+
 fn change_committee_at_every_checkpoint(night: &Night, interval: Duration) {
     let cooperative = Cooperative::new(Servers::ALL, interval);
     cooperative.log.lock().meddler = Some(Box::new(|charter, state, from, entry| {

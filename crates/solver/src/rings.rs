@@ -1,0 +1,35 @@
+//! Clears rings of any length and any size, where their debts are the largest that their firms have left.
+//!
+//! The iterative methods move information one arc a step, so they cannot see round a long ring.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int};
+use gridlock_graph::{Graph, Oblivious, cycle_minima};
+
+/// For each round, how many of its largest payables and receivables a firm offers.
+///
+/// Two rings through one firm may be entered on one and left on the other. The first round then clears the
+/// smaller amount on both, and the second what is left of the larger.
+pub const PORTS: [usize; 2] = [2, 1];
+
+/// Debts are ranked by their length and this many further bits, so to within 2%.
+const MANTISSA_BITS: usize = 6;
+
+/// Adds to a valid flow the most that each ring can still carry.
+pub fn clear(machine: &mut Oblivious, graph: &Graph, flow: &Int, ports: usize) -> Result<Int, Abort> {
+    let capacity = graph.capacity(Payable);
+    let residual = (capacity - flow).assume_range(capacity.range());
+    let priority = graph.copy_to_reverse_arcs(machine, &floating_point(&residual))?;
+    Ok((flow + cycle_minima(machine, ports, &priority, &residual)?).assume_range(capacity.range()))
+}
+
+/// A short number that rises with the value.
+fn floating_point(value: &Int) -> Int {
+    let thermometer = value.prompt_thermometer();
+    let has_length = thermometer.readings(&Bits::constant(value.span(), true));
+    let mantissa = (0..MANTISSA_BITS).rev().map(|below_top| {
+        let cases = has_length.iter().skip(below_top + 2).zip(value.bits());
+        Bits::parity_of(value.span(), cases.map(|(is, bit)| is & bit))
+    });
+    Int::unsigned(&[&Vec::from_iter(mantissa), Int::reading(thermometer.bits()).bits()].concat())
+}

@@ -1,0 +1,26 @@
+# Long rings
+
+**The problem.** Every iterative method here moves information one arc a step, so a ring of 200 firms is beyond it. We used to cut long chains loose so that they could not spoil the night,
+and their value was lost: twenty rings of a hundred on a market cleared 1.5% of the whole. Giant debts had a screen of their own, for rings of up to nine firms, and one stray giant
+anywhere switched it off for everybody. Colluders could read that from their own setoffs.
+
+**The design.** After the solver, each firm offers its largest open payable and its largest open receivable. An arc that both its ends offer is a link, links form disjoint paths and cycles, and
+pointer jumping finds the least debt on each cycle in a logarithmic number of rounds. It is exact, at the full width of an account, and it can only add. What a ring clears depends on its own firms' accounts alone.
+
+| Option | Why not |
+|---|---|
+| More iterations | Linear in the ring's length at best |
+| Follow each firm's largest payable, whatever its creditor thinks | That is a function and not a permutation. Jumping along it takes a sort each round. |
+| Open the successors under random names, and walk them in the clear | The lengths of the cycles would show |
+| Jump on a 20-bit floating-point amount | Half the gates (estimate), but a ring of equal invoices is left a few cents short |
+| One jump for each route | A route's set-up takes the layers of fifteen exchanges. Four jumps a route halve the layers for a third more gates. |
+
+**Two ports.** With one offer a firm, two rings through one firm block each other: the firm may offer the payable of one and the receivable of the other, and then neither closes.
+So the first round has two ports a firm. The crossed pair is then one long cycle, which carries the lesser amount, and a second round with one port clears what is left of the greater.
+
+**Cost.** Both rounds take 1,640 ANDs an invoice and 2,010 layers on market at 40,000 firms. It grows with the firms, and hardly with the invoices.
+
+**What it misses.** Three rings through one firm, a ring whose firms have larger debts that cannot be cleared, and anything wider than a ring, such as a ladder. Those are left to the cells.
+
+**Privacy.** Every route opens a shuffled permutation, so the successors must be a permutation for any input, also from a wrong solver. The solver therefore gives only priorities, and
+[the trusted crate](../docs/graph.md#cycles) builds the successors.

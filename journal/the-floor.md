@@ -1,0 +1,44 @@
+# A floor under every night
+
+**The problem.** A night that did not balance cleared nothing. Two firms that owed each other a thousand each way were then worse served than by a telephone call.
+Netting between pairs cannot fail, so it should be a floor: no two firms are left owing each other, and the total is never less than that netting alone.
+
+## When to net
+
+| | No pair is left | Total at least the pairs' | Ordinary nights |
+|---|---|---|---|
+| First, and solve what is left | Yes | Yes | Worse. A pair's arcs may each serve a longer circle: netting first clears 2 where a triangle clears 3. |
+| First, as a start that the solver may undo | No: an inexact solver leaves cents both ways | Yes | As before |
+| Last, on what is left | Yes | No: a poor flow can use one arc of each of many pairs | As before, or better |
+| Last, and start again from the pairs if that clears more | Yes | Yes | As before, but open to an attack |
+| **Both first, as a start, and last** | **Yes** | **Yes** | As before |
+
+**We built the fourth first, and it was wrong.** It needs nothing of the solver, and one merge serves both results (960 ANDs an invoice). It passed its tests and a review. But it compares
+two totals for the whole economy. Colluders who owe each other 10¹⁷ cents, the same each way, are cleared whole by netting and only nearly so by any iterative method. A millionth of that
+outweighs all honest circles, so they could make every night start again from the pairs. By tuning their loss they could also have read the honest firms' total from their own setoffs.
+
+Now the pairs are the flow that the first attempt starts from, and each cell keeps its change only if its own total does not fall. The promise is of the total. No optimum can promise that each firm does as well as by netting alone.
+
+**Accounts that an attempt sees in part.** Attempts see at most S = 2⁴⁴ − 1 cents of an account, so a pair that owes c and c′ starts at min(c, c′, S). If it ends the attempts with flows a, b ≤ S, the last netting, at full width,
+brings it to at least 2·min(c, c′) − |a − b|. Where min(c, c′) > S, that is a loss against netting alone of |a − b| ≤ 2S − a − b, which is what the attempts booked as its loss, and made up elsewhere.
+Long rings come last. They only add, and only lower what is owed.
+
+## How a debt finds the one back
+
+| Option | ANDs an invoice on market | |
+|---|---|---|
+| Sort all accounts by their unordered pair | about 2,000, and 1,500 layers (estimate) | A second join, with openings |
+| The firm marks its pairs in its book | about 300 (estimate) | A hostile firm could mark nothing, and the promise is "whatever anybody books". A new format. |
+| Compare all of a firm's payables with all its receivables | Quadratic in a hub's accounts | |
+| **Merge each firm's two sides** | **960, and 590 layers** (40,000 firms) | Opens nothing |
+
+The join already confirms nothing on a side that is not in order of counterparty. So both sides are sorted, and Batcher's merge puts each debt next to the one back. The network is set once
+from the keys, which are firms' numbers of 19 bits and not their tags of 64. Both firms of a pair do the same sum, so no result has to be exchanged.
+
+Two details were harder than the idea. An account with nothing confirmed has no counterparty, yet must keep the list sorted, so it takes an odd key just after the last real one.
+And the lists have any lengths. Counted from the boundary between the sides, the comparators are those of one infinite network, with the ones that reach outside left out.
+
+## Tests
+
+Every rehearsal in the clearing tests checks both halves of the promise, so the property tests of hostile books do too. `mutual_debts_of_any_size` has accounts of up to 2⁴⁸ cents.
+The unit test compares with a plain loop.
