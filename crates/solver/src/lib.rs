@@ -16,6 +16,7 @@
 //! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::Begin`] on.
 
 mod clustering;
+pub mod epochs;
 mod exact;
 mod labels;
 mod pair_netting;
@@ -31,6 +32,6 @@ mod sweeps;
 mod test_graphs;
 
 pub use clustering::{ClusterSchedule, ClusterStage};
-pub use schedule::{Epoch, Period, Schedule, SolveSchedule, StepSizes, Sweep};
+pub use schedule::{Schedule, SolveSchedule, StepSizes, Sweep};
 pub use solve::SolveStage;
 pub use stages::{Next, Solver, SolverStage};

@@ -23,8 +23,9 @@ use gridlock_graph::Graph;
 pub use self::prices::PRICE;
 use self::prices::Prices;
 use self::window::Window;
+use crate::epochs::Epoch;
 use crate::presolve::scale::Scale;
-use crate::schedule::{Epoch, SolveSchedule, StepSizes};
+use crate::schedule::{SolveSchedule, StepSizes};
 
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;

@@ -6,7 +6,7 @@
 use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 
 use super::{LEAST_STEP_BITS, PRICE_FRACTION};
-use crate::schedule::{Epoch, PERIOD, Period};
+use crate::epochs::{Epoch, PERIOD, Period};
 
 /// The bits of a price, sign included.
 const PRICE_BITS: usize = 6 + PRICE_FRACTION;

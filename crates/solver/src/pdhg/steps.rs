@@ -8,7 +8,7 @@ use gridlock_circuit::{Abort, Bits, Entry, Int, Key, Machine, SecretState, Vecto
 use gridlock_graph::{Graph, Sides};
 
 use super::{LEAST_STEP_BITS, STEP_BITS};
-use crate::schedule::{Epoch, PERIOD};
+use crate::epochs::{Epoch, PERIOD};
 
 /// Both ends of an account know its step, since both need it for their preconditioners.
 pub struct Steps {

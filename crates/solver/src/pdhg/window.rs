@@ -10,7 +10,7 @@ use gridlock_graph::{Graph, Sides};
 
 use super::steps::Steps;
 use super::{GAIN_FRACTION, LEAST_STEP_BITS, Pdhg, STEP_BITS};
-use crate::schedule::Epoch;
+use crate::epochs::Epoch;
 
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;
