@@ -116,7 +116,7 @@ impl<'a> Opener<'a> {
     /// See [`Backend::coin`]. A liar who dislikes it can abort and have another tossed, so no result
     /// should depend on it: that is what [`Coins`](crate::Coins) are for.
     pub fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.tally.open(0);
+        self.tally.layers += 1;
         self.own_backend().coin()
     }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Round trips for a table to pass through a committee's ten hops, which take five one-way trips.
 pub(crate) const EXCHANGE_LAYERS: usize = 3;
-/// Round trips for the verification that comes before every opening.
-const OPEN_LAYERS: u64 = 40;
+/// Round trips for an opening and the verification before it, at worst. `docs/protocol.md` counts them.
+const OPEN_LAYERS: u64 = 14;
 /// Setting up a route also sends two 64-bit tags for each row, for the check of later exchanges.
 const ROUTE_TAG_BITS: usize = 128;
 
@@ -22,7 +22,7 @@ pub struct Tally {
     pub exchanged_bits: u64,
     /// Bits made public.
     pub opened_bits: u64,
-    /// Sequential round trips: one for a layer of gates, 3 for an exchange and 40 for an opening.
+    /// Sequential round trips: one for a layer of gates, 3 for an exchange and 14 for an opening.
     /// Layers that run beside an exchange count in full, and it counts only for what they leave of its 3.
     pub layers: u64,
 }

@@ -130,23 +130,21 @@ impl Lane {
             let products = gates.pairs.len();
             let tile_buffer = self.tile_buffers.entry(products).or_insert_with(|| TileBuffer::new(products));
             tile_buffer.pour(&mut gates, &mut self.batch);
-            self.hand_over_if_full()?;
+            if self.batch.is_full() {
+                self.hand_over()?;
+            }
         }
         Ok(())
     }
 
-    /// Logs the gates that do not fill a tile.
-    fn empty_tile_buffers(&mut self) -> Result<(), Fault> {
+    /// Hands in the last batch, with the gates that do not fill a tile. They may take it a little past its size,
+    /// which costs less than the trips of another batch.
+    fn hand_over_the_rest(&mut self) -> Result<(), Fault> {
         self.receivers.wait_for_trio(&mut self.party.wire)?;
         for mut tile_buffer in std::mem::take(&mut self.tile_buffers).into_values() {
             tile_buffer.empty_into(&mut self.batch);
-            self.hand_over_if_full()?;
         }
-        Ok(())
-    }
-
-    fn hand_over_if_full(&mut self) -> Result<(), Fault> {
-        if self.batch.is_full() { self.hand_over() } else { Ok(()) }
+        if self.batch.is_empty() { Ok(()) } else { self.hand_over() }
     }
 
     fn hand_over(&mut self) -> Result<(), Fault> {
@@ -180,33 +178,14 @@ fn places(window: &[Stretch]) -> impl Iterator<Item = (&Stretch, Range<usize>)> 
     })
 }
 
-/// All gates so far, of all lanes, reduced to one product for each lane that had any. Holding
-/// this shows that the honest members were told the same in every lane, so their shares agree.
-#[must_use]
-pub(crate) struct Unproved(Vec<BlindClaim>);
-
-/// Shows that every gate so far was right.
-pub(crate) struct Proved(());
-
-/// Brings the check of every lane to the point where only the opening remains.
-pub(crate) fn settle(lanes: &mut [Lane]) -> Result<Unproved, Fault> {
-    // If its tile buffers fill a batch, a lane must wait for that one's check before it hands in the last.
-    // With two loops all lanes wait at once.
-    lanes.iter_mut().try_for_each(Lane::empty_tile_buffers)?;
-    for lane in lanes.iter_mut() {
-        if !lane.batch.is_empty() {
-            lane.hand_over()?;
-        }
-        lane.checker.ask_for_claim();
-    }
-    let claims = lanes.iter_mut().filter_map(|lane| lane.checker.claim().transpose());
-    claims.collect::<Result<_, _>>().map(Unproved)
+/// Has the checker of every lane bring its claim to the point where only the opening remains. They work at the
+/// same time, and beside the caller, until [`claims`] is called.
+pub(crate) fn ask_for_claims(lanes: &mut [Lane]) -> Result<(), Fault> {
+    lanes.iter_mut().try_for_each(|lane| lane.hand_over_the_rest().map(|()| lane.checker.ask_for_claim()))
 }
 
-impl Unproved {
-    /// Opens the claims and tests them. Every sharing that went into a gate must be known to be
-    /// consistent by now, wherever it was made, or the outcome could depend on a secret.
-    pub fn prove(self, party: &mut Party) -> Result<Proved, Fault> {
-        BlindClaim::test_all(&self.0, party).map(|()| Proved(()))
-    }
+/// All gates so far, reduced to one product for each lane that had any. When this returns, the honest members
+/// were told the same in every lane, so their shares agree.
+pub(crate) fn claims(lanes: &mut [Lane]) -> Result<Vec<BlindClaim>, Fault> {
+    lanes.iter_mut().filter_map(|lane| lane.checker.claim().transpose()).collect()
 }

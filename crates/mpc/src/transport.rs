@@ -84,15 +84,13 @@ pub enum Step {
     ShrinkGram,
     /// AND check: the coin that blends the parts.
     ShrinkCoin,
-    /// AND check: the product of the random pair that hides the last claim.
-    BlindProduct,
     /// AND check: hashes of everything announced during the check.
     ClaimTranscript,
     /// AND check: shares of the last claim of every lane.
     ClaimOpening,
     /// Opening a narrow column: its shares.
     OpenShares,
-    /// Opening a wide column: its XOR sharing.
+    /// Opening a wide column: parts of its XOR sharing, and their sum.
     OpenWide,
     /// Opening a wide column: hashes of what was announced.
     OpenTranscript,

@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use crate::committee::planes;
 use crate::mul::{self, Lane};
 use crate::party::Party;
-use crate::shuffle::Exchanges;
+use crate::shuffle::{CombinedClaim, Exchanges};
+use crate::verify::claim::BlindClaim;
 use crate::{Fault, PLANES, Step, Tuning};
 
 /// Shows that every gate of every lane and every exchange so far has been checked.
@@ -21,13 +22,12 @@ pub(crate) struct Verified<'a> {
     party: &'a mut Party,
     open_workers: &'a mut [Party],
     tuning: Tuning,
-    _gates: mul::Proved,
 }
 
 impl<'a> Verified<'a> {
     /// The order matters. Either check could depend on secrets if it were run on sharings that a
     /// two-faced king had made inconsistent, and gates and exchanges feed each other. So both
-    /// compare all their transcripts before either opens its verdict.
+    /// compare all their transcripts before either opens its verdict. Up to there they run side by side.
     pub fn establish(
         party: &'a mut Party,
         open_workers: &'a mut [Party],
@@ -36,10 +36,15 @@ impl<'a> Verified<'a> {
         tuning: Tuning,
     ) -> Result<Self, Fault> {
         party.wire.check()?;
-        let unproved = mul::settle(lanes)?;
-        exchanges.verify(party)?;
-        let gates = unproved.prove(party)?;
-        Ok(Self { party, open_workers, tuning, _gates: gates })
+        mul::ask_for_claims(lanes)?;
+        let of_exchanges = exchanges.claim(party)?;
+        let of_gates = Some(mul::claims(lanes)?).filter(|claims| !claims.is_empty());
+
+        let of_exchanges = of_exchanges.map(|claim| claim.begin_test(party)).transpose()?;
+        let of_gates = of_gates.map(|claims| BlindClaim::begin_test(&claims, party)).transpose()?;
+        of_exchanges.map(|opening| CombinedClaim::finish_test(opening, party)).transpose()?;
+        of_gates.map(|opening| BlindClaim::finish_test(opening, party)).transpose()?;
+        Ok(Self { party, open_workers, tuning })
     }
 
     /// Makes a column public. The result is right, or this fails.
@@ -48,26 +53,21 @@ impl<'a> Verified<'a> {
             return self.party.open_checked(Step::OpenShares, column);
         }
         // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
-        // kings costs 1.6, and one short opening then checks the whole announcement.
+        // kings costs 1.2, and one short opening then checks the whole announcement.
         let mut bits = vec![0; column.plane_words()];
         if bits.len() <= self.tuning.batch_words {
-            announce(self.party, planes(column), &mut bits)?;
+            self.party.announce(Step::OpenWide, planes(column), &mut bits)?;
         } else {
             announce_in_pieces(self.open_workers, planes(column), &mut bits)?;
+            self.open_workers.iter().for_each(|open_worker| self.party.adopt_announcements(open_worker));
         }
-        let error = weighted_error(&self.party.coin(Step::OpenWeights)?, planes(column), &bits);
+        let coin = self.party.coin_and_compare(Step::OpenWeights, Step::OpenTranscript)?;
+        let error = weighted_error(&coin, planes(column), &bits);
         if self.party.open_checked(Step::OpenError, &error)? != [0] {
             return Err(self.party.wire.fail(Fault::WrongOpening));
         }
         Ok(bits)
     }
-}
-
-/// Afterwards all honest members have heard the same `bits`, which must be zero before.
-fn announce(party: &mut Party, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
-    party.lagrange().add_xor_share(bits, shares);
-    party.announce(Step::OpenWide, bits)?;
-    party.compare_transcripts(Step::OpenTranscript)
 }
 
 /// One thread cannot fill the links, so each open worker announces a piece.
@@ -81,7 +81,7 @@ fn announce_in_pieces(
         let pieces = open_workers.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
         let threads = Vec::from_iter(pieces.map(|(piece, (open_worker, bits))| {
             let shares = shares.map(|plane| &plane[piece * piece_words..][..bits.len()]);
-            scope.spawn(move || announce(open_worker, shares, bits))
+            scope.spawn(move || open_worker.announce(Step::OpenWide, shares, bits))
         }));
         threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
     })

@@ -47,7 +47,8 @@ fn transcript(
     };
     let script = |me, member: &mut gridlock_mpc::Member| {
         let x = secret.share(me);
-        let square = member.lanes()[0].and(&[(&x, &x)])?;
+        // More than a batch, so that two are merged.
+        let square = member.lanes()[0].and(&[(&x, &x); 257])?.split_off(256);
         let shuffled = member.shuffle(square)?;
         member.open(&shuffled[0])
     };

@@ -6,9 +6,9 @@ use std::thread;
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
-use gridlock_mpc::{Committee, Fault, Member, PLANES, Step, Tuning};
+use gridlock_mpc::{Committee, Fault, Member, PLANES, Step, Tag, Tuning};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
-use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
+use gridlock_sharing::{Label, Prg, Seed, Seeds, ServerId, planes_of};
 
 /// Small enough that short tests go through kings, chunks and many batches.
 fn small(lanes: usize) -> Harness {
@@ -255,15 +255,47 @@ fn no_mask_is_used_twice_in_any_lane_or_attempt() {
     assert!(seen.len() > 50_000);
 }
 
-/// An announcement has no random sharing in it, so this sees the sharing of zero alone.
+/// Only the keys of pairs differ between the two runs, so this sees the sharing of zero alone.
 #[test]
 fn every_part_of_a_sum_is_masked() {
+    let [first, second] = [0, 1].map(|run: u8| {
+        let (harness, log) = recorded(small(1));
+        let key = |key_use, holders: &[ServerId]| {
+            let root = Seed::from_bytes([run * u8::from(holders.len() == 2); 32]);
+            root.derive(&Label::new(&format!("{key_use:?} {holders:?}"), &[]))
+        };
+        let script = |_, member: &mut Member| {
+            for zeros in [1, 500].map(|words| Column::zeros(PLANES, 64 * words)) {
+                member.lanes()[0].and(&[(&zeros, &zeros)])?;
+            }
+            member.open(&Column::zeros(PLANES, 1))
+        };
+        let outcomes = harness.run_with(|me, transport| harness.member_with_keys(me, transport, key), script);
+        assert!(outcomes.iter().all(Result::is_ok));
+        let log = log.lock().unwrap();
+        let sums = [Step::And, Step::BatchGram, Step::ShrinkGram, Step::MergeCrossTerm].map(Tag::from);
+        let parts = log.iter().filter(|message| sums.contains(&message.tag));
+        BTreeMap::from_iter(parts.map(|m| ((m.channel, m.from, m.to, m.index), m.payload.clone())))
+    });
+    let mut masks = HashSet::new();
+    for (address @ (_, _, to, _), part) in &first {
+        let words = part.as_chunks().0.iter().zip(second[address].as_chunks().0);
+        for mask in words.map(|(one, other)| u64::from_le_bytes(*one) ^ u64::from_le_bytes(*other)) {
+            assert!(mask != 0 && masks.insert((to, mask)), "{address:?}");
+        }
+    }
+    assert!(masks.len() > 4 * 500);
+}
+
+/// With shares of zero, the two parts of each word are nothing but their senders' common pad.
+#[test]
+fn every_part_of_an_announcement_is_masked() {
     let (harness, log) = recorded(small(1));
     harness.run_honestly(|_, member| member.open(&Column::zeros(PLANES, 64 * 500)));
     let log = log.lock().unwrap();
     let parts = log.iter().filter(|message| message.tag == Step::OpenWide.into());
-    let words: HashSet<_> = parts.flat_map(|part| part.payload.as_chunks::<8>().0).collect();
-    assert_eq!(words.len(), 4 * 500);
+    let words: Vec<_> = parts.flat_map(|part| part.payload.as_chunks::<8>().0).collect();
+    assert_eq!((words.len(), HashSet::<_>::from_iter(&words).len()), (2 * 500, 500));
 }
 
 /// Unblinded, the claim about gates on shares of zero would be zero.

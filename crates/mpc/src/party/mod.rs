@@ -115,12 +115,6 @@ impl Party {
         Ok(())
     }
 
-    /// Replaces an XOR share with the sum of all five. The last to speak can make that sum
-    /// whatever it likes, so it proves nothing until it has been checked.
-    pub fn announce(&mut self, step: Step, xor_share: &mut [u64]) -> Result<(), Fault> {
-        self.sum(step, Audience::Everyone, xor_share)
-    }
-
     /// Opens a short sharing. Three honest shares fix the polynomial, so the result is right or
     /// this fails. It verifies nothing else: a value that depends on secrets needs
     /// [`Verified`](crate::verified::Verified).
@@ -129,9 +123,16 @@ impl Party {
     /// If transcripts were not compared since the last reshare. Liars could then learn the value
     /// from the first honest share, and still change the share of a member whom they keep waiting.
     pub fn open_checked(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
+        let opening = self.begin_opening(step, mine)?;
+        self.finish_opening(opening)
+    }
+
+    /// The half of [`Party::open_checked`] that sends, so that several openings can share a trip. They must be
+    /// finished in the same order.
+    pub fn begin_opening(&mut self, step: Step, mine: &Column) -> Result<Opening, Fault> {
         assert!(!self.owes_comparison, "{step:?} opens a sharing that may not be fixed yet");
         let blinded = self.blind(mine.clone());
-        self.show_shares(step, &blinded)
+        self.send_shares(step, blinded)
     }
 
     /// Adds a fresh, uniform Shamir sharing of zero, so that the opened polynomial shows nothing but
@@ -159,12 +160,15 @@ impl Party {
         shares
     }
 
-    fn show_shares(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
+    fn send_shares(&mut self, step: Step, mine: Column) -> Result<Opening, Fault> {
+        self.me().others().try_for_each(|peer| self.wire.send(peer, step, mine.words()))?;
+        Ok(Opening { step, mine })
+    }
+
+    /// Receives the other four shares, and returns the value if all five agree on it.
+    pub fn finish_opening(&mut self, Opening { step, mine }: Opening) -> Result<Vec<u64>, Fault> {
         let (lagrange, me) = (*self.lagrange(), self.me());
         let mut all = PartyIndex::ALL.map(|_| mine.clone());
-        for peer in me.others() {
-            self.wire.send(peer, step, mine.words())?;
-        }
         for peer in me.others() {
             self.wire.recv(peer, step, all[peer.index()].words_mut())?;
         }
@@ -194,9 +198,28 @@ impl Party {
 
     /// Public randomness that no two members can know until an honest one has called this.
     pub fn coin(&mut self, step: Step) -> Result<[u8; 32], Fault> {
+        let opening = self.begin_coin(step)?;
+        self.finish_coin(opening)
+    }
+
+    /// A coin and a [comparison](Party::compare_transcripts) in one trip, after something was told to everyone.
+    /// The coin tests what was told, and the comparison allows the opening that follows.
+    ///
+    /// It will not do for what a trio was told, since then the comparison must come before the coin.
+    pub fn coin_and_compare(&mut self, coin: Step, comparison: Step) -> Result<[u8; 32], Fault> {
+        self.send_digests(comparison)?;
+        let opening = self.begin_coin(coin)?;
+        self.check_digests(comparison)?;
+        self.finish_coin(opening)
+    }
+
+    fn begin_coin(&mut self, step: Step) -> Result<Opening, Fault> {
         let shares = self.prss_share(4);
-        let words = self.show_shares(step, &shares)?;
-        Ok(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&words)))
+        self.send_shares(step, shares)
+    }
+
+    fn finish_coin(&mut self, opening: Opening) -> Result<[u8; 32], Fault> {
+        Ok(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&self.finish_opening(opening)?)))
     }
 
     /// `count` elements of GF(2⁶⁴) from one coin.
@@ -210,15 +233,22 @@ impl Party {
     /// A difference within a trio shows only to two of its members. The third honest member learns
     /// of it in the next step that needs them, so a coin must come between this and any opening.
     pub fn compare_transcripts(&mut self, step: Step) -> Result<(), Fault> {
-        let me = self.me();
-        let digests: Vec<_> = me.others().map(|peer| (peer, self.digest_shared_with(peer))).collect();
-        for (peer, digest) in &digests {
-            self.wire.send(*peer, step, digest)?;
-        }
-        for (peer, ours) in digests {
+        self.send_digests(step)?;
+        self.check_digests(step)
+    }
+
+    fn send_digests(&mut self, step: Step) -> Result<(), Fault> {
+        self.me().others().try_for_each(|peer| {
+            let digest = self.digest_shared_with(peer);
+            self.wire.send(peer, step, &digest)
+        })
+    }
+
+    fn check_digests(&mut self, step: Step) -> Result<(), Fault> {
+        for peer in self.me().others() {
             let mut theirs = [0; 4];
             self.wire.recv(peer, step, &mut theirs)?;
-            if theirs != ours {
+            if theirs != self.digest_shared_with(peer) {
                 let peer = self.lagrange().server(peer);
                 return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, step }));
             }
@@ -242,6 +272,12 @@ impl Party {
         for (ours, theirs) in self.trio_transcripts.iter_mut().zip(&transcripts.0) {
             ours.update(theirs.as_bytes());
         }
+    }
+
+    /// Takes on the duty to compare what all five were told on another party's channel.
+    pub fn adopt_announcements(&mut self, other: &Self) {
+        self.transcript.update(other.transcript.finalize().as_bytes());
+        self.owes_comparison = true;
     }
 
     fn digest_shared_with(&self, peer: PartyIndex) -> [u64; 4] {
@@ -269,6 +305,13 @@ impl Party {
             }
         }
     }
+}
+
+/// A sharing whose shares I have sent, but not yet received.
+#[must_use]
+pub(crate) struct Opening {
+    step: Step,
+    mine: Column,
 }
 
 /// Hashes of what one party's trios were told.

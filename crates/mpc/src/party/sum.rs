@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use gridlock_kernels::planes::xor;
+use gridlock_sharing::Gf8;
 
 use super::receivers::RoleOrder;
 use super::{Party, STRIDE_WORDS};
-use crate::committee::PartyIndex;
-use crate::{Fault, MAX_UNREAD_BYTES, Step, Tag};
+use crate::committee::{PartyIndex, Trio, add_plane};
+use crate::{Fault, MAX_UNREAD_BYTES, PLANES, Step, Tag};
 
 /// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
 /// next window may follow before it has read them. A lane's windows are smaller still.
@@ -38,7 +39,40 @@ struct Chunk {
     king: PartyIndex,
 }
 
+impl Chunk {
+    /// Who sends the king their parts of an announcement.
+    fn senders(&self) -> [PartyIndex; 2] {
+        [2, 3].map(|places| self.king.after(places))
+    }
+}
+
 impl Party {
+    /// Tells everyone the value of a sharing, in `bits`, which must be zero before. Three shares determine it, so
+    /// only two members send to each king. Any of the three can make the value whatever it likes, so it proves
+    /// nothing until it has been checked.
+    pub fn announce(&mut self, step: Step, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
+        let (lagrange, me) = (*self.lagrange(), self.me());
+        self.owes_comparison = true;
+        for (window, bits) in bits.chunks_mut(WINDOW_WORDS).enumerate() {
+            let chunks = self.deal(bits.len(), &PartyIndex::ALL);
+            for chunk in &chunks {
+                let [first, second] = chunk.senders();
+                let (trio, part) = (Trio::new([chunk.king, first, second]), &mut bits[chunk.words.clone()]);
+                if trio.contains(me) {
+                    let shares = shares.map(|plane| &plane[window * WINDOW_WORDS..][chunk.words.clone()]);
+                    add_plane(part, 0, lagrange.lagrange(trio, me, Gf8::ZERO), shares);
+                }
+                if me == first || me == second {
+                    self.pair_pad(if me == first { second } else { first }).mask(part);
+                    self.wire.send(chunk.king, step, part)?;
+                }
+            }
+            self.hear_kings(step, Audience::Everyone, &chunks, Chunk::senders, bits)?;
+            self.transcript.update(bytemuck::cast_slice(bits));
+        }
+        Ok(())
+    }
+
     /// Adds up an XOR sharing. If I am in the audience, `words` then holds the sum.
     pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         self.owes_comparison |= audience == Audience::Everyone;
@@ -83,7 +117,7 @@ impl Party {
 
     /// Everyone sends its part to a king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
     fn sum_through_kings(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
-        let (me, answer) = (self.me(), Tag { step, from_king: true });
+        let me = self.me();
         let chunks = self.deal(words.len(), audience.party_indices());
         for chunk in &chunks {
             let part = &mut words[chunk.words.clone()];
@@ -95,9 +129,22 @@ impl Party {
         if !audience.party_indices().contains(&me) {
             return Ok(());
         }
+        self.hear_kings(step, audience, &chunks, |chunk| chunk.king.others(), words)
+    }
+
+    /// Adds up and answers the chunks that I am king of, and then receives the other kings' answers.
+    fn hear_kings<S: IntoIterator<Item = PartyIndex>>(
+        &mut self,
+        step: Step,
+        audience: Audience,
+        chunks: &[Chunk],
+        senders: impl Fn(&Chunk) -> S,
+        words: &mut [u64],
+    ) -> Result<(), Fault> {
+        let (me, answer) = (self.me(), Tag { step, from_king: true });
         for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
             let part = &mut words[chunk.words.clone()];
-            self.collect(step, me.others(), part)?;
+            self.collect(step, senders(chunk), part)?;
             for peer in me.others().filter(|peer| audience.party_indices().contains(peer)) {
                 self.wire.send(peer, answer, part)?;
             }

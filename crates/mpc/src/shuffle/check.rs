@@ -17,7 +17,7 @@ use super::matrix::{CHUNK_ROWS, chunk_of, rows_of};
 use super::pass::Trace;
 use super::path::HOPS;
 use super::permutation::moved;
-use crate::party::Party;
+use crate::party::{Opening, Party};
 use crate::{Fault, PLANES, Step};
 
 /// The bits of a tag.
@@ -157,14 +157,30 @@ fn for_each_tile<'a>(
     }
 }
 
-/// Fails unless every claim is zero. `party` must have adopted the shuffle workers' transcripts.
-pub fn test(party: &mut Party, claims: &[u64]) -> Result<(), Fault> {
-    party.compare_transcripts(Step::ExchangeTranscript)?;
-    let weights = party.toss(Step::ExchangeWeights, claims.len())?;
-    let sum = party.reshare(Step::ExchangeClaim, vec![dot(&weights, claims)])?;
-    party.compare_transcripts(Step::ExchangeClaimTranscript)?;
-    if party.open_checked(Step::ExchangeVerdict, &sum)? != [0] {
-        return Err(party.wire.fail(Fault::WrongExchange));
+/// Shares of a random combination of claims. Opening it shows only what the liars knew, or a uniform value.
+pub(crate) struct CombinedClaim(Column);
+
+impl CombinedClaim {
+    /// `party` must have adopted the shuffle workers' transcripts. When this returns, the honest members were
+    /// told the same in every pass.
+    pub(super) fn new(party: &mut Party, claims: &[u64]) -> Result<Self, Fault> {
+        party.compare_transcripts(Step::ExchangeTranscript)?;
+        let weights = party.toss(Step::ExchangeWeights, claims.len())?;
+        let sum = party.reshare(Step::ExchangeClaim, vec![dot(&weights, claims)])?;
+        party.compare_transcripts(Step::ExchangeClaimTranscript)?;
+        Ok(Self(sum))
     }
-    Ok(())
+
+    /// Starts to open it.
+    pub fn begin_test(self, party: &mut Party) -> Result<Opening, Fault> {
+        party.begin_opening(Step::ExchangeVerdict, &self.0)
+    }
+
+    /// Fails unless it is zero.
+    pub fn finish_test(opening: Opening, party: &mut Party) -> Result<(), Fault> {
+        if party.finish_opening(opening)? != [0] {
+            return Err(party.wire.fail(Fault::WrongExchange));
+        }
+        Ok(())
+    }
 }

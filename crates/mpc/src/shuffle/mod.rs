@@ -28,6 +28,7 @@ use gridlock_circuit::{
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
+pub(crate) use self::check::CombinedClaim;
 use self::check::{Ends, ShuffleClaims, TAG_COLUMNS, Tags};
 use self::hops::Hops;
 use self::masks::Masks;
@@ -121,15 +122,15 @@ impl Exchanges {
         }
     }
 
-    /// Checks every shuffle and exchange since the last call.
-    pub fn verify(&mut self, party: &mut Party) -> Result<(), Fault> {
+    /// What every shuffle and exchange since the last call comes down to, if there were any.
+    pub fn claim(&mut self, party: &mut Party) -> Result<Option<CombinedClaim>, Fault> {
         let mut claims = std::mem::take(&mut self.claims);
         claims.extend(self.routes.values_mut().flat_map(|route| route.accumulator.take_claims(&route.hops)));
         if claims.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         self.workers.iter().for_each(|worker| party.adopt_transcripts(&worker.party.pass_transcripts()));
-        check::test(party, &claims)
+        CombinedClaim::new(party, &claims).map(Some)
     }
 
     /// Runs random tags backward, and a random probe and the table forward, all side by side.
@@ -154,7 +155,9 @@ impl Exchanges {
 
         let mut jobs = Vec::new();
         let tags = enqueue(&backward_hops, tags, true, &mut jobs);
-        let probe = first_probe.zip(Some(enqueue(&forward_hops, probe, true, &mut jobs)));
+        let last_probe = enqueue(&forward_hops, probe, true, &mut jobs);
+        // Every probe travels. Only an inverse needs its ends afterwards.
+        let probe = first_probe.zip(Some(last_probe));
         let table = enqueue(&forward_hops, table, false, &mut jobs);
         let mut forward = ShuffleClaims::awaiting(move || Ends {
             input: Tags::new(&tags.arrived(), form),

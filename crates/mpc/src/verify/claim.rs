@@ -7,15 +7,19 @@
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::{add_scaled, dot, mul};
 use gridlock_kernels::planes::{self, Matrix};
+use gridlock_sharing::Prg;
 
 use crate::committee::{planes, planes_mut};
-use crate::party::Party;
+use crate::party::{Opening, Party};
 use crate::{Fault, PLANES, Step};
 
 /// A share of a vector. Each element is 64 shared bits, so a word in each plane.
 pub(crate) type Planes = [Vec<u64>; PLANES];
 /// A share of one element.
 type Element = [u64; PLANES];
+
+/// The most parts that one step of shrinking cuts a claim into. Their products must fit one trip.
+const MOST_PARTS: usize = 32;
 
 /// Says that `⟨u, v⟩ = product`.
 #[derive(Default)]
@@ -70,39 +74,46 @@ impl Claim {
 
     /// Shrinks to one element and hides it, which leaves this claim empty.
     pub fn conclude(&mut self, party: &mut Party) -> Result<BlindClaim, Fault> {
-        while self.len() > 1 {
-            self.shrink(party)?;
+        while self.len() > MOST_PARTS {
+            let part_len = self.len().div_ceil(part_count(self.len()));
+            let matrix = self.gram_matrix(party, part_len, 0)?;
+            self.blend(&matrix, part_len, &party.coin(Step::ShrinkCoin)?);
         }
-        // The random pair is the claim that is merged *into*, so that no coin can scale it away.
+        // The last step takes a random pair as its first part, whose factor is one, so that no coin can
+        // scale it away. Nothing is claimed about its product.
         let form = party.lagrange().product_form();
         let [u, v] = [(); 2].map(|()| planes(&party.prss_share(1)).map(<[u64]>::to_vec));
-        let mut blind = Self { u, v: mapped(form, &v), product: Element::default() };
-        let product = party.reshare(Step::BlindProduct, vec![inner(slices(&blind.u), slices(&blind.v))])?;
-        blind.product = first(planes(&product));
-        let last = ClaimRef { u: slices(&self.u), v: slices(&self.v), product: self.product };
-        blind.merge(last, inner(slices(&blind.u), last.v) ^ inner(last.u, slices(&blind.v)), party)?;
-        party.compare_transcripts(Step::ClaimTranscript)?;
+        for (plane, random) in self.u.iter_mut().zip(u).chain(self.v.iter_mut().zip(mapped(form, &v))) {
+            plane.insert(0, random[0]);
+        }
+        let matrix = self.gram_matrix(party, 1, 1)?;
+        self.blend(&matrix, 1, &party.coin_and_compare(Step::ShrinkCoin, Step::ClaimTranscript)?);
 
+        let v = mapped(inverse(form), &self.v);
+        let blind = BlindClaim([first(slices(&self.u)), first(slices(&v)), self.product]);
         self.u.iter_mut().chain(&mut self.v).for_each(Vec::clear);
-        let v = mapped(inverse(form), &blind.v);
-        Ok(BlindClaim([first(slices(&blind.u)), first(slices(&v)), blind.product]))
+        Ok(blind)
     }
 
-    /// Cuts both vectors into parts, and blends the parts as a batch blends its rows.
-    fn shrink(&mut self, party: &mut Party) -> Result<(), Fault> {
-        // More parts save round trips, but the work grows with their number.
-        let part_len = self.len().div_ceil(if self.len() > 1 << 16 { 4 } else { 16 });
+    /// Cuts both vectors into parts, and reshares the products of all parts with each other. The claim is about
+    /// the parts from `first_claimed` on.
+    fn gram_matrix(&self, party: &mut Party, part_len: usize, first_claimed: usize) -> Result<Column, Fault> {
         let (u, v) = (parts(&self.u, part_len), parts(&self.v, part_len));
-        let count = u.len();
-
+        let diagonal = |part: usize| part * u.len() + part;
         let products = u.iter().flat_map(|&u| v.iter().map(move |&v| inner(u, v))).collect();
         let mut matrix = party.reshare(Step::ShrinkGram, products)?;
-        // The diagonal must add up to what is claimed, so its first entry follows from the others.
+        // The diagonal must add up to what is claimed, so one entry follows from the others.
         for (matrix, claimed) in planes_mut(&mut matrix).into_iter().zip(self.product) {
-            matrix[0] = (1..count).fold(claimed, |rest, part| rest ^ matrix[part * count + part]);
+            matrix[diagonal(first_claimed)] =
+                (first_claimed + 1..u.len()).fold(claimed, |rest, part| rest ^ matrix[diagonal(part)]);
         }
+        Ok(matrix)
+    }
 
-        let mut factors = party.toss(Step::ShrinkCoin, 2 * count)?;
+    /// Becomes a claim about random combinations of the parts, as a batch blends its rows.
+    fn blend(&mut self, matrix: &Column, part_len: usize, coin: &[u8; 32]) {
+        let count = self.len().div_ceil(part_len);
+        let mut factors = Prg::new(coin).words(2 * count);
         let (s, t) = factors.split_at_mut(count);
         // With a factor of one for the first part, the others can be added to it in place.
         (s[0], t[0]) = (1, 1);
@@ -115,9 +126,16 @@ impl Claim {
                 plane.truncate(part_len);
             }
         }
-        self.product = bilinear_form(s, &matrix, t);
-        Ok(())
+        self.product = bilinear_form(s, matrix, t);
     }
+}
+
+/// The fewest parts with which a claim of this length still shrinks in the fewest steps. The work of a step
+/// grows with the number of parts times the length, so a long claim gets half as many.
+fn part_count(len: usize) -> usize {
+    let steps = (len - 1).ilog(MOST_PARTS) + 1;
+    let count = (2..=MOST_PARTS).find(|count| count.pow(steps) >= len).expect("the most parts will do");
+    if steps > 3 { count.min(MOST_PARTS / 2) } else { count }
 }
 
 /// Shares of `u`, `v` and what `u·v` should be, where `u` and `v` are uniform. Opening them shows
@@ -125,15 +143,16 @@ impl Claim {
 pub(crate) struct BlindClaim([Element; 3]);
 
 impl BlindClaim {
-    /// Opens them all at once, and fails unless every one is true.
-    pub fn test_all(claims: &[Self], party: &mut Party) -> Result<(), Fault> {
-        if claims.is_empty() {
-            return Ok(());
-        }
+    /// Starts to open them all at once.
+    pub fn begin_test(claims: &[Self], party: &mut Party) -> Result<Opening, Fault> {
         let elements = || claims.iter().flat_map(|claim| claim.0);
         let words = (0..PLANES).flat_map(|plane| elements().map(move |element| element[plane])).collect();
-        let opened = party
-            .open_checked(Step::ClaimOpening, &Column::from_words(PLANES, 64 * 3 * claims.len(), words))?;
+        party.begin_opening(Step::ClaimOpening, &Column::from_words(PLANES, 64 * 3 * claims.len(), words))
+    }
+
+    /// Fails unless every one is true.
+    pub fn finish_test(opening: Opening, party: &mut Party) -> Result<(), Fault> {
+        let opened = party.finish_opening(opening)?;
         if opened.as_chunks().0.iter().any(|&[u, v, product]| mul(u, v) != product) {
             return Err(party.wire.fail(Fault::WrongProduct));
         }
