@@ -6,7 +6,9 @@
 //! on no server code (`tests/standalone.rs` checks that), and builds for Windows too.
 
 mod cooperative_status;
+mod failure;
 mod modes;
+mod partner;
 mod process;
 mod records;
 mod sending;
@@ -47,6 +49,10 @@ enum Command {
     Send(sending::Send),
     /// Take invoices out of the book, and send it again.
     Withdraw(sending::Withdraw),
+    /// Write your open invoices with one partner to a file, for that partner to compare.
+    ListFor(partner::List),
+    /// Show how a partner's list differs from your invoices.
+    Compare(partner::Compare),
     /// Fetch new statements, and show one.
     Statement(records::Show),
     /// Show the next cutoff, the saved book and the statements.
@@ -63,21 +69,34 @@ enum Command {
     Columns(setup::Columns),
     /// Say whether a type, a status or a sign in your files marks a debt, or list what is remembered.
     Meaning(setup::Meaning),
+    /// Say which letters your files use, if they are not in Unicode.
+    Encoding(setup::Encoding),
     /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
     Padding(setup::Hide),
 }
 
 /// Runs one command, and prints its outcome as text or as JSON.
 #[tokio::main]
-pub async fn run(Args { dir, command }: Args, json: bool) -> Result<()> {
-    let session = || Session::open(&dir);
+pub async fn run(args: Args, json: bool) -> Result<()> {
     let out = Output { json };
+    let outcome = dispatch(args, out).await;
+    if let Some(error) = outcome.as_ref().err().filter(|_| json) {
+        out.print(failure::as_json(error), "")?;
+    }
+    outcome
+}
+
+async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
+    let session = || Session::open(&dir);
     match command {
         Command::Init(args) => setup::init(&dir, args, out),
         Command::Ui(args) => ui::serve(session()?, args, out).await,
         Command::Check(files) => sending::check(&session()?, &files, out),
         Command::Send(args) => sending::send(&session()?, args, out).await,
         Command::Withdraw(args) => sending::withdraw(&session()?, args, out).await,
+        Command::ListFor(args) => partner::list(&session()?, args, out).await,
+        Command::Compare(args) => partner::compare(&session()?, args, out).await,
+        Command::Encoding(args) => setup::encoding(&session()?, args, out),
         Command::Statement(args) => records::statement(&session()?, args, out).await,
         Command::Status => records::status(&session()?, out).await,
         Command::Receipts => records::receipts(&session()?, out),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use gridlock_book::{Side, normalise_firm_id};
-use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
+use gridlock_bookkeeping::{Differences, Heading, Money, Statement, Sums};
 use gridlock_client::Listed;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
@@ -16,6 +16,7 @@ use super::session::Session;
 use super::{Output, printable};
 use crate::Modes;
 use crate::count;
+use crate::failure::Failure;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -66,11 +67,12 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
     }
     let run = match wanted {
         Some(run) => run,
-        None => session
-            .firm
-            .runs()?
-            .pop()
-            .with_context(|| format!("there is no statement yet: see `{} status`", crate::program()))?,
+        None => session.firm.runs()?.pop().ok_or_else(|| {
+            Failure::new(
+                "no_statement",
+                format!("there is no statement yet: see `{} status`", crate::program()),
+            )
+        })?,
     };
     let statement = session.statement(run)?;
     let Some(path) = args.out else {
@@ -140,10 +142,16 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     }
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
-    text += if account.book.is_some() {
-        "The servers hold your book.\n"
-    } else {
-        "The servers hold no book of yours.\n"
+    let list = session.firm.invoices()?.into_iter().map(|listed| listed.invoice).collect();
+    let has_receipts = |saved: &Saved| saved.admission.sequence == account.sequence;
+    let has_unsaved_changes = session.firm.receipts()?.last().is_some_and(has_receipts)
+        && !Differences::between(session.firm.saved_invoices()?.unwrap_or_default(), list).is_empty();
+    text += match (&account.book, has_unsaved_changes) {
+        (Some(_), false) => "The servers hold your book.\n",
+        (Some(_), true) => {
+            "Your last changes were NOT saved: the servers hold your earlier book. Send again.\n"
+        }
+        (None, _) => "The servers hold no book of yours.\n",
     };
     if account.is_suspended {
         writeln!(text, "{SUSPENDED}")?;
@@ -155,7 +163,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "is_suspended": account.is_suspended, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "statements": statements}),
         text,
     )
 }

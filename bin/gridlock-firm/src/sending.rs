@@ -4,23 +4,25 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
-use gridlock_bookkeeping::{Import, Money, Problem, Severity, Source};
+use gridlock_bookkeeping::{Differences, Import, Money, Problem, Severity, Source};
 use gridlock_client::Doubt;
 use gridlock_protocol::Receipt;
 use serde_json::{Value, json};
 
 use super::session::{Booked, Earlier, Session, describe_doubt};
 use super::{Output, printable};
-use crate::count;
+use crate::failure::Failure;
+use crate::{count, partner};
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
+const CHANGES_SHOWN: usize = 50;
 
 #[derive(clap::Args)]
 pub struct Files {
-    /// CSV files, e-invoices, or folders of them.
+    /// CSV or XLSX files, e-invoices as XML or PDF, or folders of them.
     #[arg(value_name = "FILE")]
     files: Vec<PathBuf>,
     /// A file of what you owe, if it does not say so itself.
@@ -50,11 +52,15 @@ impl Files {
 
 pub fn check(session: &Session, files: &Files, out: Output) -> Result<()> {
     let import = files.import(session)?.context("name the files to check")?;
-    let mut report = summary(&import);
+    let changes = session.changes(&import.items, Earlier::Withdraw)?;
+    let mut report = summary(&import, changes.as_ref());
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
-    out.print(report, describe(&import, session.currency())?)?;
     let errors = import.count(Severity::Error);
-    ensure!(errors == 0, "{} to put right", count(errors, "thing"));
+    if errors == 0 || !out.json {
+        out.print(&report, describe(&import, changes.as_ref(), session.currency())?)?;
+    }
+    let message = format!("{} to put right", count(errors, "thing"));
+    ensure!(errors == 0, Failure::new("findings", message).with_report(report));
     Ok(())
 }
 
@@ -82,28 +88,29 @@ pub struct Send {
 
 pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     let Some(import) = args.files.import(session)? else {
-        ensure!(!session.firm.invoices()?.is_empty(), "name the files to send");
+        ensure!(!session.firm.invoices()?.is_empty(), Failure::new("no_invoices", "name the files to send"));
         if args.as_stated {
             session.firm.confirm_invoices(|_| true)?;
         }
         return save(session, json!({}), out).await;
     };
-    let (report, errors) = (summary(&import), import.count(Severity::Error));
-    let is_refused = import.items.is_empty() || (errors > 0 && !args.despite_errors);
-    if is_refused || !out.json {
-        out.print(&report, describe(&import, session.currency())?)?;
+    let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
+    let changes = session.changes(&import.items, earlier)?;
+    let report = summary(&import, changes.as_ref());
+    if !out.json {
+        out.print(&report, describe(&import, changes.as_ref(), session.currency())?)?;
     }
-    ensure!(
-        errors == 0 || args.despite_errors,
-        "nothing was sent. Put the errors right, or give --despite-errors"
-    );
-    ensure!(
-        !is_refused,
-        "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`"
-    );
+    if import.count(Severity::Error) > 0 && !args.despite_errors {
+        let message = "nothing was sent. Put the errors right, or give --despite-errors";
+        bail!(Failure::new("findings", message).with_report(report));
+    }
+    if import.items.is_empty() {
+        let message =
+            "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
+        bail!(Failure::new("no_invoices", message).with_report(report));
+    }
 
     session.firm.fetch_statements().await.context("not saved")?;
-    let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier).context("nothing was sent")?;
     save(session, report, out).await
@@ -132,8 +139,13 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
     })?;
     ensure!(
         withdrawn > 0 || args.all,
-        "no such invoice is listed. If withdrawing it failed before, run `{} send`",
-        crate::program()
+        Failure::new(
+            "no_such_invoice",
+            format!(
+                "no such invoice is listed. If withdrawing it failed before, run `{} send`",
+                crate::program()
+            )
+        )
     );
     save(session, json!({"withdrawn": withdrawn}), out).await
 }
@@ -168,8 +180,9 @@ async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn summary(import: &Import) -> Value {
+fn summary(import: &Import, changes: Option<&Differences>) -> Value {
     json!({
+        "changes": changes,
         "payables": import.total(Side::Payable),
         "receivables": import.total(Side::Receivable),
         "files": import.files,
@@ -178,7 +191,7 @@ fn summary(import: &Import) -> Value {
     })
 }
 
-fn describe(import: &Import, currency: &str) -> Result<String> {
+fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> Result<String> {
     let mut text = String::new();
     let (einvoices, others): (Vec<_>, Vec<_>) =
         import.files.iter().partition(|file| file.format.starts_with("e-invoice"));
@@ -196,6 +209,7 @@ fn describe(import: &Import, currency: &str) -> Result<String> {
     for findings in import.findings.chunk_by(|a, b| a.problem.severity() == b.problem.severity()) {
         text += match findings[0].problem.severity() {
             Severity::Error => "\nErrors:\n",
+            Severity::Warning => "\nWarnings:\n",
             Severity::LeftOut => "\nLeft out:\n",
             Severity::Note => "\nNotes:\n",
         };
@@ -213,11 +227,17 @@ fn describe(import: &Import, currency: &str) -> Result<String> {
     if has(Problem::UnknownColumns) {
         hints.push(format!("{} columns --name HEADER --number HEADER --amount HEADER", crate::program()));
     }
+    if import.findings.iter().any(|finding| matches!(finding.problem, Problem::UnknownEncoding { .. })) {
+        hints.push(format!("{} encoding windows-1250    (or windows-1252)", crate::program()));
+    }
     if has(Problem::UnknownSide) {
         hints.push("put --payables or --receivables before the file's name".into());
     }
     if !hints.is_empty() {
         writeln!(text, "\nTo put these right:\n  {}", hints.join("\n  "))?;
+    }
+    if let Some(changes) = changes {
+        text += &describe_changes(changes)?;
     }
     for (side, words) in [(Side::Payable, "You owe"), (Side::Receivable, "You are owed")] {
         let total = import.total(side);
@@ -227,6 +247,27 @@ fn describe(import: &Import, currency: &str) -> Result<String> {
             Money::cents(total.amount_cents),
             count(total.count, "invoice")
         )?;
+    }
+    Ok(text)
+}
+
+fn describe_changes(changes: &Differences) -> Result<String> {
+    let Differences { agreed, added, changed, dropped } = changes;
+    let mut text = format!(
+        "\nAgainst your last book: {} new, {} changed, {} dropped, {agreed} unchanged.\n",
+        added.len(),
+        changed.len(),
+        dropped.len()
+    );
+    let money = |invoice: &Invoice| Money::cents(invoice.amount_cents).to_string();
+    let lines = (dropped.iter().map(|it| ("Dropped", it, money(it))))
+        .chain(changed.iter().map(|(old, new)| ("Changed", new, format!("{} to {}", money(old), money(new)))))
+        .chain(added.iter().map(|it| ("New", it, money(it))));
+    for (what, invoice, amounts) in lines.take(CHANGES_SHOWN) {
+        writeln!(text, "  {what:<8} {} with {}, {amounts}", partner::name(invoice), invoice.counterparty)?;
+    }
+    if added.len() + changed.len() + dropped.len() > CHANGES_SHOWN {
+        text += "  --json lists them all.\n";
     }
     Ok(text)
 }

@@ -5,12 +5,14 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use gridlock_book::{Invoice, Side};
-use gridlock_bookkeeping::{Heading, Import, Item, Money, Settings, Source, Statement};
+use gridlock_book::{Entry, Invoice, Side};
+use gridlock_bookkeeping::{Differences, Heading, Import, Item, Money, Settings, Source, Statement};
 use gridlock_client::{Basis, Doubt, Firm, Listed, Reason};
 use gridlock_protocol::RunId;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
 
 const SETTINGS: &str = "import.json";
 const SETTINGS_VERSION: u8 = 1;
@@ -47,9 +49,14 @@ impl Session {
     pub fn open(dir: &Path) -> Result<Self> {
         ensure!(
             dir.is_dir(),
-            "there is no firm in {}: give --dir, or run `{} init`",
-            dir.display(),
-            crate::program()
+            Failure::new(
+                "no_firm",
+                format!(
+                    "there is no firm in {}: give --dir, or run `{} init`",
+                    dir.display(),
+                    crate::program()
+                )
+            )
         );
         Ok(Self { firm: Firm::open(dir)?, dir: dir.to_owned() })
     }
@@ -100,6 +107,20 @@ impl Session {
         Ok(self.firm.runs_with_setoffs(from_ledger.map(|item| &item.invoice))?)
     }
 
+    /// What a book of these invoices would add, change and drop, unless none has been saved from here.
+    /// An invoice that has only fallen by its setoffs is unchanged.
+    pub fn changes(&self, items: &[Item], earlier: Earlier) -> Result<Option<Differences>> {
+        let Some(saved) = self.firm.saved_invoices()? else { return Ok(None) };
+        let remainders: HashSet<_> = self.firm.open_invoices()?.iter().map(Invoice::entry).collect();
+        let mut changes =
+            Differences::between(saved, items.iter().map(|item| item.invoice.clone()).collect());
+        changes.agreed +=
+            changes.changed.extract_if(.., |(_, new)| remainders.contains(&new.entry())).count();
+        let is_settled = |old: &Invoice| remainders.contains(&Entry { amount_cents: 0, ..old.entry() });
+        changes.dropped.retain(|old| matches!(earlier, Earlier::Withdraw) && !is_settled(old));
+        Ok(Some(changes))
+    }
+
     /// Puts invoices on the firm's list.
     ///
     /// What is booked cannot be inferred. Of 100, let 30 be set off and not booked, and the other 70 be
@@ -110,10 +131,13 @@ impl Session {
         if booked.through.is_none()
             && let Some(run) = self.runs_to_book(&items)?.last()
         {
-            bail!(
-                "some of these invoices have been set off, most recently in run {run}. Say up to which run \
+            bail!(Failure::new(
+                "say_what_is_booked",
+                format!(
+                    "some of these invoices have been set off, most recently in run {run}. Say up to which run \
                  your accounts show the setoffs: `--booked-through {run}` for all, `--booked-through 0` for none"
-            );
+                )
+            ));
         }
         let stated = Basis::from(booked.through.filter(|&run| run > 0).map(RunId));
         let listed = |Item { invoice, is_as_issued }| {
@@ -123,11 +147,14 @@ impl Session {
         let list: Vec<Listed> = items.into_iter().map(listed).collect();
         let doubts = self.firm.doubts_about(&list)?;
         if let Some(doubt) = wrong_run(&doubts) {
-            bail!(
-                "{}. Say up to which run your accounts really show the setoffs, or confirm that you have \
+            bail!(Failure::new(
+                "wrong_run",
+                format!(
+                    "{}. Say up to which run your accounts really show the setoffs, or confirm that you have \
                  (--as-stated)",
-                describe_doubt(doubt)
-            );
+                    describe_doubt(doubt)
+                )
+            ));
         }
         match earlier {
             Earlier::Withdraw => Ok(self.firm.replace_list(list)?),

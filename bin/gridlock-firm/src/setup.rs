@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Padding, normalise_firm_id};
-use gridlock_bookkeeping::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, read_contacts};
+use gridlock_bookkeeping::{
+    DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, check_vat_id, read_contacts,
+};
 use gridlock_client::Firm;
 use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
@@ -30,6 +32,7 @@ pub struct Init {
 pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
     let charter = crate::load_charter(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
+    warn_if_mistyped(id.as_str());
     let key = match &args.key {
         Some(path) => SecretKey::load(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => SecretKey::generate(),
@@ -77,7 +80,9 @@ pub struct Contact {
 
 pub fn contact(session: &Session, args: Contact, out: Output) -> Result<()> {
     if let Some(path) = &args.from {
-        let lists: Option<Vec<_>> = Source::gather(path)?.iter().map(read_contacts).collect();
+        let settings = session.settings()?;
+        let lists: Option<Vec<_>> =
+            Source::gather(path)?.iter().map(|it| read_contacts(it, &settings)).collect();
         let Some(contacts) = lists.map(|lists| lists.concat()) else {
             bail!(
                 "{} needs a column \"Name\" or \"ContactName\", and one \"TaxNumber\" or \"Firm id\"",
@@ -107,6 +112,7 @@ pub fn contact(session: &Session, args: Contact, out: Output) -> Result<()> {
         Ok(())
     })?;
     let id = args.id.as_deref().map(normalise_firm_id);
+    id.iter().for_each(|id| warn_if_mistyped(id));
     let now = if args.forget { "forgotten" } else { id.as_deref().unwrap_or("not a member") };
     out.print(json!({"name": name, "id": id, "forgotten": args.forget}), format!("{name} is {now}."))
 }
@@ -210,6 +216,27 @@ pub fn meaning(session: &Session, args: Meaning, out: Output) -> Result<()> {
     };
     let lines: Vec<String> = meanings.iter().map(line).collect();
     out.print(&meanings, if lines.is_empty() { "No meanings yet.".into() } else { lines.join("\n") })
+}
+
+#[derive(clap::Args)]
+pub struct Encoding {
+    /// Such as windows-1252 (western Europe), windows-1250 (central Europe) or windows-1251 (Cyrillic).
+    name: String,
+}
+
+pub fn encoding(session: &Session, args: Encoding, out: Output) -> Result<()> {
+    session.change_settings(|settings| Ok(settings.set_encoding(&args.name)?))?;
+    out.print(
+        json!({"encoding": session.settings()?.encoding}),
+        "Remembered, for every file that is not in Unicode.",
+    )
+}
+
+/// An id may be any text, so a wrong check digit is only a warning.
+fn warn_if_mistyped(id: &str) {
+    if check_vat_id(id) == Some(false) {
+        eprintln!("warning: {} is not a valid VAT id. Check it for a typing mistake.", crate::printable(id));
+    }
 }
 
 #[derive(clap::Args)]

@@ -97,7 +97,7 @@ impl Side {
 }
 
 /// One invoice, as one of its two firms sees it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Entry {
     /// Whether the owner owes or is owed.
     pub side: Side,

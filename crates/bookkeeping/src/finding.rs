@@ -29,6 +29,8 @@ impl fmt::Display for Place {
 pub enum Severity {
     /// Something that may belong in the book could not be used. Send only if the user says so.
     Error,
+    /// Something is sent, but will probably not match.
+    Warning,
     /// Something is open, but is not a debt that the cooperative can clear.
     LeftOut,
     /// Nothing is lost.
@@ -39,10 +41,17 @@ pub enum Severity {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Problem {
-    #[error("this is a spreadsheet or an archive. Save it as CSV, or unpack it")]
+    #[error("this is an archive, or a spreadsheet that cannot be read. Save it as XLSX or CSV, or unpack it")]
     Spreadsheet,
-    #[error("this is a PDF. Use the e-invoice's XML, or export a CSV file from your accounts")]
+    #[error(
+        "this PDF has no Factur-X or ZUGFeRD invoice in it. Export a list of open invoices from your accounts"
+    )]
     Pdf,
+    #[error(
+        "the file does not say which letters it uses. Does it read \"{western}\" (windows-1252) or \"{central}\" \
+         (windows-1250)? Say so once, or save it as UTF-8"
+    )]
+    UnknownEncoding { western: String, central: String },
     #[error("the columns are not recognised. Say which hold the contact, the number and the open amount")]
     UnknownColumns,
     #[error("the file does not say whether these are payables or receivables. Please choose")]
@@ -114,6 +123,8 @@ pub enum Problem {
     BadDate(String),
     #[error("the id {0} has no country letters, unlike yours. It is used as it is")]
     NoCountry(String),
+    #[error("{0} is not a valid VAT id, so its invoices will probably not match. It is used as it is")]
+    MistypedId(String),
     #[error("an e-invoice does not show later payments. Keep only unpaid ones in the folder")]
     PaymentsUnknown,
 }
@@ -130,9 +141,10 @@ impl Problem {
     }
 
     fn class(&self) -> (&'static str, Severity) {
-        use Severity::{Error, LeftOut, Note};
+        use Severity::{Error, LeftOut, Note, Warning};
         match self {
             Self::Spreadsheet | Self::Pdf | Self::NotAnEInvoice => ("unsupported_file", Error),
+            Self::UnknownEncoding { .. } => ("unknown_encoding", Error),
             Self::UnknownColumns => ("unknown_columns", Error),
             Self::UnknownSide => ("unknown_side", Error),
             Self::BadXml(_) => ("bad_xml", Error),
@@ -157,7 +169,8 @@ impl Problem {
             Self::NotAMember(_) => ("not_a_member", Note),
             Self::Repeated { .. } => ("duplicate", Note),
             Self::BadDate(_) => ("bad_date", Note),
-            Self::NoCountry(_) => ("no_country", Note),
+            Self::NoCountry(_) => ("no_country", Warning),
+            Self::MistypedId(_) => ("bad_vat_id", Warning),
             Self::PaymentsUnknown => ("payments_unknown", Note),
         }
     }

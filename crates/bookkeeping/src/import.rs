@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gridlock_book::{Invoice, Side};
 use serde::Serialize;
 
-use crate::record::Parties;
+use crate::record::{Parties, Reading};
 use crate::review::Review;
 use crate::{Finding, Place, Preview, Problem, Question, Settings, Severity, Source};
 
@@ -99,28 +99,37 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     let mut files = Vec::new();
     let mut first_einvoice = None;
     for (file, source) in sources.iter().enumerate() {
-        let name: Arc<str> = source.name.as_str().into();
-        let at = |line| Place { file: name.clone(), line };
-        let reading = source.read(settings);
-        for (line, problem) in reading.problems {
-            review.report(at(line), problem);
-        }
-        for record in reading.records {
-            let place = at(record.line);
-            if matches!(record.parties, Parties::Document { .. }) {
-                first_einvoice.get_or_insert_with(|| place.clone());
+        let mut summary: Option<FileSummary> = None;
+        for (name, reading) in source.read(settings) {
+            let name: Arc<str> = name.into();
+            let at = |line| Place { file: name.clone(), line };
+            let needs_columns =
+                reading.problems.iter().any(|(_, problem)| *problem == Problem::UnknownColumns);
+            for (line, problem) in reading.problems {
+                review.report(at(line), problem);
             }
-            if let Err(problem) = review.consider(record, file, &place) {
-                review.report(place, problem);
+            for record in reading.records {
+                let place = at(record.line);
+                if matches!(record.parties, Parties::Document { .. }) {
+                    first_einvoice.get_or_insert_with(|| place.clone());
+                }
+                if let Err(problem) = review.consider(record, file, &place) {
+                    review.report(place, problem);
+                }
+            }
+            // A workbook is described by its first sheet, or by one whose columns must be chosen.
+            if summary.is_none() || needs_columns {
+                let Reading { format, other_lines, preview, .. } = reading;
+                summary = Some(FileSummary {
+                    name: source.name.clone(),
+                    format,
+                    invoices: 0,
+                    other_lines,
+                    preview,
+                });
             }
         }
-        files.push(FileSummary {
-            name: source.name.clone(),
-            format: reading.format,
-            invoices: 0,
-            other_lines: reading.other_lines,
-            preview: reading.preview,
-        });
+        files.extend(summary);
     }
     if let Some(place) = first_einvoice {
         review.report(place, Problem::PaymentsUnknown);

@@ -1,6 +1,6 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
-//! the statements that it books. It reads CSV exports and e-invoices in the two syntaxes of EN 16931
-//! (UBL and CII), and writes CSV, JSON and HTML. It uses no cryptography and no network.
+//! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
+//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). It writes CSV, JSON and HTML. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
 //! than the file does. One review then decides, by the same rules for all formats, which records
@@ -20,19 +20,25 @@
 //! ```
 
 mod date;
+mod difference;
 mod einvoice;
+mod encoding;
 mod finding;
 mod import;
 mod meaning;
 mod money;
+mod pdf;
 mod record;
 mod review;
 mod settings;
 mod source;
 mod statement;
 mod table;
+mod vat;
+mod workbook;
 
 pub use date::DateOrder;
+pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};
 pub use import::{FileSummary, Firm, Import, Item, Total, import};
 pub use meaning::{Question, Scope};
@@ -41,3 +47,4 @@ pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
 pub use statement::{Heading, Row, Statement, StatementError, Sums};
 pub use table::{Preview, read_contacts};
+pub use vat::check_vat_id;

@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use crate::money::denotes;
 use crate::record::{Kind, Parties, Party, Record};
 use crate::settings::key;
-use crate::{FileSummary, Finding, Firm, Import, Item, Money, Place, Problem, Settings};
+use crate::{FileSummary, Finding, Firm, Import, Item, Money, Place, Problem, Settings, vat};
 
 /// Other firms choose numbers and ids, and with long ones could change the size of the sealed book.
 const MAX_NUMBER_OR_ID_BYTES: usize = 64;
@@ -41,7 +41,7 @@ pub(crate) struct Review<'a> {
     candidates: Vec<Candidate>,
     /// The invoices that a credit note or a correction names, and where it is.
     amendments: HashMap<Identity, Place>,
-    /// Those reported as lacking a country, which is said once for each.
+    /// Those reported as doubtful, which is said once for each.
     doubted_ids: HashSet<String>,
     /// By key: the first spelling, and a count.
     unknown_contacts: HashMap<String, (String, usize)>,
@@ -106,11 +106,14 @@ impl<'a> Review<'a> {
         }
         // A wrong id causes no error anywhere: the invoice is just never matched. So say what we can.
         let has_country = |id: &str| id.starts_with(char::is_alphabetic);
-        if has_country(&self.own_id)
-            && !has_country(&counterparty)
-            && self.doubted_ids.insert(counterparty.clone())
+        let doubt: Option<fn(String) -> Problem> = if has_country(&self.own_id) && !has_country(&counterparty)
         {
-            self.report(place.clone(), Problem::NoCountry(counterparty.clone()));
+            Some(Problem::NoCountry)
+        } else {
+            vat::is_mistyped(&counterparty, &self.own_id).then_some(Problem::MistypedId)
+        };
+        if let Some(doubt) = doubt.filter(|_| self.doubted_ids.insert(counterparty.clone())) {
+            self.report(place.clone(), doubt(counterparty.clone()));
         }
 
         let iso = |date: Option<Date>| date.map(|date| date.to_string()).unwrap_or_default();

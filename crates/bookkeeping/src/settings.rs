@@ -19,6 +19,8 @@ pub struct Settings {
     pub mappings: Vec<Mapping>,
     /// Types, statuses and signs, each with whether it marks a debt.
     pub meanings: Vec<(Question, bool)>,
+    /// That of its files which are not in Unicode, by its name in the Encoding Standard.
+    pub encoding: Option<String>,
 }
 
 /// What a column holds.
@@ -68,6 +70,9 @@ pub enum SettingsError {
     /// It would be the same as every other such text.
     #[error("\"{0}\" has no letter or digit")]
     Blank(String),
+    /// No encoding has this name.
+    #[error("\"{0}\" is no encoding. The usual ones are windows-1252 and windows-1250")]
+    Encoding(String),
 }
 
 impl Settings {
@@ -97,6 +102,13 @@ impl Settings {
     pub(crate) fn meaning(&self, question: &Question) -> Option<Meaning> {
         let &(_, is_debt) = self.meanings.iter().find(|(answered, _)| answered.is_same_as(question))?;
         Some(if is_debt { Meaning::Debt } else { Meaning::NoDebt })
+    }
+
+    /// Remembers the encoding of files that do not show theirs.
+    pub fn set_encoding(&mut self, name: &str) -> Result<(), SettingsError> {
+        let encoding = encoding_rs::Encoding::for_label_no_replacement(name.as_bytes());
+        self.encoding = Some(encoding.ok_or_else(|| SettingsError::Encoding(name.into()))?.name().into());
+        Ok(())
     }
 
     /// Remembers a mapping, ahead of all earlier ones.

@@ -4,11 +4,11 @@ use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
 use gridlock_book::Side;
 
 use crate::record::Reading;
-use crate::{Problem, Settings, einvoice, table};
+use crate::table::Origin;
+use crate::{Problem, Settings, einvoice, encoding, pdf, table, workbook};
 
 /// A file to read invoices from. Its content decides how it is read, never its name.
 pub struct Source {
@@ -23,8 +23,9 @@ pub struct Source {
 /// What kind of file it is.
 pub(crate) enum Content<'a> {
     Table(Cow<'a, str>),
-    Xml(Cow<'a, str>),
-    Unsupported(Problem),
+    /// Each sheet's name and text.
+    Workbook(Vec<(String, String)>),
+    Xml(String),
 }
 
 /// A file or folder could not be opened.
@@ -58,30 +59,38 @@ impl Source {
         Ok(sources)
     }
 
-    pub(crate) fn read(&self, settings: &Settings) -> Reading {
-        match self.content() {
-            Content::Table(text) => table::read(&text, self.side, settings),
-            Content::Xml(text) => einvoice::read(&text, settings),
-            Content::Unsupported(problem) => Reading::failed(1, problem),
-        }
+    /// Each part of the file, with the name for its findings. Only a workbook has several.
+    pub(crate) fn read(&self, settings: &Settings) -> Vec<(String, Reading)> {
+        let reading = match self.content(settings) {
+            Ok(Content::Table(text)) => table::read(&text, Origin::Text, self.side, settings),
+            Ok(Content::Workbook(sheets)) => {
+                let read = |(name, text): &(String, String)| {
+                    let name =
+                        if sheets.len() > 1 { format!("{}[{name}]", self.name) } else { self.name.clone() };
+                    (name, table::read(text, Origin::Sheet, self.side, settings))
+                };
+                return sheets.iter().map(read).collect();
+            }
+            Ok(Content::Xml(text)) => einvoice::read(&text, settings),
+            Err((line, problem)) => Reading::failed(line, problem),
+        };
+        vec![(self.name.clone(), reading)]
     }
 
-    pub(crate) fn content(&self) -> Content<'_> {
+    /// Or else a line, and what is wrong there.
+    pub(crate) fn content(&self, settings: &Settings) -> Result<Content<'_>, (usize, Problem)> {
         match self.bytes.as_slice() {
             [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => {
-                Content::Unsupported(Problem::Spreadsheet)
+                workbook::sheets(&self.bytes).map(Content::Workbook).ok_or((1, Problem::Spreadsheet))
             }
-            [b'%', b'P', b'D', b'F', ..] => Content::Unsupported(Problem::Pdf),
-            _ => match self.text() {
-                text if text.trim_start().starts_with('<') => Content::Xml(text),
+            [b'%', b'P', b'D', b'F', ..] => {
+                let xml = pdf::einvoice(&self.bytes).ok_or((1, Problem::Pdf))?;
+                Ok(Content::Xml(encoding::decode(&xml, settings)?.into_owned()))
+            }
+            bytes => Ok(match encoding::decode(bytes, settings)? {
+                text if text.trim_start().starts_with('<') => Content::Xml(text.into_owned()),
                 text => Content::Table(text),
-            },
+            }),
         }
-    }
-
-    /// Follows a byte order mark. Without one, what is not UTF-8 was most likely saved by Excel.
-    fn text(&self) -> Cow<'_, str> {
-        let is_utf8 = Encoding::utf8_valid_up_to(&self.bytes) == self.bytes.len();
-        if is_utf8 { UTF_8 } else { WINDOWS_1252 }.decode(&self.bytes).0
     }
 }

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use gridlock_book::Side;
 use gridlock_bookkeeping::{
-    Field, Firm, Import, Mapping, Question, Scope, Settings, Source, import, read_contacts,
+    Field, Firm, Import, Mapping, Question, Scope, Settings, Severity, Source, check_vat_id, import,
+    read_contacts,
 };
 use proptest::prelude::*;
 
@@ -221,7 +222,7 @@ fn hostile_xml_is_refused() {
 #[test]
 fn a_list_of_contacts() {
     let list = "*ContactName,EmailAddress,TaxNumber\nEifel Mill,,DE 811111111\nWalk-in,,\n";
-    let contacts = read_contacts(&Source::new("file", list.into())).unwrap();
+    let contacts = read_contacts(&Source::new("file", list.into()), &settings()).unwrap();
     assert_eq!(contacts, [("Eifel Mill".into(), "DE 811111111".into()), ("Walk-in".into(), String::new())]);
 }
 
@@ -232,7 +233,7 @@ fn a_suppliers_document_is_never_a_list_of_contacts() {
     let einvoice = text("einvoices/ubl.xml").replacen("<Invoice", &format!("<!--{list}--><Invoice"), 1);
     assert_eq!(read(&einvoice).items.len(), 1);
     for file in [einvoice, format!("%PDF-1.7{list}"), format!("PK\x03\x04{list}")] {
-        assert_eq!(read_contacts(&Source::new("file", file.into())), None);
+        assert_eq!(read_contacts(&Source::new("file", file.into()), &settings()), None);
     }
 }
 
@@ -355,4 +356,59 @@ fn numbers_with_the_same_digits_stay_apart() {
         .map(|row| format!("payable,DE1,{row}\n"));
     let import = read(&format!("side,counterparty,number,amount\n{}", rows.concat()));
     assert_eq!((import.items.len(), findings(&import)), (4, String::new()));
+}
+
+#[test]
+fn a_workbook_is_read_sheet_by_sheet_and_findings_name_its_rows() {
+    let import = import(&fixture("open-items.xlsx"), FIRM, &settings());
+    assert_eq!(
+        invoices(&import),
+        [
+            "Payable DE811111111 4471 30 2026-11-09",
+            "Payable DE811111111 say \"7\", ok 189040",
+            "Receivable DE822222222 INV-9 120000"
+        ]
+    );
+    let found: Vec<_> = import.findings.iter().map(|it| (it.place.line, it.problem.code())).collect();
+    assert_eq!(found, [(7, "damaged_number"), (8, "bad_amount")]);
+    assert!(import.findings[0].place.file.ends_with("open-items.xlsx[Bills]"));
+}
+
+#[test]
+fn a_pdf_is_read_as_the_attachment_that_the_standard_names() {
+    let [pdf, xml] =
+        ["factur-x.pdf", "einvoices/cii.xml"].map(|name| import(&fixture(name), FIRM, &settings()));
+    assert_eq!((invoices(&pdf), pdf.items.len()), (invoices(&xml), 1));
+    assert_eq!(read("%PDF-1.7").findings[0].problem.code(), "unsupported_file");
+}
+
+#[test]
+fn an_encoding_that_the_file_does_not_show_is_asked_about_once() {
+    let file =
+        [Source::new("file", b"side,counterparty,name,number,amount\npayable,SI1,Kati\xe8,1,1.00".into())];
+    let mut settings = settings();
+    let asked = import(&file, FIRM, &settings);
+    let question = asked.findings[0].to_string();
+    assert!(asked.items.is_empty() && ["file:2", "Katiè", "Katič"].iter().all(|it| question.contains(it)));
+    settings.set_encoding("cp1250").unwrap();
+    assert_eq!(import(&file, FIRM, &settings).items[0].invoice.name, "Katič");
+}
+
+/// These ids are made up. An independent library, python-stdnum, accepts them.
+#[test]
+fn a_vat_id_with_one_wrong_digit_is_warned_of() {
+    let ids = "ATU63170669 BE0357109062 DE526003832 DK80106246 EE100000036 EL710633577 FI78242958 \
+               FR64766326078 HR77824480411 HU60358402 IT25597520011 LU16469141 NL902515639B01 \
+               PL7406577015 PT537272380 SE357760251301 SI96822287 SK2027949297";
+    for id in ids.split(' ') {
+        assert_eq!(check_vat_id(id), Some(true), "{id}");
+        let mut mistyped = id.as_bytes().to_vec();
+        mistyped[7] ^= 1;
+        assert_eq!(check_vat_id(str::from_utf8(&mistyped).unwrap()), Some(false), "{id}");
+    }
+    let rows =
+        "side,counterparty,number,amount\npayable,banana,1,1.00\npayable,DE1,2,1.00\npayable,GB12,3,1.00";
+    let firm = Firm { id: ids.split(' ').next().unwrap(), ..FIRM };
+    let import = import(&[Source::new("file", rows.into())], firm, &settings());
+    assert_eq!((import.items.len(), import.count(Severity::Warning)), (3, 2));
 }

@@ -75,6 +75,30 @@ pub enum Error {
     InUse(PathBuf),
 }
 
+impl Error {
+    /// A name for programs, which stays the same when the message is reworded.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Refused(Refusal::UnknownFirm) => "not_enrolled",
+            Self::Refused(Refusal::Unauthorised) => "wrong_key",
+            Self::Refused(Refusal::OverQuota { .. } | Refusal::TooLarge { .. }) => "over_quota",
+            Self::Refused(Refusal::TooManyBooks) => "too_many_books",
+            Self::Refused(Refusal::RunFull) => "run_full",
+            Self::Refused(Refusal::Version { .. }) => "upgrade_needed",
+            Self::Refused(_) => "refused",
+            Self::NoQuorum(_) => "servers_unreachable",
+            Self::Invalid(_) | Self::Unbalanced(_) => "verification_failed",
+            Self::Book(_) | Self::Duplicate { .. } | Self::Backup => "bad_book",
+            Self::NotPublished(_) => "not_published",
+            Self::NoStatement(_) => "no_statement",
+            Self::StatementsLost { .. } => "statements_lost",
+            Self::File { .. } => "file",
+            Self::Charter { .. } => "bad_charter",
+            Self::InUse(_) => "in_use",
+        }
+    }
+}
+
 /// Why one server was of no help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {

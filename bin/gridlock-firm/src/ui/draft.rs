@@ -55,7 +55,7 @@ pub async fn add_file(State(app): Shared, Query(Named { name }): Query<Named>, b
     let source = Source::new(name, bytes.into());
     let mut draft = app.draft.lock().await;
     let sources = draft.change();
-    if let Some(contacts) = read_contacts(&source) {
+    if let Some(contacts) = read_contacts(&source, &app.session.settings()?) {
         let learnt = app.session.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
         return Ok(Json(json!({"contacts": learnt})));
     }
@@ -159,7 +159,7 @@ fn describe(app: &App, sources: &[Source], revision: u64, import: &Import) -> an
         "payables": total(Side::Payable),
         "receivables": total(Side::Receivable),
         "invoices": import.items.iter().take(SHOWN).map(invoice).collect::<Vec<_>>(),
-        "findings": {"error": findings(Severity::Error), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
+        "findings": {"error": findings(Severity::Error), "warning": findings(Severity::Warning), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
         "unknown_contacts": import.unknown_contacts.iter().take(SHOWN).collect::<Vec<_>>(),
         "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
         "meanings": app.session.settings()?.meanings,

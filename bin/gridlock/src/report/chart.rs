@@ -23,7 +23,7 @@ pub struct Bar {
 /// A chart with its legend, which names the bars' parts. No text is escaped.
 pub fn bars(title: &str, legend: &[&str], bars: &[Bar]) -> String {
     let highest = bars.iter().map(|bar| bar.parts.iter().sum()).fold(0.0, f64::max);
-    let tick = round_step(highest / 4.0);
+    let tick = round_step(if highest > 0.0 { highest / 4.0 } else { 1.0 });
     let ticks = (highest / tick).ceil().max(1.0);
     let y_of = |value: f64| TOP + HEIGHT * (1.0 - value / (ticks * tick));
     let mut svg = String::new();

@@ -25,6 +25,14 @@ impl Workdir<'_> {
         }
     }
 
+    /// The code of the error with which a command must fail.
+    fn error_of(&self, line: &str) -> Value {
+        let output =
+            Command::new(BINARY).arg("--json").args(line.split(' ')).current_dir(self.0).output().unwrap();
+        assert!(!output.status.success());
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"]["code"].clone()
+    }
+
     pub fn as_operators(&self, line: &str) {
         let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
         self.run(&format!("charter {line} {CHARTER}{keys}")).unwrap();
@@ -88,6 +96,11 @@ fn an_unbooked_setoff_is_not_made_again() {
         json!({"open_cents": 10_000, "setoff_cents": 3000, "remainder_cents": 7000})
     );
 
+    let report = || workdir.run(&format!("report {CHARTER}")).unwrap()["nights"][0].clone();
+    let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
+    assert!((0..600).inspect(pause).any(|_| !report().is_null()), "no three servers noted the night");
+    assert_eq!(["run", "firms", "sent", "stale"].map(|key| report()[key].clone()), [1, 2, 2, 0]);
+
     let error = workdir.send("A", first, " --booked-through 1").unwrap_err();
     assert!(error.contains("has not been booked"), "{error}");
     let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
@@ -133,4 +146,44 @@ fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     assert_eq!(workdir.to_book("A"), [60_000, 0, 0]);
     let statement = workdir.run("firm statement --dir A --run 4").unwrap();
     assert_eq!(statement["payables"]["open_cents"], 45_000);
+}
+
+#[test]
+fn mistakes_are_shown_before_a_run_and_errors_have_codes() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { max_book_slots: 64, ..Limits::default() }, &["A", "B"]);
+    let numbers = |list: &Value| -> Vec<Value> {
+        let number = |it: &Value| it.get(1).unwrap_or(it)["number"].clone();
+        list.as_array().unwrap().iter().map(number).collect()
+    };
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00\nreceivable,b,3,3.00", "").unwrap();
+    let rows = "payable,b,1,1.00\npayable,b,2,2.50\npayable,b,4,4.00\npayable,b,5,5.00\npayable,c,6,6.00";
+    let changes = &workdir.send("A", rows, "").unwrap()["changes"];
+    assert_eq!(
+        ["added", "changed", "dropped"].map(|it| numbers(&changes[it])),
+        [&["4", "5", "6"][..], &["2"], &["3"]]
+    );
+
+    workdir
+        .send("B", "receivable,a,01,1.00\nreceivable,a,2,2.00\nreceivable,a,RE-4,4.00\npayable,a,7,7.00", "")
+        .unwrap();
+    assert_eq!(workdir.run("firm list-for --dir A --counterparty b --out list.json").unwrap()["invoices"], 4);
+    let found = workdir.run("firm compare --dir B list.json").unwrap();
+    let kinds = ["amount_differs", "number_differs", "only_yours", "only_theirs"];
+    assert_eq!(
+        (&found["agreed"], kinds.map(|it| numbers(&found[it])[0].clone())),
+        (&json!(1), ["2", "4", "7", "5"].map(Value::from))
+    );
+    assert_eq!(workdir.error_of("firm compare --dir A list.json"), "bad_list");
+
+    let many: String = (0..100).map(|number| format!("payable,b,{number},1.00\n")).collect();
+    workdir.send("A", &many, "").unwrap_err();
+    assert_eq!(workdir.error_of("firm send --dir A"), "over_quota");
+    assert_eq!(workdir.run("firm status --dir A").unwrap()["has_unsaved_changes"], true);
+    workdir.run(&format!("firm init --dir C --id C {CHARTER}")).unwrap();
+    assert_eq!(workdir.error_of("firm status --dir C"), "not_enrolled");
+    workdir.run(&format!("firm init --dir not-A --id A {CHARTER}")).unwrap();
+    assert_eq!(workdir.error_of("firm status --dir not-A"), "wrong_key");
+    assert_eq!(workdir.error_of("firm check --dir A list.json"), "findings");
 }

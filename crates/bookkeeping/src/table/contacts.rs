@@ -2,9 +2,9 @@
 
 use super::TOP_ROWS;
 use super::rows::{DELIMITERS, Row, rows};
-use crate::Source;
 use crate::settings::key;
 use crate::source::Content;
+use crate::{Settings, Source};
 
 /// Possible headers, best first.
 const NAMES: [&str; 6] = ["CONTACTNAME", "NAME", "VENDOR", "SUPPLIER", "CUSTOMER", "COMPANYNAME"];
@@ -16,9 +16,13 @@ const LEDGER_HEADERS: [&str; 8] =
 
 /// The names and tax ids in an accounting package's list of contacts, or `None` if it is not one.
 /// A contact without an id comes with an empty one.
-pub fn read_contacts(source: &Source) -> Option<Vec<(String, String)>> {
+pub fn read_contacts(source: &Source, settings: &Settings) -> Option<Vec<(String, String)>> {
     // Other firms write e-invoices and PDFs, and could hide a list in one.
-    let Content::Table(text) = source.content() else { return None };
+    let text = match source.content(settings).ok()? {
+        Content::Table(text) => text,
+        Content::Workbook(mut sheets) => sheets.swap_remove(0).1.into(),
+        Content::Xml(_) => return None,
+    };
     DELIMITERS.into_iter().find_map(|delimiter| {
         let mut rows = rows(&text, delimiter);
         let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(|row| columns_of(&row))?;

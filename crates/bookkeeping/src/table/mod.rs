@@ -51,7 +51,16 @@ impl Preview {
     }
 }
 
-pub(crate) fn read(text: &str, side: Option<Side>, settings: &Settings) -> Reading {
+/// Where a table's text comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    /// A CSV file.
+    Text,
+    /// A workbook, whose numbers have a point whatever the layout's CSV files have.
+    Sheet,
+}
+
+pub(crate) fn read(text: &str, origin: Origin, side: Option<Side>, settings: &Settings) -> Reading {
     let mappings = &settings.mappings;
     let tops = DELIMITERS.map(|delimiter| rows(text, delimiter).take(TOP_ROWS).collect::<Vec<_>>());
     let fitted = tops.iter().zip(DELIMITERS).find_map(|(top, by)| Some((Layout::find(top, mappings)?, by)));
@@ -75,7 +84,10 @@ pub(crate) fn read(text: &str, side: Option<Side>, settings: &Settings) -> Readi
         settings,
         header: &rows[layout.title_rows],
         side: side.or(layout.side),
-        decimal_mark: layout.decimal_mark.or_else(|| DecimalMark::infer(column(Field::Amount))),
+        decimal_mark: layout
+            .decimal_mark
+            .filter(|_| origin == Origin::Text)
+            .or_else(|| DecimalMark::infer(column(Field::Amount))),
         date_order: DateOrder::infer(column(Field::Issued).chain(column(Field::Due)))
             .unwrap_or(layout.usual_date_order),
         is_side_chosen: side.is_some(),

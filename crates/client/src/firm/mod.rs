@@ -116,6 +116,14 @@ impl Firm {
         self.directory.invoices()
     }
 
+    /// The invoices of the newest book that was saved from here, with amounts as they were given. They differ from
+    /// the list if that was changed and then not saved.
+    pub fn saved_invoices(&self) -> Result<Option<Vec<Invoice>>, Error> {
+        let Some(saved) = self.receipts()?.pop() else { return Ok(None) };
+        let book = OpenBook::of(&self.directory.book(saved.admission.book)?)?;
+        Ok(Some(book.rows.into_iter().map(|row| row.listed.invoice).collect()))
+    }
+
     /// The list, with amounts less the setoffs in all statements fetched so far, and without [`Self::doubts`].
     pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
         let list = self.invoices()?;

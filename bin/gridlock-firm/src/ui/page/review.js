@@ -6,7 +6,7 @@ const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
   issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status",
 };
-const SEVERITIES = { error: "To put right", left_out: "Left out", note: "Notes" };
+const SEVERITIES = { error: "To put right", warning: "Will probably not match", left_out: "Left out", note: "Notes" };
 
 /** The titles of the lists that the user has opened. */
 const unfolded = new Set();
