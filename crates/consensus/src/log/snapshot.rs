@@ -23,6 +23,7 @@ use crate::store::{Batch, StoreError};
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 /// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
+/// All seven must agree on it.
 const MAX_REPLAY_BYTES: u64 = 192 << 20;
 pub(super) const KEPT: usize = 2;
 const MANIFESTS_KEY: &[u8] = b"snapshots";

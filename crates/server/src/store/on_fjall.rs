@@ -23,6 +23,7 @@ use super::{Batch, Failure, Store, StoreError};
 /// A group stops growing at this size, so that small writes do not wait long behind large ones.
 const GROUP_BYTES: usize = 16 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
+const SEED_RECORDS: &str = "seed-records";
 
 type Queued = (Batch, oneshot::Sender<Result<(), StoreError>>);
 
@@ -90,6 +91,10 @@ impl FjallStore {
         let keyspace = database
             .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))
             .map_err(classify)?;
+        // Without the notes, every record of seeds would look unused and be overwritten.
+        if has_seeds && !database.keyspace_exists(SEED_RECORDS) && !keyspace.is_empty().map_err(classify)? {
+            return Err(StoreError::Damaged("it has books, and no notes of where their seeds are".into()));
+        }
         let seeds = has_seeds.then(|| Seeds::open(&database, dir)).transpose()?;
         sync_directories(dir).map_err(failed)?;
         let reclaimer = Joined(seeds.as_ref().map(Seeds::start_reclaiming).transpose()?);
@@ -159,7 +164,7 @@ fn commit_groups(files: &Files, failure: &Failure, queued: &mpsc::Receiver<Queue
 
 impl Seeds {
     fn open(database: &Database, dir: &Path) -> Result<Self, StoreError> {
-        let records = database.keyspace("seed-records", KeyspaceCreateOptions::default).map_err(classify)?;
+        let records = database.keyspace(SEED_RECORDS, KeyspaceCreateOptions::default).map_err(classify)?;
         Ok(Self { file: Arc::new(BookSeedFile::open(&dir.join("seeds")).map_err(failed)?), records })
     }
 
@@ -355,6 +360,13 @@ mod tests {
         block_on(store.write(Batch::put("later", encode(&later).into()))).unwrap();
         assert_eq!(store.get(b"kept").unwrap().unwrap(), encode(&kept));
         assert_eq!(store.get(b"later").unwrap().unwrap(), encode(&later));
+    }
+
+    #[test]
+    fn books_without_notes_of_their_seeds_are_not_opened() {
+        let dir = tempfile::tempdir().unwrap();
+        block_on(FjallStore::open(dir.path()).unwrap().write(Batch::put("a", Bytes::new()))).unwrap();
+        assert!(matches!(FjallStore::open_for_books(dir.path()), Err(StoreError::Damaged(_))));
     }
 
     #[test]
