@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use gridlock_client::{Client, Trouble};
-use gridlock_protocol::{Charter, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
+use gridlock_protocol::{Charter, Forecast, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
 use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// What a run may take at most.
+const NIGHT_MINUTES: f64 = 40.0;
 
 /// Which cooperative to ask.
 #[derive(clap::Args)]
@@ -26,7 +28,12 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(TIMEOUT).await) })?;
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
     let serving = statuses().filter(|status| status.health.takes_part()).count();
-    let summary = summarise(serving, statuses().collect());
+    let mut summary = summarise(serving, statuses().collect());
+    let forecasts =
+        answers.iter().filter_map(|(server, answer)| Some((*server, answer.as_ref().ok()?.forecast?)));
+    let forecasts = Vec::from_iter(forecasts);
+    let forecast = agreed_forecast(&forecasts);
+    summary.extend(forecast.iter().flat_map(|&forecast| describe_forecast(forecast, &forecasts)));
 
     if json {
         let server = |(server, answer): &Answer| {
@@ -38,7 +45,11 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
             })
         };
         let servers: Vec<_> = answers.iter().map(server).collect();
-        println!("{:#}", json!({ "serving": serving, "summary": summary, "servers": servers }));
+        let forecast = forecast.map(|it| json!({ "seconds": it.seconds, "memory_bytes": it.memory_bytes }));
+        println!(
+            "{:#}",
+            json!({ "serving": serving, "summary": summary, "forecast": forecast, "servers": servers })
+        );
     } else {
         println!("{}\n", charter.terms().name);
         print_table(&charter, &answers);
@@ -124,7 +135,9 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
 /// Whether both tell the same of what the log has decided.
 fn agree(one: &Status, other: &Status) -> bool {
     fn decided(status: &Status) -> impl PartialEq {
-        let run = status.run.as_ref().map(|run| (run.run, &run.committee, &run.strikes, run.segments_redone));
+        let run = status.run.as_ref().map(|run| {
+            (run.run, &run.committee, &run.strikes, [&run.suspects, &run.slow_suspects], run.segments_redone)
+        });
         (status.open_run, status.next_cutoff, status.published, status.abandoned, run)
     }
     decided(one) == decided(other)
@@ -144,7 +157,64 @@ fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
     }];
     lines.extend((*segments_redone > 0).then(|| format!("  Intervals done again: {segments_redone}.")));
     lines.extend(view.strikes.iter().map(|strike| format!("  {strike}")));
+    lines.extend(describe_suspects(&view.suspects));
+    lines.extend((!view.slow_suspects.is_empty()).then(|| {
+        let pairs = list_pairs(&view.slow_suspects);
+        format!(
+            "  Committees have been late, which proves nothing. Any of these pairs would explain it: {pairs}."
+        )
+    }));
     lines
+}
+
+/// The median of each figure, which two servers cannot move outside what the others say.
+fn agreed_forecast(forecasts: &[(ServerId, Forecast)]) -> Option<Forecast> {
+    let median = |figure: fn(&Forecast) -> u64| {
+        let mut figures = Vec::from_iter(forecasts.iter().map(|(_, forecast)| figure(forecast)));
+        figures.sort_unstable();
+        figures[figures.len() / 2]
+    };
+    (forecasts.len() >= QUORUM).then(|| Forecast {
+        seconds: median(|it| it.seconds),
+        memory_bytes: median(|it| it.memory_bytes),
+        memory_limit_bytes: None,
+    })
+}
+
+fn describe_forecast(agreed: Forecast, forecasts: &[(ServerId, Forecast)]) -> Vec<String> {
+    let (minutes, gib) = (agreed.seconds as f64 / 60.0, |bytes| bytes as f64 / f64::from(1 << 30));
+    let mut lines = vec![format!(
+        "  With those books it would take about {minutes:.1} minutes, and {:.1} GiB of memory on a server.",
+        gib(agreed.memory_bytes)
+    )];
+    if minutes > NIGHT_MINUTES {
+        lines.push(format!(
+            "  Warning: that will not fit in {NIGHT_MINUTES} minutes. See docs/size-a-server.md."
+        ));
+    }
+    for (server, forecast) in forecasts {
+        let limit = forecast.memory_limit_bytes.filter(|&limit| limit < agreed.memory_bytes).map(gib);
+        lines.extend(
+            limit.map(|limit| format!("  Warning: that will not fit in server {server}'s {limit:.1} GiB.")),
+        );
+    }
+    lines
+}
+
+/// The faulty servers are within one of the `pairs`. So a server is named alone only if it is in them all.
+fn describe_suspects(pairs: &[Vec<ServerId>]) -> Option<String> {
+    let certain = pairs.first()?.iter().filter(|server| pairs.iter().all(|pair| pair.contains(server)));
+    let verdict = match Vec::from_iter(certain)[..] {
+        [server] => format!("server {server} is one of them"),
+        [one, other] => format!("they are servers {one} and {other}"),
+        _ => format!("they are within one of these pairs: {}", list_pairs(pairs)),
+    };
+    Some(format!("  If at most two servers caused every failed check so far, {verdict}."))
+}
+
+fn list_pairs(pairs: &[Vec<ServerId>]) -> String {
+    let joined = |pair: &Vec<ServerId>| Vec::from_iter(pair.iter().map(ServerId::to_string)).join("+");
+    Vec::from_iter(pairs.iter().map(joined)).join(", ")
 }
 
 /// A server's words may hold anything, and must not drive the terminal.
@@ -157,6 +227,30 @@ mod tests {
     use gridlock_protocol::RunId;
 
     use super::*;
+
+    #[test]
+    fn operators_are_warned_of_a_run_that_will_not_fit_whatever_two_servers_say() {
+        let warnings = |minutes: u64, least_gib: u64| {
+            let forecasts = ServerId::ALL.map(|server| {
+                let (minutes, gib) = if server.get() <= 2 { (0, 0) } else { (minutes, 11) };
+                let memory_limit_bytes = Some(if server.get() == 7 { least_gib } else { 32 } << 30);
+                (server, Forecast { seconds: 60 * minutes, memory_bytes: gib << 30, memory_limit_bytes })
+            });
+            describe_forecast(agreed_forecast(&forecasts).unwrap(), &forecasts)[1..].concat()
+        };
+        assert_eq!(warnings(39, 16), "");
+        assert!(warnings(41, 16).contains("40 minutes") && warnings(39, 8).contains("server 7's 8.0 GiB"));
+    }
+
+    #[test]
+    fn a_server_is_named_alone_only_if_no_pair_without_it_explains_the_failures() {
+        let [one, two, three, ..] = ServerId::ALL;
+        let says = |pairs: &[Vec<ServerId>], words| describe_suspects(pairs).unwrap().ends_with(words);
+        assert!(says(&[vec![one, two], vec![one, three], vec![two, three]], "pairs: 1+2, 1+3, 2+3."));
+        assert!(says(&[vec![one, two], vec![one, three]], "server 1 is one of them."));
+        assert!(says(&[vec![two, three]], "they are servers 2 and 3."));
+        assert_eq!(describe_suspects(&[]), None);
+    }
 
     #[test]
     fn two_malicious_servers_cannot_choose_the_strikes_that_operators_see() {

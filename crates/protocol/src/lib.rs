@@ -37,7 +37,7 @@ pub use self::{
     publication::{AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
-    status::{Health, Night, RunStatus, Status},
+    status::{Forecast, Health, Night, RunStatus, Status},
 };
 
 /// How many servers there are.

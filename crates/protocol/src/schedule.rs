@@ -45,7 +45,7 @@ pub enum ScheduleMode {
     UntilBalanced,
 }
 
-/// The charter's timetable.
+/// The charter's cutoffs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Schedule {

@@ -38,6 +38,19 @@ pub struct Status {
     pub run: Option<RunStatus>,
     /// The most memory that its process has used.
     pub peak_rss_bytes: u64,
+    /// What the open run would take if it closed now.
+    pub forecast: Option<Forecast>,
+}
+
+/// What one server expects of a run without faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// From its close to its publication.
+    pub seconds: u64,
+    /// What a member of the committee needs at the peak.
+    pub memory_bytes: u64,
+    /// What this server has, if it can tell.
+    pub memory_limit_bytes: Option<u64>,
 }
 
 /// Whether a server takes part.
@@ -104,6 +117,10 @@ pub struct RunStatus {
     pub committee: Vec<ServerId>,
     /// Which committees failed, and why.
     pub strikes: Vec<String>,
+    /// The pairs of servers that would explain all failed checks, of earlier runs too. Empty if there were none.
+    pub suspects: Vec<Vec<ServerId>>,
+    /// The pairs that would also explain every committee that was late. Empty if none was.
+    pub slow_suspects: Vec<Vec<ServerId>>,
     /// Segments that were dropped and done again.
     pub segments_redone: u64,
     /// What this server has sent for the run.
@@ -125,6 +142,8 @@ impl RunStatus {
             published_at: None,
             committee: Vec::new(),
             strikes: Vec::new(),
+            suspects: Vec::new(),
+            slow_suspects: Vec::new(),
             segments_redone: 0,
             bytes_sent: 0,
             and_gates: 0,

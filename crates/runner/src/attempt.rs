@@ -19,7 +19,7 @@ use crate::{
     input::Books,
     links::{Heartbeats, Links, Meter, Plan},
     member::{MemberContext, complain, computing},
-    watchdog::{Floor, LONGEST_TICK, TICK, Watchdog},
+    watchdog::{LONGEST_TICK, TICK, Watchdog},
 };
 
 /// Members read of their selects at different moments, and then make hundreds of connections through ports
@@ -37,11 +37,19 @@ pub(crate) fn serve(
 ) {
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
-    let watchdog = Mutex::new(Watchdog::new(
-        active.timeout(),
-        Floor::of(books.roster.job.slots(), *cx.round_trip.lock()),
-    ));
-    let context = MemberContext { cx, active, attempt, books, selected_at: Instant::now(), meter, watchdog };
+    let (slots, estimate) = (books.roster.job.slots(), books.roster.job.estimate().into());
+    let context = MemberContext {
+        cx,
+        active,
+        attempt,
+        books,
+        selected_at: Instant::now(),
+        meter,
+        watchdog: Mutex::new(Watchdog::new(active.timeout(), slots)),
+        estimate,
+        timetable: cx.host.state().unwrap_or_default().timetable(estimate),
+        progress_ppm: active.checkpoint.map_or(0, |last| last.progress_ppm).into(),
+    };
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
@@ -55,6 +63,8 @@ pub(crate) fn serve(
             Err(complaint) => return complain(cx, active, complaint),
         };
     tracing::info!(took = ?context.selected_at.elapsed(), "connected");
+    context.watchdog.lock().begin_step(context.step_limit(true));
+    context.watchdog.lock().charge_for_connecting(context.selected_at.elapsed());
 
     let already_sealed = sealed.iter().map(|part| part.id.clone()).collect();
     let (work, queue) = mpsc::sync_channel(0);
@@ -85,7 +95,7 @@ impl MemberContext<'_> {
             let verdict = heartbeats.beat(tick, kept_waiting).and_then(|liveness| {
                 connecting =
                     connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
-                self.watchdog.lock().tick(tick, &liveness, &self.meter)
+                self.watchdog.lock().tick(tick, &liveness, &self.meter, |work| self.time_for(work))
             });
             match verdict.and(self.meter.verdict()) {
                 Ok(()) => thread::sleep(TICK),

@@ -17,9 +17,6 @@ use crate::{
     store::Pin,
 };
 
-/// Disks differ more than links do, so a member has this many timeouts to attest after we did.
-const ATTEST_TIMEOUTS: u32 = 6;
-
 /// Something that the committee has sealed.
 pub(crate) enum Work {
     Checkpoint(checkpoint::Sealed, Box<SealingSeeds>, Timing),
@@ -68,8 +65,8 @@ impl<'a> CheckpointWriter<'a> {
                 self.parts = written.parts;
                 let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };
                 let watchdog = watchdog.lock();
-                let (stragglers, saw_pauses) = (watchdog.stragglers(), watchdog.saw_pauses());
-                Ok(Vote::Checkpoint { checkpoint, stragglers, saw_pauses, timing })
+                let (stragglers, pausers) = (watchdog.stragglers(), watchdog.pausers());
+                Ok(Vote::Checkpoint { checkpoint, stragglers, pausers, timing })
             }
         }
     }
@@ -86,7 +83,8 @@ impl<'a> CheckpointWriter<'a> {
             }
             if !attempt.attested.contains_key(&cx.me) {
                 ballot.cast();
-            } else if counted_at.get_or_insert_with(Instant::now).elapsed() > now.timeout() * ATTEST_TIMEOUTS
+            } else if counted_at.get_or_insert_with(Instant::now).elapsed()
+                > now.timeout() * now.spare_timeouts()
             {
                 self.context.meter.halt(attempt.complaint_of_delay());
             }

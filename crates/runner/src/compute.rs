@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, mpsc::SyncSender},
+    sync::{Arc, atomic::Ordering, mpsc::SyncSender},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,7 @@ use gridlock_rules::run::{Complaint, RunFault, Servers};
 use crate::{
     checkpoint::{self, Start},
     checkpoint_writer::Work,
-    intervals::{self, IntervalStart},
+    intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
     results,
@@ -68,18 +68,20 @@ pub(crate) fn compute(
     }
     .map_err(|error| evaluator.blame(&error))?;
 
-    let mut interval = IntervalStart::new(context.selected_at, &run, 0);
+    let mut interval = Interval::first(context.selected_at, &run);
     while !run.is_done() {
         // The step comes first, so that every checkpoint is further on than the one before.
         evaluator.step(&mut run)?;
         cx.report.set_step(active.attempt_number, &run);
         let is_in_favour = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
-        if !run.is_done() && agree(&mut evaluator.control, is_in_favour)? {
-            let checkpoint = evaluator.seal_checkpoint(&run, &keys)?;
-            let next = IntervalStart::new(Instant::now(), &run, context.meter.bytes_sent());
-            let timing = interval.until(&next, *cx.round_trip.lock());
-            tracing::debug!(timing.took_ms, timing.expected_ms, "ended an interval");
-            interval = next;
+        let is_over = !run.is_done() && agree(&mut evaluator.control, is_in_favour)?;
+        let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&run, &keys)).transpose()?;
+        interval.count_step(&run, context.meter.bytes_sent());
+        context.watchdog.lock().begin_step(context.step_limit(false));
+        if let Some(checkpoint) = checkpoint {
+            let timing = interval.end(context);
+            context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
+            tracing::debug!(timing.took_ms, timing.scheduled_ms, "ended an interval");
             writer
                 .send(Work::Checkpoint(checkpoint, keys.clone().into(), timing))
                 .map_err(|_| context.local_fault())?;

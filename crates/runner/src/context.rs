@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridlock_protocol::{Charter, SecretKey};
-use gridlock_rules::run::{ActiveRun, RunEntry};
+use gridlock_rules::run::{ActiveRun, LinkSpeed, RunEntry};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
@@ -31,8 +31,10 @@ pub(crate) struct Context {
     pub port: Port,
     pub store: RunStore,
     pub report: Report,
-    /// The usual one to another server, as last measured by the round-trip probe.
+    /// The usual one to another server, as last measured by the link probe.
     pub round_trip: Mutex<Duration>,
+    /// The worst that a committee with this server need have, as last measured.
+    pub links: Mutex<LinkSpeed>,
     /// To other servers on the run port, since the start.
     pub bytes_sent: Arc<AtomicU64>,
     pub stopping: AtomicBool,

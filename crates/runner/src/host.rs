@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use gridlock_book::FirmTag;
+use gridlock_clearing::{Mode, Outline};
 use gridlock_protocol::{BookId, RunId};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_sharing::HeldSeeds;
@@ -18,6 +19,11 @@ pub trait Host: Send + Sync {
     /// Offers an entry to the log in this server's name, without waiting. The runner repeats itself
     /// until it sees the effect.
     fn submit(&self, entry: RunEntry);
+
+    /// What the open run would be if it closed now.
+    fn outlook(&self) -> (Outline, Mode) {
+        (Outline::default(), Mode::Fixed)
+    }
 
     /// Who is in the run in progress.
     fn roster(&self, run: RunId) -> io::Result<Roster>;

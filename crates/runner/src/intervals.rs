@@ -1,18 +1,18 @@
 //! How long an interval should last, and how long its work should have taken.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use gridlock_clearing::Run;
-use gridlock_rules::run::Timing;
+use gridlock_rules::run::{Timing, Work};
+
+use crate::member::MemberContext;
 
 /// After an abort, an interval lasts at most this part of the time that its committee has worked. So a liar
 /// who aborts at once throws away one step, and one who waits has first had to do the work.
 const AGE_OVER_INTERVAL: u32 = 8;
-
-/// The speed that is expected of a committee: what a link of 1 Gbit/s carries, and a layer among near servers.
-/// The circuit fixes how many bytes and layers there are, so a liar cannot add to either.
-const EXPECTED_BYTES_A_SECOND: f64 = 110e6;
-const EXPECTED_LAYER_TIME: Duration = Duration::from_millis(4);
 
 /// A failure loses one interval, and a checkpoint costs a part of one. Both grow with the job: this
 /// gives half a second up to 15,000 slots, 3 s at 600,000 and 20 s at 25 million.
@@ -21,25 +21,43 @@ pub(crate) fn length(slots: usize, aborts: u32, attempt_age: Duration) -> Durati
     if aborts == 0 { usual } else { usual.min(attempt_age / AGE_OVER_INTERVAL) }
 }
 
-/// The clock and the counted work at the start of an interval.
-pub(crate) struct IntervalStart {
+/// An interval in progress.
+pub(crate) struct Interval {
     pub began: Instant,
-    bytes_sent: u64,
-    layers: u64,
+    work: Work,
+    largest_step: Work,
+    /// The attempt's bytes and the run's layers that have been counted, in this interval or before.
+    counted: Work,
 }
 
-impl IntervalStart {
-    pub fn new(began: Instant, run: &Run, bytes_sent: u64) -> Self {
-        Self { began, bytes_sent, layers: run.cost().layers() }
+impl Interval {
+    pub fn first(began: Instant, run: &Run) -> Self {
+        let counted = Work { bytes: 0, layers: run.cost().layers() };
+        Self { began, work: Work::default(), largest_step: Work::default(), counted }
     }
 
-    /// From its start until that of the `next`.
-    pub fn until(&self, next: &Self, round_trip: Duration) -> Timing {
-        let (bytes, layers) = (next.bytes_sent - self.bytes_sent, next.layers - self.layers);
-        let expected = bytes as f64 / EXPECTED_BYTES_A_SECOND
-            + EXPECTED_LAYER_TIME.max(round_trip).as_secs_f64() * layers as f64;
-        let millis = |seconds: f64| (seconds * 1e3) as u32;
-        Timing { took_ms: millis((next.began - self.began).as_secs_f64()), expected_ms: millis(expected) }
+    /// Counts a step, and the checkpoint after it if there was one.
+    pub fn count_step(&mut self, run: &Run, bytes_sent: u64) {
+        let total = Work { bytes: bytes_sent, layers: run.cost().layers() };
+        let step =
+            Work { bytes: total.bytes - self.counted.bytes, layers: total.layers - self.counted.layers };
+        self.work += step;
+        self.largest_step = self.largest_step.max(step);
+        self.counted = total;
+    }
+
+    /// Ends it, and begins the next.
+    pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
+        let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
+        let work = mem::take(&mut self.work);
+        Timing {
+            took_ms: millis(mem::replace(&mut self.began, Instant::now()).elapsed()),
+            scheduled_ms: millis(context.time_for(work)),
+            work,
+            largest_step: mem::take(&mut self.largest_step),
+            links: *context.cx.links.lock(),
+            estimate: context.estimate,
+        }
     }
 }
 

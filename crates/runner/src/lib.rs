@@ -20,11 +20,11 @@
 //! | `worker` | Gets ready, votes in the selection of a committee, and releases the result |
 //! | `attempt`, `member` | Starts a committee member's threads; what they share |
 //! | `compute`, `intervals`, `checkpoint_writer`, `watchdog` | Evaluates the circuit, stores checkpoints, and detects silent or slow members |
-//! | `links`, `round_trip_probe` | The committee's TLS connections, and how far apart the servers are |
+//! | `links`, `link_probe` | The committee's TLS connections, and how far apart and how fast they are |
 //! | `input`, `checkpoint`, `results`, `shares`, `dealing` | What is unsealed and sealed, and under which seeds |
 //! | `archive` | The statements that outlive their runs |
 //! | `store`, `artifact`, `file_sync`, `repair` | Files, and making them match the log |
-//! | `host`, `context`, `status` | What it gets from the server, what all its threads share, and what it tells operators |
+//! | `host`, `context`, `status`, `forecast` | What it gets from the server, what all its threads share, and what it tells operators |
 //! | `middleware` | The layers that a caller may wrap |
 //! | `standalone` | A committee without a log, for benchmarks |
 
@@ -37,17 +37,18 @@ mod compute;
 mod context;
 mod dealing;
 mod file_sync;
+mod forecast;
 mod host;
 #[cfg(test)]
 mod imports;
 mod input;
 mod intervals;
+mod link_probe;
 mod links;
 mod member;
 mod middleware;
 mod repair;
 mod results;
-mod round_trip_probe;
 #[cfg(test)]
 mod scale;
 #[cfg(test)]
@@ -72,7 +73,7 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    AuditShare, Charter, Refusal, RunId, RunStatus, SecretKey, ServerId, StatementBundle,
+    AuditShare, Charter, Forecast, Refusal, RunId, RunStatus, SecretKey, ServerId, StatementBundle,
 };
 use gridlock_rules::run::{Published, RunState};
 
@@ -138,6 +139,7 @@ impl Runner {
             store: RunStore::open(&dir)?,
             report: Default::default(),
             round_trip: Default::default(),
+            links: Default::default(),
             bytes_sent: Default::default(),
             stopping: Default::default(),
             middleware,
@@ -146,7 +148,7 @@ impl Runner {
         runner.spawn("run-worker", worker::run)?;
         runner.spawn("run-sync-newest", file_sync::follow_newest)?;
         runner.spawn("run-sync-older", file_sync::follow_older)?;
-        runner.spawn("run-probe", round_trip_probe::run)?;
+        runner.spawn("run-probe", link_probe::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();
             let files = |peer, wanted, wire| source.serve(cx, peer, wanted, wire);
@@ -206,6 +208,11 @@ impl Runner {
     /// The run in progress, or else the last one.
     pub fn status(&self) -> Option<RunStatus> {
         self.cx.report.status(&*self.cx.host.state()?, self.cx.bytes_sent.load(Ordering::Relaxed))
+    }
+
+    /// What the open run would take if it closed now.
+    pub fn forecast(&self) -> Option<Forecast> {
+        forecast::of_the_open_run(&self.cx)
     }
 
     fn read<T>(&self, run: RunId, read: impl FnOnce(&Published) -> io::Result<T>) -> Result<T, Refusal> {

@@ -1,11 +1,22 @@
 //! What the threads of a committee member share during one attempt, and how they learn that it is over.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
-use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault, RunStage, Vote};
+use gridlock_rules::run::{
+    ActiveRun, Attempt, Complaint, FIRST_TIMEOUT, RunFault, RunStage, Timetable, Vote, Work,
+};
 use parking_lot::Mutex;
 
 use crate::{context::Context, input::Books, links::Meter, watchdog::Watchdog};
+
+/// Unless the run is strict, a step may take as long as this many of the longest: tonight's shape may be another.
+const LONGEST_STEPS: u32 = 4;
 
 /// What the three threads share.
 pub(crate) struct MemberContext<'a> {
@@ -17,9 +28,27 @@ pub(crate) struct MemberContext<'a> {
     pub selected_at: Instant,
     pub meter: Arc<Meter>,
     pub watchdog: Mutex<Watchdog>,
+    /// The work of the whole run.
+    pub estimate: Work,
+    pub timetable: Timetable,
+    /// How far the run had come when the interval in progress began.
+    pub progress_ppm: AtomicU32,
 }
 
 impl MemberContext<'_> {
+    /// What the timetable gives to work of the interval in progress.
+    pub fn time_for(&self, work: Work) -> Duration {
+        self.timetable.time_for(work, self.progress_ppm.load(Ordering::Relaxed), *self.cx.links.lock())
+    }
+
+    /// How long any one step may keep us waiting, with the checkpoint after it. The first must also connect and set up.
+    pub fn step_limit(&self, is_first: bool) -> Option<Duration> {
+        let longest =
+            self.timetable.longest_step(self.progress_ppm.load(Ordering::Relaxed), *self.cx.links.lock())?;
+        let spare = FIRST_TIMEOUT * self.active.spare_timeouts() * if is_first { 2 } else { 1 };
+        longest.checked_mul(if self.active.is_strict() { 1 } else { LONGEST_STEPS })?.checked_add(spare)
+    }
+
     pub fn local_fault(&self) -> Complaint {
         RunFault::Local.by(self.cx.me)
     }

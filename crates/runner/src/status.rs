@@ -4,7 +4,7 @@ use std::io;
 
 use gridlock_clearing::Run;
 use gridlock_protocol::{RunId, RunStatus};
-use gridlock_rules::run::{ActiveRun, MEMBERS, RunStage, RunState, Setbacks};
+use gridlock_rules::run::{ActiveRun, MEMBERS, RunStage, RunState, Setbacks, Suspects};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
@@ -91,6 +91,9 @@ impl Report {
             (status.and_gates, status.layers) = (published.outcome.and_gates, published.outcome.layers);
             list(&published.setbacks, &mut status);
         }
+        let Suspects { of_lying, of_delaying } = state.suspects();
+        [status.suspects, status.slow_suspects] =
+            [of_lying, of_delaying].map(|pairs| pairs.into_iter().map(Vec::from).collect());
         if let Some(local) = local {
             (status.closed_at, status.published_at) = (Some(local.closed_at), local.published_at);
             status.bytes_sent = bytes_sent - local.bytes_sent_before;
@@ -134,9 +137,10 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
 
 fn list(setbacks: &Setbacks, status: &mut RunStatus) {
     status.strikes = setbacks.aborts.iter().map(ToString::to_string).collect();
-    let swapped_out = |server| format!("server {server} kept pausing or was slow, and was swapped out");
-    status.strikes.extend(setbacks.stragglers.iter().map(swapped_out));
-    let replaced = |committee| format!("servers {committee} fell behind, and were replaced");
+    let swapped_out =
+        |server| format!("server {server} kept pausing, as three others saw, and was swapped out");
+    status.strikes.extend(setbacks.pausers.iter().map(swapped_out));
+    let replaced = |committee| format!("servers {committee} fell behind the timetable, and were replaced");
     status.strikes.extend(setbacks.slow_committees.iter().map(replaced));
     status.segments_redone = setbacks.intervals_redone.into();
 }

@@ -1,16 +1,18 @@
 //! Decides when a committee is too slow. It only ever costs time: nothing here bears on what is
 //! computed or on what is revealed.
 //!
-//! There are three degrees. A member that is *silent* for a timeout fails its committee. So does a
-//! committee that falls under a *throughput floor* that no working network approaches. A *straggler*, who
-//! keeps pausing or is the bottleneck, is merely named with each checkpoint, for the log to swap out.
+//! A member that is *silent* for a timeout fails its committee. A committee that is behind the timetable is replaced
+//! by the log at its next checkpoint. Only if it is so far behind that this cannot be waited for, or one step takes
+//! too long, is it *overdue*, which fails it too. With each checkpoint a member also names those that keep pausing, and the *stragglers* who hold
+//! it up, so that the log knows whom to leave out.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
-use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, RunFault, Servers};
+use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, RunFault, Servers, Work};
 use gridlock_sharing::ServerId;
 
 use crate::links::{Liveness, Meter};
@@ -22,12 +24,10 @@ pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(300);
 
 /// A committee may wait this many timeouts without getting anything done.
 const CREDIT_TIMEOUTS: f64 = 6.0;
-/// The floor of a small job, which may be run on anything: 4 MB/s, or 50 ms a message.
-const LOWEST_FLOOR: Floor = Floor { bytes_a_second: 4e6, messages_a_second: 20.0 };
-/// A step is as long as its job is large, and a committee can be replaced only between steps. So from
-/// this many slots on the floor rises with the job, up to a third of the expected speed.
-const SLOTS_OF_A_SMALL_JOB: f64 = 2.5e6;
-const HIGHEST_RISE: f64 = 10.0;
+/// Work earns this many times what the timetable gives it. A small job may be run on anything, and soon reaches a
+/// checkpoint. But a step is as long as its job is large, so the factor falls to its least at 25 million slots.
+const PATIENCE: RangeInclusive<f64> = 2.0..=3.4;
+const PATIENCE_TIMES_SLOTS: f64 = 50e6;
 
 /// Stragglers are judged over the last so much time.
 const WINDOW: Duration = Duration::from_secs(25);
@@ -44,34 +44,16 @@ const LATE_RATIO: u32 = 2;
 /// Or the middle member of the five is kept waiting this many times as long as the straggler is.
 const WAIT_RATIO: u32 = 4;
 
-/// Sending so many bytes, or so many messages one after the other, earns a second of waiting. A
-/// committee whose timeout has been doubled earns two.
-#[derive(Clone, Copy)]
-pub(crate) struct Floor {
-    bytes_a_second: f64,
-    messages_a_second: f64,
-}
-
-impl Floor {
-    pub fn of(slots: usize, round_trip: Duration) -> Self {
-        let rise = (slots as f64 / SLOTS_OF_A_SMALL_JOB).clamp(1.0, HIGHEST_RISE);
-        let Self { bytes_a_second, messages_a_second } = LOWEST_FLOOR;
-        Self {
-            bytes_a_second: bytes_a_second * rise,
-            // A lane may send only one message in a round trip.
-            messages_a_second: (messages_a_second * rise).min(0.5 / round_trip.as_secs_f64()),
-        }
-    }
-}
-
 pub(crate) struct Watchdog {
     pub timeout: Duration,
-    floor: Floor,
+    patience: f64,
     /// The sum of all ticks.
     clock: Duration,
     /// In timeouts.
     credit: f64,
     bytes_counted: u64,
+    /// How much longer the step in progress may keep us waiting, in timeouts, whatever it earns.
+    step_credit: f64,
     /// How long this server was kept waiting in the last tick.
     kept_waiting: Duration,
     window: VecDeque<(Duration, ServerId, Behaviour)>,
@@ -88,9 +70,33 @@ struct Behaviour {
 }
 
 impl Watchdog {
-    pub fn new(timeout: Duration, floor: Floor) -> Self {
-        let (clock, bytes_counted, kept_waiting, window) = Default::default();
-        Self { timeout, floor, clock, credit: CREDIT_TIMEOUTS, bytes_counted, kept_waiting, window }
+    pub fn new(timeout: Duration, slots: usize) -> Self {
+        Self {
+            timeout,
+            patience: (PATIENCE_TIMES_SLOTS / slots as f64).clamp(*PATIENCE.start(), *PATIENCE.end()),
+            clock: Duration::ZERO,
+            credit: CREDIT_TIMEOUTS,
+            bytes_counted: 0,
+            step_credit: f64::INFINITY,
+            kept_waiting: Duration::ZERO,
+            window: VecDeque::new(),
+        }
+    }
+
+    /// The timetable runs from the committee's selection, so a liar gains nothing by connecting late.
+    pub fn charge_for_connecting(&mut self, took: Duration) {
+        self.spend(took);
+    }
+
+    /// The `limit` is for a committee whose timeout has not been doubled.
+    pub fn begin_step(&mut self, limit: Option<Duration>) {
+        self.step_credit = limit.map_or(f64::INFINITY, |limit| limit.div_duration_f64(FIRST_TIMEOUT));
+    }
+
+    fn spend(&mut self, time: Duration) {
+        let timeouts = time.div_duration_f64(self.timeout);
+        self.credit -= timeouts;
+        self.step_credit -= timeouts;
     }
 
     /// What the next heartbeat should say.
@@ -98,7 +104,14 @@ impl Watchdog {
         self.kept_waiting
     }
 
-    pub fn tick(&mut self, tick: Duration, liveness: &[Liveness], meter: &Meter) -> Result<(), Complaint> {
+    /// `time_for` is the timetable.
+    pub fn tick(
+        &mut self,
+        tick: Duration,
+        liveness: &[Liveness],
+        meter: &Meter,
+        time_for: impl Fn(Work) -> Duration,
+    ) -> Result<(), Complaint> {
         self.clock += tick;
         self.kept_waiting = Duration::ZERO;
         for &Liveness { peer, silence, is_heard, kept_waiting } in liveness {
@@ -114,19 +127,19 @@ impl Watchdog {
         // Only what this server sends earns credit, and the circuit fixes how much that is in all.
         let bytes = meter.bytes_sent() - self.bytes_counted;
         self.bytes_counted += bytes;
-        let earned_s = bytes as f64 / self.floor.bytes_a_second
-            + meter.take_most_messages() as f64 / self.floor.messages_a_second;
-        let earned = earned_s / FIRST_TIMEOUT.as_secs_f64();
-        let spent = if meter.is_waiting() { tick.div_duration_f64(self.timeout) } else { 0.0 };
-        self.credit = (self.credit + earned - spent).min(CREDIT_TIMEOUTS);
-        if self.credit < 0.0 {
-            return Err(Complaint { fault: RunFault::BelowFloor, accused: self.stragglers().iter().next() });
+        // Layers are counted only when a step ends. Each has a message at least.
+        let scheduled = time_for(Work { bytes, layers: meter.take_most_messages() });
+        self.spend(if meter.is_waiting() { tick } else { Duration::ZERO });
+        let earned = self.patience * scheduled.div_duration_f64(FIRST_TIMEOUT);
+        self.credit = (self.credit + earned).min(CREDIT_TIMEOUTS);
+        if self.credit.min(self.step_credit) < 0.0 {
+            return Err(Complaint { fault: RunFault::Overdue, accused: self.stragglers().iter().next() });
         }
         Ok(())
     }
 
-    pub fn saw_pauses(&self) -> bool {
-        self.behaviour().values().any(|member| member.pauses >= REPEATED)
+    pub fn pausers(&self) -> Servers {
+        self.behaviour().into_iter().filter(|(_, it)| it.pauses >= REPEATED).map(|(peer, _)| peer).collect()
     }
 
     /// Of each other member, over the window.
@@ -169,6 +182,8 @@ fn ranked(rank: usize, mut times: Vec<Duration>) -> Duration {
 mod tests {
     use std::sync::atomic::Ordering;
 
+    use gridlock_rules::run::{LinkSpeed, RunState};
+
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(5);
@@ -180,7 +195,7 @@ mod tests {
         is_paused: impl Fn(ServerId, u32) -> bool,
         mut traffic: impl FnMut(&Meter, u32),
     ) -> Result<Vec<ServerId>, Complaint> {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
         let _waiting = meter.waiting();
         for tick in 0..ticks {
             let silences = PEERS.map(|peer| {
@@ -189,9 +204,13 @@ mod tests {
                 Liveness { peer, silence, is_heard, kept_waiting: TICK }
             });
             traffic(&meter, tick);
-            watchdog.tick(TICK, &silences, &meter)?;
+            watchdog.tick(TICK, &silences, &meter, first_night(LinkSpeed::default(), 0))?;
         }
         Ok(watchdog.stragglers().into())
+    }
+
+    fn first_night(links: LinkSpeed, bytes: u64) -> impl Fn(Work) -> Duration {
+        move |work| RunState::default().timetable(Work { bytes, layers: 0 }).time_for(work, 0, links)
     }
 
     fn brisk(meter: &Meter, _: u32) {
@@ -233,32 +252,46 @@ mod tests {
 
     #[test]
     fn the_member_that_never_waits_is_the_bottleneck_though_all_are_late() {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, LOWEST_FLOOR), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
         for _ in 0..300 {
             let liveness = PEERS.map(|peer| {
                 meter.count_lateness(peer, TICK / 4);
                 let kept_waiting = if peer == PEERS[1] { TICK / 100 } else { TICK };
                 Liveness { peer, silence: TICK, is_heard: true, kept_waiting }
             });
-            watchdog.tick(TICK, &liveness, &meter).unwrap();
+            watchdog.tick(TICK, &liveness, &meter, first_night(LinkSpeed::default(), 0)).unwrap();
         }
         assert_eq!(Vec::from(watchdog.stragglers()), [PEERS[1]]);
     }
 
     #[test]
-    fn the_floor_of_a_large_job_is_higher_and_allows_for_distance() {
-        let lasts = |round_trip_ms, megabytes_a_second: usize, messages_a_second: u64| {
-            let floor = Floor::of(25_000_000, Duration::from_millis(round_trip_ms));
-            let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, floor), Meter::default());
+    fn a_large_job_is_overdue_sooner_and_the_timetable_allows_for_distance() {
+        let lasts = |round_trip_ms: u32, megabytes_a_second: usize, messages_a_second: u64| {
+            let links = LinkSpeed { kilobytes_a_second: 125_000, round_trip_us: 1000 * round_trip_ms };
+            let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 25_000_000), Meter::default());
             let (_waiting, messages) = (meter.waiting(), meter.message_counter());
             (0..3000).all(|_| {
                 meter.count_bytes(megabytes_a_second * 100_000);
                 messages.store(messages_a_second / 10, Ordering::Relaxed);
-                watchdog.tick(TICK, &[], &meter).is_ok()
+                watchdog.tick(TICK, &[], &meter, first_night(links, 130 << 30)).is_ok()
             })
         };
         assert!(lasts(1, 45, 0) && !lasts(1, 10, 50));
         assert!(lasts(20, 0, 30) && !lasts(20, 0, 10));
+    }
+
+    #[test]
+    fn no_traffic_takes_a_step_past_its_limit() {
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
+        let _waiting = meter.waiting();
+        for (ticks, is_in_time) in [(190, true), (190, true), (210, false)] {
+            watchdog.begin_step(Some(200 * TICK));
+            let tick = |tick| {
+                brisk(&meter, tick);
+                watchdog.tick(TICK, &[], &meter, first_night(LinkSpeed::default(), 0))
+            };
+            assert_eq!((0..ticks).try_for_each(tick).is_ok(), is_in_time);
+        }
     }
 
     #[test]
@@ -271,12 +304,12 @@ mod tests {
             };
             watch(1000, |_, _| false, send)
         };
-        assert_eq!(messages_a_second(5), Err(RunFault::BelowFloor.by_someone()));
+        assert_eq!(messages_a_second(5), Err(RunFault::Overdue.by_someone()));
         assert_eq!(messages_a_second(25), Ok(vec![]));
 
         // Channels that send slowly side by side earn no more than one.
         let side_by_side =
             |meter: &Meter, _| (0..8).for_each(|_| meter.message_counter().store(1, Ordering::Relaxed));
-        assert_eq!(watch(1000, |_, _| false, side_by_side), Err(RunFault::BelowFloor.by_someone()));
+        assert_eq!(watch(1000, |_, _| false, side_by_side), Err(RunFault::Overdue.by_someone()));
     }
 }

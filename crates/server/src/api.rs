@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Health, Member, Night, QUORUM,
-    Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable,
-    SignedQuestion, StatementBundle, Status,
+    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Forecast, Health, Member,
+    Night, QUORUM, Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session,
+    Signable, SignedQuestion, StatementBundle, Status,
 };
 use gridlock_runner::ARCHIVE_PART_BYTES;
 
@@ -36,6 +36,10 @@ pub trait Runs: Send + Sync {
     /// What this server has seen of past runs.
     fn nights(&self) -> Vec<Night> {
         Vec::new()
+    }
+    /// What the open run would take if it closed now.
+    fn forecast(&self) -> Option<Forecast> {
+        None
     }
     /// Whether it has held the checkpoint and all kept results at some time since the server started.
     fn has_caught_up(&self) -> bool;
@@ -249,6 +253,7 @@ impl Api {
         };
         let (run, books_missing, log_height) =
             (self.runs.status(), books.missing() as u64, core.log.height());
+        let forecast = self.runs.forecast();
         let state = core.replica.state.read();
         Status {
             health,
@@ -265,6 +270,7 @@ impl Api {
             abandoned: state.abandoned().last().copied(),
             run,
             peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
+            forecast,
         }
     }
 }

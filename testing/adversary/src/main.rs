@@ -34,6 +34,9 @@ struct Args {
     /// But only before those to this server.
     #[arg(long, requires = "delay_ms", value_parser = clap::value_parser!(u8).range(1..=7))]
     delay_only_to: Option<u8>,
+    /// Use up the timetable, and from this percentage of each run on spoil every committee as slowly as possible.
+    #[arg(long, value_name = "PERCENT")]
+    plays_for_time: Option<u8>,
     /// Fill the log with entries that cost more to apply than to agree on.
     #[arg(long)]
     costly_entries: bool,
@@ -70,6 +73,7 @@ fn main() -> anyhow::Result<()> {
         lies,
         delay_ms,
         delay_only_to,
+        plays_for_time,
         costly_entries,
         reincarnates,
         block_delay_ms,
@@ -102,6 +106,13 @@ fn main() -> anyhow::Result<()> {
         delay_ms.map(|ms| Slowdown { delay: Duration::from_millis(ms), only_to: delay_only_to.map(server) });
     let abuse =
         Abuse { costly_entries, reincarnates, block_delay: block_delay_ms.map(Duration::from_millis), pulls };
-    let plot = Plot { lies, abuse, slowdown, accomplice: accomplice.map(server), withholds_from_checkpoint };
+    let plot = Plot {
+        lies,
+        abuse,
+        slowdown,
+        plays_for_time,
+        accomplice: accomplice.map(server),
+        withholds_from_checkpoint,
+    };
     match plot.run(&ServerDir::new(dir))? {}
 }

@@ -142,8 +142,8 @@ impl Model {
         Vote::Checkpoint {
             checkpoint: Checkpoint { number, manifest, progress_ppm: number * 250_000 },
             stragglers: stragglers.without(me),
-            saw_pauses: !stragglers.is_empty(),
-            timing: Timing { took_ms: took.as_millis() as u32, expected_ms: 500 },
+            pausers: stragglers.without(me),
+            timing: Timing { took_ms: took.as_millis() as u32, scheduled_ms: 500, ..Timing::default() },
         }
     }
 

@@ -7,18 +7,13 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AbortedAttempt, ActiveRun, Checkpoint, Complaint, MEMBERS, Nonce, Release, RunFault, RunStage, Servers,
-    Timing, Vote,
-    slowdown::{Slowdown, SlowdownMeter},
+    AbortedAttempt, ActiveRun, Checkpoint, Complaint, LinkSpeed, MEMBERS, Nonce, Release, RunFault, RunStage,
+    Servers, Timing, Vote, Work, slowdown::SlowdownMeter,
 };
 
-/// A committee that is on time but slower than the best so far may only have reached slower steps, and a member
-/// who is often last may cost nothing. Such weak signs cause a handover only until there have been this many,
-/// which is enough to find one slow server.
-const SPECULATIVE_HANDOVERS: u32 = 3;
-/// A straggler costs a tenth or more, and a change of committee a hundredth of a run. From here on,
+/// A member that pauses costs a tenth or more, and a change of committee a hundredth of a run. From here on,
 /// in millionths of the run, it would not pay.
-const TOO_LATE_FOR_STRAGGLERS_PPM: u32 = 900_000;
+const TOO_LATE_FOR_PAUSERS_PPM: u32 = 900_000;
 
 /// An attempt whose committee is computing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +35,16 @@ pub struct Attempt {
 pub struct HandoverRequest {
     /// Who has voted [`Vote::ReadyToTakeOver`].
     pub ready_stand_bys: Servers,
-    /// The members that three others called slow at the last checkpoint.
+    /// The members that three others had seen pause at the last checkpoint.
+    pausers: Servers,
+}
+
+/// What one member says with a checkpoint.
+struct Report {
+    member: ServerId,
     stragglers: Servers,
+    pausers: Servers,
+    timing: Timing,
 }
 
 impl ActiveRun {
@@ -56,14 +59,17 @@ impl ActiveRun {
         }
     }
 
-    /// The best successor takes over as soon as it can, and a lesser one only at the next checkpoint.
+    /// The best successor takes over as soon as it can, and a lesser one only at the next checkpoint. If the run is
+    /// strict, any that may be honest does at once, or a liar who stands by could keep it waiting for one more step.
     pub(super) fn count_stand_by(&mut self, from: ServerId) {
+        let is_strict = self.is_strict();
         let RunStage::Computing(attempt) = &mut self.stage else { return };
         let Some(call) = &mut attempt.handover_request else { return };
         call.ready_stand_bys.insert(from);
         let (current, lagging_at) = (attempt.members(), attempt.slowdown_meter.lagging_at());
         let best = self.committees.best_successor(current, lagging_at, Servers::ALL);
-        if best == self.committees.best_successor(current, lagging_at, attempt.on_hand()) {
+        let on_hand = self.committees.best_successor(current, lagging_at, attempt.on_hand());
+        if on_hand == best || is_strict && on_hand.is_some_and(|it| !self.committees.is_suspect(it)) {
             self.try_to_hand_over();
         }
     }
@@ -79,9 +85,11 @@ impl ActiveRun {
             return;
         }
         if let Vote::Finish(outcome) = vote {
+            self.finishers = attempt.members();
             let (signatures, seeds) = Default::default();
             self.stage = RunStage::Releasing(Release { outcome: outcome.clone(), signatures, seeds });
         } else if let Vote::Checkpoint { checkpoint, .. } = vote {
+            self.night.record(self.checkpoint.map_or(0, |last| last.progress_ppm), attempt.timing());
             (self.checkpoint, self.refills_in_vain) = (Some(*checkpoint), 0);
             self.review(*checkpoint);
             self.try_to_hand_over();
@@ -90,36 +98,34 @@ impl ActiveRun {
 
     /// Weighs what the five have said about the interval that ends in `checkpoint`.
     fn review(&mut self, checkpoint: Checkpoint) {
+        let is_strict = self.is_strict();
         let RunStage::Computing(attempt) = &mut self.stage else { return };
-        let (current, timing, stragglers) = (attempt.members(), attempt.timing(), attempt.stragglers());
-        let is_speculating = self.setbacks.handovers < SPECULATIVE_HANDOVERS;
-        let best_slowdown = self.best_slowdown.filter(|_| is_speculating);
-        attempt.slowdown_meter.record(timing, best_slowdown.map_or(Slowdown::NONE, Slowdown::with_leeway));
-        self.best_slowdown =
-            self.best_slowdown.into_iter().chain(attempt.slowdown_meter.settled_slowdown()).min();
-        if timing.took_ms <= timing.expected_ms {
+        let (current, timing) = (attempt.members(), attempt.timing());
+        attempt.slowdown_meter.record(timing, is_strict);
+        if timing.took_ms <= timing.scheduled_ms {
             self.committees.halve_timeout(current);
         }
 
         let lags = attempt.slowdown_meter.lagging_at().is_some();
-        self.committees.evidence.hint(stragglers.iter().map(|straggler| Servers::of([straggler])));
-        if attempt.was_paused() {
-            self.committees.evidence.note_pausers(stragglers);
-        }
+        let pausers = attempt.named_by_three(|report| report.pausers);
+        let evidence = &mut self.committees.evidence;
+        evidence.note_pausers(pausers);
+        evidence.hint(pausers.iter().map(|pauser| Servers::of([pauser])));
+        // Somebody is always last. That counts for something only if the committee is late.
         if lags {
-            self.committees.evidence.note_lag(current);
-            self.committees.evidence.hint(attempt.accusations().map(Servers::of));
+            let stragglers = attempt.named_by_three(|report| report.stragglers);
+            evidence.note_lag(current);
+            evidence.hint(stragglers.iter().map(|straggler| Servers::of([straggler])));
+            evidence.hint(attempt.accusations(|report| report.stragglers).map(Servers::of));
         }
         attempt.checkpoints += 1;
-        // Each handover for a straggler must be earned by one more interval than the last, as pauses may roam.
-        let straggles = !stragglers.is_empty()
-            && (is_speculating || attempt.was_paused())
+        // Each handover for a pauser must be earned by one more interval than the last, as pauses may roam.
+        let pauses = !pausers.is_empty()
             && attempt.checkpoints > self.setbacks.handovers
-            && checkpoint.progress_ppm < TOO_LATE_FOR_STRAGGLERS_PPM;
+            && checkpoint.progress_ppm < TOO_LATE_FOR_PAUSERS_PPM;
         attempt.attested.clear();
         let ready_stand_bys = attempt.handover_request.take().unwrap_or_default().ready_stand_bys;
-        attempt.handover_request =
-            (lags || straggles).then_some(HandoverRequest { ready_stand_bys, stragglers });
+        attempt.handover_request = (lags || pauses).then_some(HandoverRequest { ready_stand_bys, pausers });
     }
 
     fn try_to_hand_over(&mut self) {
@@ -134,7 +140,7 @@ impl ActiveRun {
         };
         self.committees.hand_over(current, lagging_at, successor);
         self.setbacks.handovers += 1;
-        self.setbacks.stragglers = self.setbacks.stragglers.and(call.stragglers.among(successor.others()));
+        self.setbacks.pausers = self.setbacks.pausers.and(call.pausers.among(successor.others()));
         if lagging_at.is_some() && !self.setbacks.slow_committees.contains(&current) {
             self.setbacks.slow_committees.push(current);
         }
@@ -179,38 +185,49 @@ impl Attempt {
         self.handover_request.iter().fold(self.members(), |members, call| members.and(call.ready_stand_bys))
     }
 
-    fn reports(&self) -> impl Iterator<Item = (ServerId, Servers, Timing)> {
+    fn reports(&self) -> impl Iterator<Item = Report> {
         self.attested.iter().filter_map(|(&member, vote)| match *vote {
-            Vote::Checkpoint { stragglers, timing, .. } => Some((member, stragglers, timing)),
+            Vote::Checkpoint { stragglers, pausers, timing, .. } => {
+                Some(Report { member, stragglers, pausers, timing })
+            }
             _ => None,
         })
     }
 
-    /// Who calls whom slow.
-    fn accusations(&self) -> impl Iterator<Item = [ServerId; 2]> {
-        self.reports().flat_map(|(accuser, stragglers, _)| {
-            stragglers.among(self.members()).iter().map(move |accused| [accuser, accused])
+    /// Who names whom.
+    fn accusations(&self, named: fn(&Report) -> Servers) -> impl Iterator<Item = [ServerId; 2]> {
+        self.reports().flat_map(move |report| {
+            named(&report).among(self.members()).iter().map(move |accused| [report.member, accused])
         })
     }
 
-    /// The members that three others call slow.
-    fn stragglers(&self) -> Servers {
-        let votes_against = |member| self.accusations().filter(|&[_, accused]| accused == member).count();
+    fn named_by_three(&self, named: fn(&Report) -> Servers) -> Servers {
+        let votes_against = |member| self.accusations(named).filter(|&[_, it]| it == member).count();
         self.members().iter().filter(|&member| votes_against(member) >= WITNESSES).collect()
     }
 
-    fn was_paused(&self) -> bool {
-        let says_so = |vote: &&Vote| matches!(vote, Vote::Checkpoint { saw_pauses: true, .. });
-        self.attested.values().filter(says_so).count() >= WITNESSES
+    fn median<T: Copy + Default + Ord>(&self, figure: impl Fn(Timing) -> T) -> T {
+        let mut figures: Vec<_> = self.reports().map(|report| figure(report.timing)).collect();
+        figures.sort_unstable();
+        figures.get(MEMBERS / 2).copied().unwrap_or_default()
     }
 
     /// The middle of what the five say.
     fn timing(&self) -> Timing {
-        let middle = |figure: fn(Timing) -> u32| {
-            let mut figures: Vec<_> = self.reports().map(|(.., timing)| figure(timing)).collect();
-            figures.sort_unstable();
-            figures.get(MEMBERS / 2).copied().unwrap_or(0)
+        let work = |of: fn(Timing) -> Work| Work {
+            bytes: self.median(|it| of(it).bytes),
+            layers: self.median(|it| of(it).layers),
         };
-        Timing { took_ms: middle(|it| it.took_ms), expected_ms: middle(|it| it.expected_ms) }
+        Timing {
+            took_ms: self.median(|it| it.took_ms),
+            scheduled_ms: self.median(|it| it.scheduled_ms),
+            work: work(|it| it.work),
+            largest_step: work(|it| it.largest_step),
+            links: LinkSpeed {
+                kilobytes_a_second: self.median(|it| it.links.kilobytes_a_second),
+                round_trip_us: self.median(|it| it.links.round_trip_us),
+            },
+            estimate: work(|it| it.estimate),
+        }
     }
 }

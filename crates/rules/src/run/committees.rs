@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use super::{
     AbortedAttempt, MAX_DOUBLINGS, RunFault, Servers,
     evidence::{Doubt, Evidence},
     slowdown::Slowdown,
+    suspicions::Suspicions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,20 +26,33 @@ pub(super) struct Committees {
     doublings: BTreeMap<Servers, u32>,
     /// The one for which the last was replaced, until the selection ends.
     successor: Option<Servers>,
+    /// How many runs each has finished.
+    turns: BTreeMap<Servers, u32>,
     pub evidence: Evidence,
 }
 
 impl Committees {
-    /// All 21, equally good.
-    pub fn new() -> Self {
-        let (slow_committees, doublings, successor, evidence) = Default::default();
-        Self { untried: Servers::committees().collect(), slow_committees, doublings, successor, evidence }
+    /// All 21, with what earlier runs have shown of them.
+    pub fn new(run: RunId, suspicions: Suspicions, turns: BTreeMap<Servers, u32>) -> Self {
+        Self {
+            untried: Servers::committees().collect(),
+            slow_committees: BTreeMap::new(),
+            doublings: BTreeMap::new(),
+            successor: None,
+            turns,
+            evidence: Evidence::new(run, suspicions),
+        }
     }
 
     /// The most promising untried committee that consists of `available` servers.
     pub fn best_among(&self, available: Servers) -> Option<Servers> {
         let candidates = self.untried.iter().copied().filter(|committee| committee.is_within(available));
         candidates.min_by_key(|&committee| self.rank(committee))
+    }
+
+    /// Whether it is known to hold a faulty server.
+    pub fn is_suspect(&self, committee: Servers) -> bool {
+        self.evidence.suspicions.against(committee) > 0
     }
 
     /// Whether none, of any servers, is more promising.
@@ -66,7 +81,7 @@ impl Committees {
     pub fn abort(&mut self, abort: &AbortedAttempt) {
         self.untried.retain(|&other| other != abort.committee);
         self.evidence.note(abort);
-        if let RunFault::Unreachable | RunFault::Silent | RunFault::BelowFloor | RunFault::DidNotAttest =
+        if let RunFault::Unreachable | RunFault::Silent | RunFault::Overdue | RunFault::DidNotAttest =
             abort.complaint.fault
         {
             self.doublings.insert(abort.committee, MAX_DOUBLINGS.min(self.doublings(abort.committee) + 1));
@@ -74,7 +89,7 @@ impl Committees {
     }
 
     /// The best committee to replace `current`, if it is likely to be faster. `lagging_at` is the slowdown
-    /// of one that lags. Otherwise it merely has a straggler.
+    /// of one that lags. Otherwise it merely has a member that pauses.
     pub fn best_successor(
         &self,
         current: Servers,
@@ -83,10 +98,11 @@ impl Committees {
     ) -> Option<Servers> {
         let others = self.untried.iter().copied().filter(|&it| it != current && it.is_within(available));
         let best_successor = others.min_by_key(|&committee| self.rank(committee))?;
-        let ((ours, our_doubt), (theirs, their_doubt)) = (self.rank(current), self.rank(best_successor));
+        let ((ours, our_doubt, _), (theirs, their_doubt, _)) =
+            (self.rank(current), self.rank(best_successor));
         let is_promising = match lagging_at {
             Some(slowdown) => theirs.is_none_or(|theirs| theirs.clearly_beats(slowdown)),
-            // With more stragglers than stand-bys, the factor makes each stay twice as long as the last.
+            // With more pausers than stand-bys, the factor makes each stay twice as long as the last.
             None => {
                 (theirs, their_doubt) < (ours, our_doubt)
                     && 2 * their_doubt.hints_unexplained < our_doubt.hints_unexplained
@@ -121,7 +137,9 @@ impl Committees {
 
     /// That a committee lagged is a fact about those five, and comes first: liars can arrange the
     /// evidence so that it favours a committee in which they send slowly.
-    fn rank(&self, committee: Servers) -> (Option<Slowdown>, Doubt) {
-        (self.slow_committees.get(&committee).copied(), self.evidence.doubt(committee))
+    /// Equals take turns, so that in time the honest five get to set the pace.
+    fn rank(&self, committee: Servers) -> (Option<Slowdown>, Doubt, u32) {
+        let turns = self.turns.get(&committee).copied().unwrap_or(0);
+        (self.slow_committees.get(&committee).copied(), self.evidence.doubt(committee), turns)
     }
 }

@@ -18,6 +18,8 @@ const GRACE: f64 = 0.2;
 const GRACE_AFTER_A_FAILED_CHECK: f64 = 1.0;
 /// After a handover, the stand-bys have said that they will come. They may have one checkpoint to fetch.
 const GRACE_AFTER_A_HANDOVER: f64 = 2.0;
+/// The same if the best committee on hand is known to hold a faulty server. Liars are always ready first.
+const GRACE_AMONG_SUSPECTS: f64 = 2.0;
 
 /// Something that the log names by the hash of its manifest.
 #[derive(Clone, PartialEq)]
@@ -120,7 +122,10 @@ impl ActiveRun {
         nonce: Nonce,
         waited: Duration,
     ) -> Vec<Vote> {
+        let best_on_hand = self.committees.best_among(call.present());
         let grace = match self.last_abort().map(|abort| abort.complaint.fault) {
+            _ if best_on_hand.is_some_and(|best| self.committees.is_suspect(best)) => GRACE_AMONG_SUSPECTS,
+            _ if self.is_strict() => GRACE,
             Some(RunFault::CheckFailed | RunFault::Disagreed) => GRACE_AFTER_A_FAILED_CHECK,
             None if self.attempt_number > 0 => GRACE_AFTER_A_HANDOVER,
             _ => GRACE,

@@ -6,7 +6,7 @@ use gridlock_protocol::{Digest, Publication, RunId, Signature};
 use gridlock_sharing::{Pair, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::servers::Servers;
+use super::{LinkSpeed, Servers, Work};
 
 /// One server's vote. The log authenticates its author. Saying the same thing twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,8 +41,8 @@ pub enum Vote {
         checkpoint: Checkpoint,
         /// The members that have lately kept me waiting.
         stragglers: Servers,
-        /// Whether one of them kept pausing, which is sure to cost time.
-        saw_pauses: bool,
+        /// The members whose heartbeats have lately stopped again and again.
+        pausers: Servers,
         /// Of the work since the checkpoint before.
         timing: Timing,
     },
@@ -81,8 +81,16 @@ pub struct Checkpoint {
 pub struct Timing {
     /// The measured duration.
     pub took_ms: u32,
-    /// The expected duration: what its bytes and layers take on the links that operators are asked to have.
-    pub expected_ms: u32,
+    /// What the timetable gave it.
+    pub scheduled_ms: u32,
+    /// What was done in it.
+    pub work: Work,
+    /// The most that one of its steps did.
+    pub largest_step: Work,
+    /// The links on which it was done.
+    pub links: LinkSpeed,
+    /// The work of the whole run, as estimated from its shape.
+    pub estimate: Work,
 }
 
 /// A finished run.
@@ -137,9 +145,9 @@ pub enum RunFault {
     /// Not even a heartbeat came for a whole timeout.
     #[error("a member fell silent")]
     Silent,
-    /// Messages came, but under the throughput floor.
-    #[error("the committee fell under the throughput floor")]
-    BelowFloor,
+    /// Messages came, but so slowly that the next checkpoint could not be waited for.
+    #[error("the committee fell far behind the timetable")]
+    Overdue,
     /// A message was malformed, or a verification failed. Somebody lied, or has broken hardware.
     #[error("a check failed")]
     CheckFailed,

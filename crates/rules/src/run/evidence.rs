@@ -6,14 +6,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlock_protocol::WITNESSES;
+use gridlock_protocol::{RunId, WITNESSES};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{AbortedAttempt, Complaint, MEMBERS, RunFault, Servers};
+use super::{
+    AbortedAttempt, Complaint, MEMBERS, RunFault, Servers,
+    suspicions::{Grounds, Suspicions},
+};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Evidence {
+    run: RunId,
+    /// What is certain, from earlier runs and from this one. The rest is forgotten with the run.
+    pub suspicions: Suspicions,
     /// Committees in which a check failed. Each holds a liar for certain, if only the complainant.
     lies: BTreeSet<Servers>,
     /// Each of these holds a faulty server, unless the network between honest ones failed.
@@ -37,6 +43,7 @@ pub(super) struct Evidence {
 pub(super) struct Doubt {
     lies_unexplained: usize,
     failures_unexplained: usize,
+    suspicions_unexplained: usize,
     missed_members: usize,
     /// How many of the two could not have told all lies alone. One liar is likelier than two, and this
     /// makes the pairs that are left out disjoint until that is disproved.
@@ -50,7 +57,24 @@ pub(super) struct Doubt {
 }
 
 impl Evidence {
-    pub fn note(&mut self, &AbortedAttempt { committee, complainant, complaint, .. }: &AbortedAttempt) {
+    pub fn new(run: RunId, suspicions: Suspicions) -> Self {
+        Self {
+            run,
+            suspicions,
+            lies: BTreeSet::new(),
+            failures: BTreeSet::new(),
+            missed: Servers::default(),
+            pausers: Servers::default(),
+            lags: BTreeSet::new(),
+            pending: None,
+            hints: BTreeMap::new(),
+            far: Default::default(),
+        }
+    }
+
+    pub fn note(&mut self, abort: &AbortedAttempt) {
+        self.suspicions.add(self.run, abort.grounds(), abort.suspects());
+        let &AbortedAttempt { committee, complainant, complaint, .. } = abort;
         let Complaint { fault, accused } = complaint;
         let accused = accused.filter(|&it| committee.contains(it));
         let dispute = accused.map(|it| Servers::of([complainant, it]));
@@ -62,7 +86,7 @@ impl Evidence {
             }
             RunFault::Restarted | RunFault::Local => _ = self.failures.insert(Servers::of([complainant])),
             // With the rest, a liar can make one honest member look bad to another.
-            RunFault::BelowFloor | RunFault::DidNotAttest => {
+            RunFault::Overdue | RunFault::DidNotAttest => {
                 self.pending = Some(committee);
                 self.hint(dispute);
             }
@@ -95,10 +119,12 @@ impl Evidence {
 
     pub fn note_pausers(&mut self, pausers: Servers) {
         self.pausers = self.pausers.and(pausers);
+        pausers.iter().for_each(|it| self.suspicions.add(self.run, Grounds::Outage, Servers::of([it])));
     }
 
     pub fn note_lag(&mut self, committee: Servers) {
         self.lags.insert(committee);
+        self.suspicions.add(self.run, Grounds::Lateness, committee);
     }
 
     pub fn note_far(&mut self, witness: ServerId, far: Servers) {
@@ -119,6 +145,7 @@ impl Evidence {
         Doubt {
             lies_unexplained: self.lies.iter().filter(unexplained).count(),
             failures_unexplained: self.failures.iter().filter(unexplained).count(),
+            suspicions_unexplained: self.suspicions.against(committee),
             missed_members: committee.among(self.missed).len(),
             not_the_only_liar: not_in_all(&mut self.lies.iter()),
             pausing_members: committee.among(self.pausers).len(),

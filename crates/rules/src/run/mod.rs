@@ -13,7 +13,8 @@
 //! |---|---|
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
-//! | `committees`, `evidence`, `slowdown` | Which committee is tried next |
+//! | `committees`, `evidence`, `suspicions` | Which committee is tried next, and what is remembered against it |
+//! | `work`, `nights`, `timetable`, `slowdown` | How long work may take, and whether a committee keeps to that |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
 //! | `roster` | The public description of a run's input |
@@ -23,14 +24,18 @@ mod committees;
 mod duty;
 mod entry;
 mod evidence;
+mod nights;
 mod release;
 mod roster;
 mod selection;
 mod servers;
 mod setbacks;
 mod slowdown;
+mod suspicions;
 #[cfg(test)]
 mod tests;
+mod timetable;
+mod work;
 #[cfg(test)]
 mod worst_case;
 
@@ -46,18 +51,29 @@ pub use duty::Artifact;
 pub use entry::{
     BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Timing, Vote,
 };
+use nights::{Night, Nights};
 pub use release::{Published, Release};
 pub use roster::{Roster, Sources};
 pub use selection::Selection;
 pub use servers::{MEMBERS, Servers};
 pub use setbacks::{AbortedAttempt, Setbacks};
-use slowdown::Slowdown;
+pub use suspicions::Suspects;
+use suspicions::Suspicions;
+pub use timetable::{MARGIN, Timetable};
+pub use work::{LinkSpeed, Work};
 
 /// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
 /// fail every committee.
 pub const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 /// That makes the longest timeout about eleven minutes.
 const MAX_DOUBLINGS: u32 = 7;
+/// Disks differ more than links do, and either may stall.
+const SPARE_TIMEOUTS: u32 = 6;
+const STRICT_SPARE_TIMEOUTS: u32 = 2;
+/// Two crashes end two attempts. From this one on, somebody may be spoiling committee after committee.
+const FIRST_STRICT_ATTEMPT: u32 = 3;
+/// After a night that sent less, a step is too short to be timed strictly on a machine that has other work.
+const BYTES_FOR_STRICTNESS: u64 = 1_000_000_000;
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +81,16 @@ pub struct RunState {
     active: Option<ActiveRun>,
     /// Shared, because a server copies the state after every entry, even a void one.
     published: Arc<BTreeMap<RunId, Published>>,
+    experience: Arc<Experience>,
+}
+
+/// What earlier runs have taught.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Experience {
+    nights: Nights,
+    suspicions: Suspicions,
+    /// How many runs each committee has finished.
+    turns: BTreeMap<Servers, u32>,
 }
 
 /// A run that is closed and not yet published.
@@ -81,8 +107,12 @@ pub struct ActiveRun {
     /// What has gone wrong so far.
     pub setbacks: Setbacks,
     committees: Committees,
-    /// The least slowdown that any committee has sustained.
-    best_slowdown: Option<Slowdown>,
+    /// What its work has taken so far.
+    night: Night,
+    /// Whether the night before has shown what steps take.
+    can_be_strict: bool,
+    /// The committee that fixed the result.
+    finishers: Servers,
     /// How often the list of committees was refilled since the last checkpoint.
     refills_in_vain: u32,
 }
@@ -101,14 +131,17 @@ pub enum RunStage {
 impl RunState {
     /// Starts a run that has closed. Does nothing while another is in progress.
     pub fn begin(&mut self, run: RunId) {
+        let Experience { nights, suspicions, turns } = &*self.experience;
         self.active.get_or_insert_with(|| ActiveRun {
             run,
             attempt_number: 0,
             stage: RunStage::Selecting(Selection::default()),
             checkpoint: None,
             setbacks: Setbacks::default(),
-            committees: Committees::new(),
-            best_slowdown: None,
+            committees: Committees::new(run, suspicions.clone(), turns.clone()),
+            night: Night::default(),
+            can_be_strict: nights.latest.as_ref().is_some_and(|it| it.estimate.bytes >= BYTES_FOR_STRICTNESS),
+            finishers: Servers::default(),
             refills_in_vain: 0,
         });
     }
@@ -123,8 +156,37 @@ impl RunState {
         active.count(charter, from, &entry.vote);
         let published = active.publishable()?;
         Arc::make_mut(&mut self.published).insert(entry.run, published);
-        self.active = None;
+        self.end_run();
         Some(entry.run)
+    }
+
+    /// Keeps the evidence of the run in progress, and its times if it was finished.
+    fn end_run(&mut self) {
+        let Some(ActiveRun { run, committees, night, finishers, .. }) = self.active.take() else { return };
+        let (experience, mut suspicions) =
+            (Arc::make_mut(&mut self.experience), committees.evidence.suspicions);
+        if !finishers.is_empty() {
+            experience.nights.learn(night, suspicions.is_timetable_refuted);
+            suspicions.forget_lateness(finishers, run);
+            *experience.turns.entry(finishers).or_default() += 1;
+        }
+        experience.suspicions = suspicions.after(run);
+    }
+
+    /// The timetable for a run whose shape gives this `estimate`.
+    pub fn timetable(&self, estimate: Work) -> Timetable {
+        Timetable::new(estimate, self.experience.nights.best_for(estimate).cloned().collect())
+    }
+
+    /// How long a committee would compute such a run, with these `links` and so many `cores` each.
+    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
+        self.experience.nights.forecast(estimate, links, cores)
+    }
+
+    /// Who may be at fault, by the evidence of all runs so far.
+    pub fn suspects(&self) -> Suspects {
+        let tonight = self.active.as_ref().map(|active| &active.committees.evidence.suspicions);
+        tonight.unwrap_or(&self.experience.suspicions).suspects()
     }
 
     /// Whether `run` is in progress, and its result not yet fixed. After that the seeds of the release pad
@@ -135,7 +197,7 @@ impl RunState {
 
     /// Gives up `run` if it may be, and says whether it was. Servers then erase its checkpoints.
     pub fn abandon(&mut self, run: RunId) -> bool {
-        self.may_abandon(run) && self.active.take().is_some()
+        self.may_abandon(run).then(|| self.end_run()).is_some()
     }
 
     /// Ends a published run's retention. Servers then erase its files.
@@ -163,6 +225,17 @@ impl ActiveRun {
             }
             _ => FIRST_TIMEOUT,
         }
+    }
+
+    /// Whether committees are given little time beyond the timetable's. They are once several have failed, since
+    /// liars can use up that time in each of twenty. They are no longer if that has left no committee to try.
+    pub fn is_strict(&self) -> bool {
+        self.can_be_strict && self.attempt_number >= FIRST_STRICT_ATTEMPT && self.setbacks.refills == 0
+    }
+
+    /// How many timeouts a step may take beyond its time, and a member to attest after another has.
+    pub fn spare_timeouts(&self) -> u32 {
+        if self.is_strict() { STRICT_SPARE_TIMEOUTS } else { SPARE_TIMEOUTS }
     }
 
     /// The number of the checkpoint that is due next.

@@ -5,7 +5,7 @@ use std::fmt;
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{Complaint, Servers};
+use super::{Complaint, RunFault, Servers, suspicions::Grounds};
 
 /// Operators see this many of a run's latest aborts.
 const ABORTS_KEPT: usize = 64;
@@ -15,10 +15,10 @@ const ABORTS_KEPT: usize = 64;
 pub struct Setbacks {
     /// Committees aborted. Each lost the interval that it was working on.
     pub intervals_redone: u32,
-    /// Committees replaced because they were slow or had a straggler, which loses no interval.
+    /// Committees replaced because they were slow or had a member that paused, which loses no interval.
     pub handovers: u32,
-    /// The stragglers that were swapped out.
-    pub stragglers: Servers,
+    /// The members that three others saw pause, and that were swapped out.
+    pub pausers: Servers,
     /// The committees that were replaced because they fell behind.
     pub slow_committees: Vec<Servers>,
     /// How often the list of untried committees was refilled.
@@ -50,9 +50,39 @@ impl Setbacks {
     }
 }
 
+impl AbortedAttempt {
+    /// The fewest servers of which one must be at fault. A liar chooses whom it accuses, and can make one honest
+    /// member look slow or wrong to another. Only on its own connection does a member see the cause.
+    pub fn suspects(&self) -> Servers {
+        let accused = self.complaint.accused.filter(|&it| self.committee.contains(it));
+        match (self.complaint.fault, accused) {
+            (RunFault::Restarted | RunFault::Local, _) => Servers::of([self.complainant]),
+            // An honest member always knows which connection it was.
+            (RunFault::Unreachable | RunFault::Disconnected | RunFault::Silent, _) => {
+                accused.into_iter().chain([self.complainant]).collect()
+            }
+            _ => self.committee,
+        }
+    }
+
+    pub(super) fn grounds(&self) -> Grounds {
+        match self.complaint.fault {
+            RunFault::CheckFailed | RunFault::Disagreed => Grounds::Lie,
+            RunFault::Overdue | RunFault::DidNotAttest => Grounds::Lateness,
+            _ => Grounds::Outage,
+        }
+    }
+}
+
+/// Names no server alone, unless that server has blamed itself.
 impl fmt::Display for AbortedAttempt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { attempt_number, committee, complainant, complaint } = self;
-        write!(f, "attempt {attempt_number}, servers {committee}: server {complainant} says that {complaint}")
+        let Self { attempt_number, committee, complaint, .. } = self;
+        write!(f, "attempt {attempt_number}, servers {committee}: {}", complaint.fault)?;
+        match Vec::from(self.suspects())[..] {
+            [server] => write!(f, " (server {server}, by its own word)"),
+            [one, other] => write!(f, " (a dispute between servers {one} and {other})"),
+            _ => Ok(()),
+        }
     }
 }

@@ -8,6 +8,8 @@ use proptest::prelude::*;
 
 use super::*;
 
+mod nights;
+
 const RUN: RunId = RunId::FIRST;
 
 struct Log {
@@ -78,20 +80,29 @@ impl Log {
     fn checkpoint(&self, contents: u8, stragglers: Servers) -> Vote {
         let manifest = BlobRef { digest: Digest([contents; 32]), bytes: 1 };
         let checkpoint = Checkpoint { number: self.active().next_checkpoint(), manifest, progress_ppm: 0 };
-        Vote::Checkpoint { checkpoint, stragglers, saw_pauses: false, timing: Timing::default() }
+        Vote::Checkpoint { checkpoint, stragglers, pausers: Servers::default(), timing: Timing::default() }
+    }
+
+    fn checkpoint_naming_pausers(&self, named: Servers) -> Vote {
+        let mut vote = self.checkpoint(0, named);
+        if let Vote::Checkpoint { pausers, .. } = &mut vote {
+            *pausers = named;
+        }
+        vote
     }
 
     /// The current committee logs an interval, and `ready_stand_bys` answer if a handover is requested.
-    fn interval(&mut self, took_s: u32, par_s: u32, stragglers: Servers, ready_stand_bys: Servers) {
+    fn interval(&mut self, took_s: u32, scheduled_s: u32, stragglers: Servers, ready_stand_bys: Servers) {
         let mut vote = self.checkpoint(0, stragglers);
         if let Vote::Checkpoint { timing, .. } = &mut vote {
-            *timing = Timing { took_ms: 1000 * took_s, expected_ms: 1000 * par_s };
+            *timing =
+                Timing { took_ms: 1000 * took_s, scheduled_ms: 1000 * scheduled_s, ..Timing::default() };
         }
         self.cast(self.committee().unwrap(), vote);
         self.cast(ready_stand_bys, Vote::ReadyToTakeOver);
     }
 
-    /// Plays 60 intervals that are expected to take 20 s each, and returns how many seconds they took. A change takes 15.
+    /// Plays 60 intervals that are scheduled to take 20 s each, and returns how many seconds they took. A change takes 15.
     fn run(&mut self, took_s: impl Fn(Servers, u32) -> u32) -> u32 {
         let mut clock = 0;
         for interval in 0..60 {
@@ -214,12 +225,12 @@ fn a_checkpoint_takes_all_five_and_outlives_its_committee() {
 }
 
 #[test]
-fn three_members_can_swap_a_straggler_out_and_two_cannot() {
+fn three_members_can_swap_a_pauser_out_and_two_cannot() {
     let mut log = Log::new();
     let committee = log.selection(Servers::ALL).unwrap();
     let slow = committee.iter().last().unwrap();
     for accusers in [2, 3] {
-        let named = log.checkpoint(0, [slow].into_iter().collect());
+        let named = log.checkpoint_naming_pausers(Servers::of([slow]));
         let silent = log.checkpoint(0, Servers::default());
         log.cast(committee.iter().take(accusers).collect(), named);
         log.cast(committee, silent);
@@ -276,7 +287,7 @@ fn a_failure_that_an_absence_explains_counts_against_nobody_else() {
 fn a_failed_check_outweighs_straggling() {
     let mut log = Log::new();
     log.selection(Servers::ALL);
-    log.interval(1, 1, servers(&[1, 2]), Servers::ALL);
+    (0..2).for_each(|_| log.interval(20, 1, servers(&[1, 2]), Servers::ALL));
     assert_eq!(log.selection(Servers::ALL), Some(servers(&[3, 4, 5, 6, 7])));
     log.cast(servers(&[7]), Vote::Complain(RunFault::CheckFailed.by_someone()));
     assert!(servers(&[1, 2]).is_within(log.selection(Servers::ALL).unwrap()));
@@ -316,14 +327,12 @@ fn stand_bys_who_report_ready_and_never_come_are_soon_ignored() {
 
 #[test]
 fn three_stragglers_do_not_keep_the_committee_changing() {
-    for (pausing, handovers) in [(false, 3), (true, 7)] {
+    for (pausing, handovers) in [(false, 0), (true, 7)] {
         let mut log = Log::new();
         for _ in 0..60 {
             let committee = log.selection(Servers::ALL).unwrap();
-            let mut vote = log.checkpoint(0, servers(&[1, 2, 3]));
-            if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
-                *saw_pauses = pausing;
-            }
+            let named = servers(&[1, 2, 3]);
+            let vote = if pausing { log.checkpoint_naming_pausers(named) } else { log.checkpoint(0, named) };
             log.cast(committee, vote);
             log.cast(Servers::ALL, Vote::ReadyToTakeOver);
         }
@@ -335,10 +344,7 @@ fn three_stragglers_do_not_keep_the_committee_changing() {
 fn a_pauser_stays_out_while_other_committees_are_tried() {
     let mut log = Log::new();
     let first = log.selection(Servers::ALL).unwrap();
-    let mut vote = log.checkpoint(0, servers(&[1]));
-    if let Vote::Checkpoint { saw_pauses, .. } = &mut vote {
-        *saw_pauses = true;
-    }
+    let vote = log.checkpoint_naming_pausers(servers(&[1]));
     log.cast(first, vote);
     log.cast(Servers::ALL, Vote::ReadyToTakeOver);
     for _ in 0..6 {
@@ -363,14 +369,10 @@ fn two_who_send_slowly_unseen_cannot_hold_a_run() {
 }
 
 #[test]
-fn a_committee_is_held_to_the_best_slowdown_seen_but_only_three_times() {
-    let (mut log, slow) = (Log::new(), ServerId::ALL[0]);
-    log.run(|committee, interval| if interval > 10 && committee.contains(slow) { 19 } else { 8 });
-    assert!(!log.committee().unwrap().contains(slow));
-
+fn a_committee_that_keeps_the_timetable_stays_although_its_steps_differ() {
     let mut log = Log::new();
     log.run(|_, interval| if interval > 10 { 19 } else { 8 });
-    assert_eq!(log.active().setbacks.handovers, 3);
+    assert_eq!(log.active().setbacks.handovers, 0);
 }
 
 #[test]

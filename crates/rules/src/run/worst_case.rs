@@ -3,12 +3,14 @@
 //! A false name in a failed check is only a hint, which breaks ties. All of those are tried for one liar.
 //! With a second faulty server they are too many.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use gridlock_protocol::encode;
+use gridlock_protocol::{RunId, encode};
 use gridlock_sharing::ServerId;
 
-use super::{AbortedAttempt, RunFault, Servers, committees::Committees, slowdown::Slowdown};
+use super::{
+    AbortedAttempt, RunFault, Servers, committees::Committees, slowdown::Slowdown, suspicions::Suspicions,
+};
 
 /// A way to end a committee.
 #[derive(Clone, Copy)]
@@ -36,6 +38,10 @@ struct Search {
     /// What a liar can do in a committee.
     moves: fn(ServerId, Servers) -> Vec<Move>,
     known: HashMap<(Vec<u8>, Mortal), u32>,
+}
+
+fn first_night() -> Committees {
+    Committees::new(RunId::FIRST, Suspicions::default(), BTreeMap::new())
 }
 
 /// No committee but the honest one is ever selected twice.
@@ -131,7 +137,7 @@ fn spoil(liar: ServerId, committee: Servers) -> Vec<Move> {
 
 fn spoil_unseen(liar: ServerId, committee: Servers) -> Vec<Move> {
     let unseen =
-        [RunFault::CheckFailed, RunFault::BelowFloor].map(|fault| Move::Complaint(liar, fault.by_someone()));
+        [RunFault::CheckFailed, RunFault::Overdue].map(|fault| Move::Complaint(liar, fault.by_someone()));
     [unseen.to_vec(), quarrel(liar, committee)].concat()
 }
 
@@ -140,7 +146,7 @@ fn worst_of(
     moves: fn(ServerId, Servers) -> Vec<Move>,
 ) -> u32 {
     let worst =
-        |(liars, mortal)| Search { liars, moves, known: HashMap::new() }.worst(&Committees::new(), mortal);
+        |(liars, mortal)| Search { liars, moves, known: HashMap::new() }.worst(&first_night(), mortal);
     cases.map(worst).max().unwrap()
 }
 

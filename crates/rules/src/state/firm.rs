@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::{FirmTag, Shape};
+use gridlock_clearing::Outline;
 use gridlock_protocol::{BookHeader, BookId, Limits, Member, QUORUM, RunId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -203,6 +204,11 @@ impl Firm {
     pub(super) fn slots_at_most(&self, horizon: Horizon, abandoned: &BTreeSet<RunId>) -> u64 {
         let in_the_next = self.slots_up_to(horizon.open.next(), horizon, abandoned);
         self.slots_up_to(horizon.open, horizon, abandoned).max(in_the_next)
+    }
+
+    /// That of its book in `run`, if it has one.
+    pub(super) fn outline_in(&self, run: RunId) -> Outline {
+        self.book_in(run).map(|book| book.summary.shape.into()).unwrap_or_default()
     }
 
     /// Lets its book in an abandoned run stand for one run more, unless its successor has that one.

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
+use gridlock_clearing::Outline;
 use gridlock_protocol::{
     Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
     RunId, ServerId,
@@ -68,6 +69,8 @@ pub struct State {
     open: RunId,
     /// How many firms have a book for it.
     books_in_open: u64,
+    /// The sums over those books.
+    outline_of_open: Outline,
     /// No fewer slots than their books bring into it, or into the next.
     slots_in_open: u64,
     /// What all admitted books take on a server's disk.
@@ -95,6 +98,7 @@ impl Default for State {
             calendar: Calendar::default(),
             open: RunId::FIRST,
             books_in_open: 0,
+            outline_of_open: Outline::default(),
             slots_in_open: 0,
             kept_bytes: 0,
             attested: Default::default(),
@@ -270,6 +274,7 @@ impl State {
     fn count_open_run(&mut self) {
         self.books_in_open =
             self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
+        self.outline_of_open = self.firms.values().map(|firm| firm.outline_in(self.open)).sum();
         let horizon = self.horizon();
         self.slots_in_open =
             self.firms.values().map(|firm| firm.slots_at_most(horizon, &self.abandoned)).sum();

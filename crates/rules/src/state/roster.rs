@@ -1,7 +1,7 @@
 //! What a closed run is made from.
 
 use crate::run::{Roster, Sources};
-use gridlock_clearing::{Coins, History, Job, Mode, Participant};
+use gridlock_clearing::{Coins, History, Job, Mode, Outline, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
 
 use super::{ClosedRun, State, oldest_retained};
@@ -16,6 +16,12 @@ pub fn circuit_mode(mode: ScheduleMode, max_blocks: u32) -> Mode {
 }
 
 impl State {
+    /// What the open run would be if it closed now.
+    pub fn outlook(&self, charter: &Charter) -> (Outline, Mode) {
+        let mode = self.calendar.next().map_or(ScheduleMode::Fixed, |cutoff| cutoff.mode);
+        (self.outline_of_open, circuit_mode(mode, charter.limits().max_further_blocks))
+    }
+
     /// The roster of the run in progress: each firm's newest book from before the close, and the
     /// statements whose setoffs that book does not show. Nothing that the log takes later changes it.
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {

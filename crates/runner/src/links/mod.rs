@@ -28,7 +28,7 @@ pub(crate) use self::{
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
-    port::{Hello, Port},
+    port::{Hello, LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES, Port},
     transport::TlsTransport,
 };
 pub use self::{

@@ -36,6 +36,12 @@ const UNAUTHENTICATED_AN_ADDRESS: usize = 256;
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
 pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
+/// The most that one measurement of a link takes, and the pieces in which that is sent.
+pub(crate) const LONGEST_PROBE_BYTES: u32 = 48 << 20;
+pub(crate) const PROBE_PIECE_BYTES: usize = 64 << 10;
+/// A peer measures once in a run, a few times as the next one's books arrive, and once an hour.
+const PROBE_BYTES_A_PEER: Rate = Rate { a_second: 500_000, burst: 4 * LONGEST_PROBE_BYTES as u64 };
+const PROBE_TIME: Duration = Duration::from_secs(3);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
 /// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
@@ -53,6 +59,8 @@ pub(crate) enum Hello {
     Link { attempt: Digest, index: usize },
     /// Send me a file.
     Fetch(Wanted),
+    /// Send me so many zeros, for me to measure the link.
+    Probe { bytes: u32 },
 }
 
 /// What a server can ask of another.
@@ -84,6 +92,7 @@ pub(crate) struct Port {
     calling: [Arc<ClientConfig>; ServerId::COUNT],
     unauthenticated: Mutex<VecDeque<Unauthenticated>>,
     pub(super) calls: Mutex<[TokenBucket; ServerId::COUNT]>,
+    probes: Mutex<[TokenBucket; ServerId::COUNT]>,
     /// Links may arrive before this server has read in the log that it is selected.
     unclaimed: Mutex<[VecDeque<(Digest, usize, TlsConnection)>; ServerId::COUNT]>,
     arrival: Condvar,
@@ -103,6 +112,7 @@ impl Port {
             charter,
             unauthenticated: Mutex::default(),
             calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
+            probes: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(PROBE_BYTES_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
             wrap_session: Box::new(|tls| Box::new(tls)),
@@ -162,6 +172,7 @@ impl Port {
                 let serve = &serve;
                 let answer = move || match self.greet(socket)? {
                     (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
+                    (peer, Hello::Probe { bytes }, wire) => self.answer_probe(peer, bytes, wire),
                     (peer, Hello::Link { attempt, index }, wire) => {
                         self.leave_for_claim(peer, (attempt, index, wire));
                         Ok(())
@@ -174,6 +185,15 @@ impl Port {
             }
             self.unauthenticated.lock().drain(..).for_each(hang_up);
         });
+    }
+
+    fn answer_probe(&self, peer: ServerId, bytes: u32, mut wire: TlsConnection) -> io::Result<()> {
+        let (now, bytes) = (Instant::now(), bytes.min(LONGEST_PROBE_BYTES));
+        if !self.probes.lock()[peer.index()].try_take(bytes.into(), now) {
+            return Err(ErrorKind::ResourceBusy.into());
+        }
+        let zeros = vec![0; PROBE_PIECE_BYTES];
+        (0..bytes as usize / PROBE_PIECE_BYTES).try_for_each(|_| wire.send_bytes(&zeros, now + PROBE_TIME))
     }
 
     /// Waits a moment for a link that `peer` dials.

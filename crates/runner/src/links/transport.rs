@@ -44,7 +44,7 @@ impl gridlock_mpc::Channel for TlsChannel {
 /// The meter keeps the complaint itself.
 fn link_error(complaint: Complaint) -> LinkError {
     match complaint.fault {
-        RunFault::Silent | RunFault::BelowFloor => LinkError::Silent,
+        RunFault::Silent | RunFault::Overdue => LinkError::Silent,
         RunFault::Disconnected => LinkError::Disconnected(complaint.to_string()),
         RunFault::CheckFailed => LinkError::WrongStep,
         _ => LinkError::Closed,

@@ -126,7 +126,7 @@ fn false_files_do_not_stop_a_rebuild() {
 }
 
 #[test]
-#[ignore = "waits half a minute for each committee to fall under the floor"]
+#[ignore = "waits half a minute for each committee to be overdue"]
 fn a_member_that_sends_slowly_does_not_hold_the_run() {
     let slow_sender = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
@@ -147,7 +147,7 @@ fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
     assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0));
 }
 
-/// 40 ms a flight is far above the throughput floor, and only one member is ever kept waiting by the liar.
+/// 40 ms a flight is far from overdue, and only one member is ever kept waiting by the liar.
 #[test]
 #[ignore = "waits for up to three committees to fall behind"]
 fn a_member_that_is_slow_towards_one_other_is_replaced_without_losing_work() {

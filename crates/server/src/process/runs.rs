@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
-use gridlock_protocol::{AuditShare, BookId, Night, Refusal, RunId, RunStatus, StatementBundle};
+use gridlock_clearing::{Mode, Outline};
+use gridlock_protocol::{AuditShare, BookId, Forecast, Night, Refusal, RunId, RunStatus, StatementBundle};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_runner::{HeldBook, Host, Runner};
 
@@ -24,6 +25,10 @@ impl Host for Node {
 
     fn submit(&self, entry: RunEntry) {
         self.core.submit(&Command::Run(entry));
+    }
+
+    fn outlook(&self) -> (Outline, Mode) {
+        self.core.replica.state.read().outlook(&self.core.charter)
     }
 
     fn roster(&self, run: RunId) -> io::Result<Roster> {
@@ -85,6 +90,10 @@ impl Runs for Blocking {
 
     fn nights(&self) -> Vec<Night> {
         self.nights.list()
+    }
+
+    fn forecast(&self) -> Option<Forecast> {
+        self.runner.forecast()
     }
 
     fn has_caught_up(&self) -> bool {

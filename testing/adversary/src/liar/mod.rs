@@ -6,11 +6,13 @@
 
 mod abuse;
 mod firms;
+mod for_time;
 mod log_lies;
 mod peers;
 mod run_port;
 mod runs;
 mod tapped;
+mod worst_line;
 
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
@@ -120,6 +122,8 @@ pub struct Plot {
     pub abuse: Abuse,
     /// How it slows the circuit down, besides.
     pub slowdown: Option<Slowdown>,
+    /// It uses up the timetable, and from this percentage of a run on spoils each committee as slowly as it can.
+    pub plays_for_time: Option<u8>,
     /// The other liar. It is never accused or censored, and both pick on the same victim.
     pub accomplice: Option<ServerId>,
     /// It never attests to this checkpoint of a run, for a later one, or for a result.

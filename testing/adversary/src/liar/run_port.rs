@@ -12,7 +12,7 @@ use gridlock_runner::{FileServer, Host, Middleware, Runner, Session, TlsConnecti
 use gridlock_server::node::Node;
 use gridlock_sharing::{Pair, random_bytes};
 
-use super::{Lie, NODE, as_a, runs};
+use super::{Lie, NODE, as_a, for_time, runs};
 use crate::tap::{self, Leak, Observation, TappedMember, TappedSession};
 
 /// A peer waits 3 s for a file.
@@ -40,7 +40,10 @@ impl Middleware for RunPort {
     }
 
     fn step(&self, run: &mut Run, member: &mut Member) -> Result<(), Error> {
-        if tap::is_installed() { run.step(&mut TappedMember(member)) } else { run.step(member) }
+        let began = Instant::now();
+        if tap::is_installed() { run.step(&mut TappedMember(member)) } else { run.step(member) }?;
+        for_time::after_step(NODE.wait(), began, run.progress());
+        Ok(())
     }
 
     fn serve(

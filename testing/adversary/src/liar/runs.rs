@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use gridlock_book::FirmTag;
+use gridlock_clearing::{Mode, Outline};
 use gridlock_mpc::{Step, Tag};
 use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
 use gridlock_rules::run::{ActiveRun, Roster, RunEntry, RunFault, RunStage, RunState, Vote};
@@ -15,12 +16,12 @@ use gridlock_runner::{HeldBook, Host};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
-use super::{Lie, as_a, flip_a_bit, honest, slowdown, tapped, victim};
+use super::{Lie, as_a, flip_a_bit, for_time, honest, slowdown, tapped, victim};
 use gridlock_rules::state::Command;
 use gridlock_server::node::Node;
 
 const POLL: Duration = Duration::from_millis(20);
-/// Far under the throughput floor, with all heartbeats on time.
+/// Far behind any timetable, with all heartbeats on time.
 const SEND_DELAY: Duration = Duration::from_millis(500);
 /// A wrong share is among the first so many messages of a committee.
 const MAX_TRUE_MESSAGES: i64 = 3000;
@@ -45,7 +46,7 @@ impl Host for LyingHost {
         if crate::tap::is_installed() {
             crate::tap::sealed(super::RUNNER.wait().store(), &*self.0, &entry);
         }
-        if tapped::withholds(&self.0, &entry) {
+        if tapped::withholds(&self.0, &entry) || for_time::withholds(super::NODE.wait(), &entry) {
             return;
         }
         if let Some(node) = as_a(Lie::Forger) {
@@ -56,14 +57,18 @@ impl Host for LyingHost {
             Vote::Checkpoint { .. } | Vote::Finish(_) if as_a(Lie::LateVoter).is_some() => {
                 return *HELD_BACK.lock() = Some(entry);
             }
-            Vote::Checkpoint { stragglers, .. } if as_a(Lie::Framer).is_some() => {
-                *stragglers = honest(&self.0)
+            Vote::Checkpoint { stragglers, pausers, .. } if as_a(Lie::Framer).is_some() => {
+                (*stragglers, *pausers) = (honest(&self.0), honest(&self.0));
             }
             // A liar leaves it to the honest to notice.
             Vote::Complain(complaint) if complaint.fault != RunFault::Restarted && is_spoiling() => return,
             _ => {}
         }
         self.0.submit(entry);
+    }
+
+    fn outlook(&self) -> (Outline, Mode) {
+        self.0.outlook()
     }
 
     fn roster(&self, run: RunId) -> io::Result<Roster> {

@@ -92,8 +92,8 @@ alone! {
     two_faced_kings: "two-faced" => "a check failed",
     framers: "framer" => "a check failed",
     sandbaggers: "sandbagger",
-    // Without a checkpoint they cannot be replaced, so the floor must end them.
-    drippers_who_never_attest: "dripper,sandbagger" => "throughput floor",
+    // Without a checkpoint they cannot be replaced, so the watchdog must end them.
+    drippers_who_never_attest: "dripper,sandbagger" => "far behind the timetable",
     false_receipts: "false-receipts",
     equivocators: "equivocator",
     censors: "censor",
@@ -103,13 +103,17 @@ alone! {
     censors_who_drip: "censor,dripper,framer",
 }
 
-/// Which of the two ends their committee depends on whether a step is over before the floor's credit is.
+/// Which of the two ends their committee depends on whether a step is over before the watchdog's credit is.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "part of the long campaign"]
 async fn drippers() {
     let status = Trial::of("dripper").await.night().await;
     let says = |reason| status.strikes.iter().filter(|strike| strike.contains(reason)).count();
-    assert!((1..=20).contains(&(says("throughput floor") + says("fell behind"))), "{:#?}", status.strikes);
+    assert!(
+        (1..=20).contains(&(says("far behind the timetable") + says("fell behind"))),
+        "{:#?}",
+        status.strikes
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,241 @@
+//! Whole nights, one after another: what the timetable learns, and what the evidence remembers.
+
+use super::*;
+
+const INTERVALS: u32 = 100;
+/// A hundredth of a night of 12 million invoices.
+const WORK: Work = Work { bytes: 1_300_000_000, layers: 640 };
+const NIGHT: Work = Work { bytes: 100 * WORK.bytes, layers: 100 * WORK.layers };
+const CHANGE_S: f64 = 15.0;
+const NEAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 300_000, round_trip_us: 2000 };
+const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 20_000 };
+
+/// An interval's bytes and most of its round trips, and its processor time. Every fourth tenth of the run is
+/// 40% slower than the rest.
+fn healthy_s(links: LinkSpeed, interval: u32) -> f64 {
+    let bytes_s = WORK.bytes as f64 / 1e3 / f64::from(links.kilobytes_a_second);
+    let layers_s = 0.6 * WORK.layers as f64 * f64::from(links.round_trip_us) / 1e6;
+    (bytes_s + layers_s + 2.0) * if interval / 10 % 4 == 0 { 1.3 } else { 0.93 }
+}
+
+/// How a night went.
+struct Played {
+    seconds: f64,
+    setbacks: Setbacks,
+}
+
+impl Log {
+    /// Plays the run in progress to its end and begins the next. `took_s` gets the committee, the interval and its
+    /// scheduled seconds, and says how long it takes. `None` is a failed check.
+    fn night(
+        &mut self,
+        links: LinkSpeed,
+        mut took_s: impl FnMut(Servers, u32, f64) -> Option<f64>,
+    ) -> Played {
+        let (timetable, mut seconds, mut interval) = (self.state.timetable(NIGHT), 0.0, 0);
+        while interval < INTERVALS {
+            let committee = self.committee().unwrap_or_else(|| {
+                seconds += CHANGE_S;
+                self.selection(Servers::ALL).unwrap()
+            });
+            let scheduled_s = timetable.time_for(WORK, interval * 10_000, links).as_secs_f64();
+            let Some(took_s) = took_s(committee, interval, scheduled_s) else {
+                self.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+                continue;
+            };
+            seconds += took_s;
+            interval += 1;
+            let mut vote = self.checkpoint(0, Servers::default());
+            if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
+                checkpoint.progress_ppm = interval * 10_000;
+                let [took_ms, scheduled_ms] = [took_s, scheduled_s].map(|seconds| (seconds * 1e3) as u32);
+                *timing =
+                    Timing { took_ms, scheduled_ms, work: WORK, largest_step: WORK, links, estimate: NIGHT };
+            }
+            self.cast(committee, vote);
+            self.cast(Servers::ALL, Vote::ReadyToTakeOver);
+        }
+        let (run, mut outcome) = (self.active().run, self.outcome());
+        outcome.publication.run = run;
+        let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
+        self.cast(committee, Vote::Finish(outcome));
+        let setbacks = self.active().setbacks.clone();
+        self.state.end_run();
+        self.state.begin(run.next());
+        Played { seconds, setbacks }
+    }
+
+    fn healthy_night(&mut self, links: LinkSpeed) -> Played {
+        self.night(links, |_, interval, _| Some(healthy_s(links, interval)))
+    }
+}
+
+#[test]
+fn no_healthy_committee_is_replaced_whatever_the_links_are_and_become() {
+    let speeds = [1_000_000, 300_000, 118_000, 12_000, 1000].into_iter().flat_map(|kilobytes_a_second| {
+        [200, 20_000, 150_000].map(|round_trip_us| LinkSpeed { kilobytes_a_second, round_trip_us })
+    });
+    let speeds: Vec<_> = speeds.collect();
+    for (&first, &second) in speeds.iter().flat_map(|first| speeds.iter().map(move |it| (first, it))) {
+        let mut log = Log::new();
+        for links in [first, second, first] {
+            assert_eq!(log.healthy_night(links).setbacks, Setbacks::default(), "{first:?}, {second:?}");
+        }
+    }
+}
+
+#[test]
+fn liars_who_keep_the_timetable_add_its_margin_and_no_more_on_any_later_night() {
+    for links in [NEAR, FAR] {
+        let mut log = Log::new();
+        let healthy_s = log.healthy_night(links).seconds;
+        for _ in 0..10 {
+            let night = log.night(links, |_, _, scheduled_s| Some(scheduled_s));
+            assert_eq!(night.setbacks, Setbacks::default());
+            assert!((night.seconds - healthy_s - MARGIN.as_secs_f64()).abs() < 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_pace_that_liars_set_on_the_first_night_lasts_only_until_the_honest_five_have_had_their_turn() {
+    for honest in Servers::committees() {
+        let (mut log, healthy) = (Log::new(), Log::new().healthy_night(FAR).seconds);
+        let mut night = || {
+            log.night(FAR, |committee, interval, scheduled_s| {
+                Some(if committee == honest { healthy_s(FAR, interval) } else { scheduled_s })
+            })
+        };
+        (0..21).for_each(|_| _ = night());
+        assert!(night().seconds < healthy + MARGIN.as_secs_f64() + 1.0);
+    }
+}
+
+#[test]
+fn a_slow_server_is_replaced_on_a_night_that_a_first_nights_timetable_would_allow() {
+    let (mut log, slow) = (Log::new(), ServerId::ALL[0]);
+    log.healthy_night(NEAR);
+    let mut last = Servers::default();
+    let night = log.night(NEAR, |committee, interval, _| {
+        last = committee;
+        Some(healthy_s(NEAR, interval) * if interval > 10 && committee.contains(slow) { 1.8 } else { 1.0 })
+    });
+    assert!(!last.contains(slow) && (1..=3).contains(&night.setbacks.handovers));
+}
+
+#[test]
+fn when_no_five_can_keep_the_timetable_it_is_learned_again() {
+    let mut log = Log::new();
+    log.healthy_night(NEAR);
+    let mut slower = || log.night(NEAR, |_, interval, _| Some(3.0 * healthy_s(NEAR, interval))).setbacks;
+    assert!(slower().handovers >= 20);
+    (0..3).for_each(|_| assert_eq!(slower(), Setbacks::default()));
+}
+
+#[test]
+fn the_forecast_follows_the_latest_night_and_the_size_and_the_links() {
+    let (mut log, double) = (Log::new(), Work { bytes: 2 * NIGHT.bytes, ..NIGHT });
+    let far_s = Log::new().healthy_night(FAR).seconds;
+    let near_s = log.healthy_night(NEAR).seconds - CHANGE_S;
+    let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8).as_secs_f64();
+    assert!((forecast_s(NIGHT, NEAR) - near_s).abs() < 1.0);
+    assert!((1.5..2.0).contains(&(forecast_s(double, NEAR) / near_s)));
+    assert!((0.8..1.2).contains(&(forecast_s(NIGHT, FAR) / far_s)));
+}
+
+#[test]
+fn from_the_fourth_attempt_of_a_later_night_a_committee_that_has_lost_eleven_seconds_is_replaced() {
+    for (is_later, aborts) in [(false, 3), (true, 2), (true, 3)] {
+        let mut log = Log::new();
+        if is_later {
+            log.healthy_night(FAR);
+        }
+        for _ in 0..aborts {
+            let committee = log.selection(Servers::ALL).unwrap();
+            log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+        }
+        log.selection(Servers::ALL);
+        log.interval(31, 20, Servers::default(), Servers::ALL);
+        assert_eq!(log.committee().is_none(), is_later && aborts == 3);
+    }
+}
+
+#[test]
+fn known_liars_are_not_selected_for_being_ready_first() {
+    let (mut log, honest) = (Log::new(), servers(&[2, 3, 4, 6, 7]));
+    log.night(FAR, |committee, interval, _| (committee == honest).then(|| healthy_s(FAR, interval)));
+    let (quick, me) = (servers(&[1, 2, 3, 4, 5]), ServerId::ALL[1]);
+    log.cast(quick, Vote::Ready { nonce: [0; 32] });
+    let RunStage::Selecting(call) = &log.active().stage else { panic!("the liars were selected") };
+    let votes_after = |seconds| log.active().selection_votes(call, me, [0; 32], Duration::from_secs(seconds));
+    assert_eq!((votes_after(9), votes_after(11)), (vec![], vec![Vote::Proceed]));
+}
+
+#[test]
+fn one_late_night_of_the_honest_five_neither_frames_them_nor_keeps_them_out() {
+    let (mut log, honest) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    log.selection(honest);
+    log.cast(honest, Vote::Complain(RunFault::DidNotAttest.by_someone()));
+    let spared = servers(&[3, 4, 5, 6, 7]);
+    let mut night = |finishers: &[Servers]| {
+        log.night(FAR, |committee, interval, _| {
+            finishers.contains(&committee).then(|| healthy_s(FAR, interval))
+        });
+        log.state.suspects()
+    };
+    assert!(night(&[spared]).of_lying.contains(&honest.others()));
+    assert_eq!(night(&[honest]), Suspects { of_lying: vec![honest.others()], of_delaying: Vec::new() });
+}
+
+#[test]
+fn a_complaint_of_a_connection_to_nobody_counts_against_its_author() {
+    let mut log = Log::new();
+    log.selection(Servers::ALL);
+    log.complain(ServerId::ALL[0], None);
+    assert_eq!(log.active().setbacks.aborts[0].suspects(), servers(&[1]));
+}
+
+#[test]
+fn a_server_that_once_crashed_is_not_shown_as_one_of_the_liars() {
+    let mut log = Log::new();
+    for (complainant, fault) in [(1, RunFault::Restarted), (3, RunFault::Local), (7, RunFault::CheckFailed)] {
+        log.selection(servers(&[complainant, 2, 4, 5, 6]));
+        log.cast(servers(&[complainant]), Vote::Complain(fault.by_someone()));
+    }
+    assert_eq!(log.state.suspects().of_lying.len(), 20);
+}
+
+#[test]
+fn two_liars_cannot_have_an_honest_member_shown_as_pausing() {
+    let mut log = Log::new();
+    let committee = log.selection(Servers::ALL).unwrap();
+    log.cast(servers(&[1, 2]), log.checkpoint_naming_pausers(servers(&[3])));
+    log.cast(committee, log.checkpoint(0, servers(&[3])));
+    log.cast(Servers::ALL, Vote::ReadyToTakeOver);
+    assert_eq!((log.committee(), log.state.suspects()), (Some(committee), Suspects::default()));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+    #[test]
+    fn two_liars_spoil_twenty_committees_in_all_nights_together_and_stay_suspected(
+        honest in 0..21_usize,
+        moves in prop::collection::vec(0..60_u8, 1500),
+    ) {
+        let honest = Servers::committees().nth(honest).unwrap();
+        let (mut log, mut moves, mut spoilt) = (Log::new(), moves.into_iter(), 0);
+        log.healthy_night(FAR);
+        for _ in 0..12 {
+            let night = log.night(FAR, |committee, interval, scheduled_s| match moves.next() {
+                Some(0) if committee != honest => None,
+                Some(1) if committee != honest => Some(scheduled_s + 90.0),
+                _ => Some(healthy_s(FAR, interval)),
+            });
+            spoilt += night.setbacks.intervals_redone + night.setbacks.handovers;
+            let Suspects { of_lying, of_delaying } = log.state.suspects();
+            let shown = Vec::from_iter([of_lying, of_delaying].into_iter().filter(|pairs| !pairs.is_empty()));
+            prop_assert!(spoilt <= 20 && (spoilt == 0 || !shown.is_empty()));
+            prop_assert!(shown.iter().all(|pairs| pairs.contains(&honest.others())));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! What the open run would take if it closed now.
+
+use std::{fs, thread};
+
+use gridlock_protocol::Forecast;
+use gridlock_rules::run::LinkSpeed;
+
+use crate::context::Context;
+
+/// Reading the books, selecting a committee and publishing, which no interval counts.
+const SECONDS_BESIDES: f64 = 2.0;
+const SECONDS_BESIDES_A_SLOT: f64 = 0.8e-6;
+
+/// The rate of the links is not measured for a small run.
+const USUAL_KILOBYTES_A_SECOND: u32 = 125_000;
+
+/// A member's peak memory. The buffers of its lanes grow with the job until it has all of them.
+const BYTES_OF_AN_IDLE_SERVER: u64 = 150 << 20;
+const BYTES_A_SLOT: u64 = 370;
+const LANE_BYTES_A_SLOT: u64 = 1000;
+const MOST_LANE_BYTES: u64 = 2 << 30;
+
+/// There is none before the run has books and the links have been measured.
+pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
+    let ((outline, mode), links) = (cx.host.outlook(), *cx.links.lock());
+    if outline.slots == 0 || links.round_trip_us == 0 {
+        return None;
+    }
+    let is_rate_unknown = links.kilobytes_a_second == LinkSpeed::default().kilobytes_a_second;
+    let links = if is_rate_unknown {
+        LinkSpeed { kilobytes_a_second: USUAL_KILOBYTES_A_SECOND, ..links }
+    } else {
+        links
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, cores);
+    let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
+    let lane_bytes = MOST_LANE_BYTES.min(LANE_BYTES_A_SLOT * outline.slots);
+    Some(Forecast {
+        seconds: (computing.as_secs_f64() + besides).ceil() as u64,
+        memory_bytes: BYTES_OF_AN_IDLE_SERVER + BYTES_A_SLOT * outline.slots + lane_bytes,
+        memory_limit_bytes: memory_limit_bytes(),
+    })
+}
+
+/// The machine's memory, or the least that a control group above this process allows. Only Linux tells.
+fn memory_limit_bytes() -> Option<u64> {
+    let read = |path: &str| fs::read_to_string(path).unwrap_or_default();
+    let (machine, groups) = (read("/proc/meminfo"), read("/proc/self/cgroup"));
+    let kibibytes = machine.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<u64>().ok()?;
+    let group = std::path::Path::new(groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/"));
+    let limits =
+        group.ancestors().map(|group| read(&format!("/sys/fs/cgroup{}/memory.max", group.display())));
+    limits.filter_map(|limit| limit.trim().parse().ok()).chain([kibibytes << 10]).min()
+}

@@ -1,0 +1,195 @@
+//! Measures the links to the other servers: as a run begins, while the books are being read, and between runs.
+//!
+//! They say how fast a committee ought to be, which servers had better stand by, and how long the next run will take.
+//! Only the latest measurement counts. Whatever disturbs it makes a link seem slower, which loosens the timetable
+//! and replaces no committee.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridlock_rules::run::{ActiveRun, LinkSpeed, RunStage, Servers, Vote};
+use gridlock_sharing::ServerId;
+
+use crate::{
+    context::Context,
+    links::{Hello, LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES},
+};
+
+/// The shortest of so many calls counts, since every server is busy at that moment.
+const CALLS: usize = 6;
+const CALL_TIME: Duration = Duration::from_millis(500);
+/// A call takes one round trip for TCP and one for TLS.
+const ROUND_TRIPS_A_CALL: u32 = 2;
+/// A server is far if it is half as far again as usual, and at least this much farther.
+const NOTABLE: Duration = Duration::from_millis(1);
+/// Two of the six may pretend to be near and two may be far, but not so as to move this rank outside
+/// the honest figures.
+const USUAL_RANK: usize = 2;
+/// A committee needs the best four of a server's six links. Two liars cannot make the fourth worse than an honest one.
+const NEEDED_RANK: usize = 3;
+/// A link's rate is measured for this long, unless the bytes run out first. The second half counts.
+const RATE_TIME: Duration = Duration::from_millis(800);
+/// Each peer sends under a hundredth of the run's own traffic.
+const PROBE_BYTES_A_SLOT: u64 = 16;
+/// Less says nothing of a link, and the bytes of so small a job hardly matter.
+const SHORTEST_PROBE_BYTES: usize = 16 * PROBE_PIECE_BYTES;
+
+/// Between runs, round trips are measured this often. Rates cost more, and are measured only when the round trips
+/// have changed, when the open run has grown enough to allow four times the bytes, or else this rarely.
+const ROUND_TRIPS_EVERY: Duration = Duration::from_secs(30);
+const GROWTH: usize = 4;
+const RATES_EVERY: Duration = Duration::from_secs(3600);
+
+/// One figure for one peer. Less is better.
+type Figure = (Duration, ServerId);
+
+struct Probe<'a> {
+    cx: &'a Context,
+    round_trips_at: Option<Instant>,
+    /// When rates were last measured, and with how many bytes.
+    rates: Option<(Instant, usize)>,
+}
+
+pub(crate) fn run(cx: &Context) {
+    let (mut probe, mut probed) = (Probe { cx, round_trips_at: None, rates: None }, None);
+    while cx.pause() {
+        let Some(state) = cx.host.state() else { continue };
+        match state.active() {
+            Some(active) if probed != Some(active.run) => {
+                probed = probe.at_the_start(active).map(|()| active.run)
+            }
+            Some(_) => {}
+            None => probe.between_runs(),
+        }
+    }
+}
+
+impl Probe<'_> {
+    /// Fails if too few servers answer.
+    fn at_the_start(&mut self, active: &ActiveRun) -> Option<()> {
+        let far = self.measure_round_trips()?;
+        // If the log drops this, the run only begins with a slower committee.
+        if !far.is_empty() && matches!(active.stage, RunStage::Selecting(_)) {
+            self.cx.host.submit(active.entry(Vote::Far(far)));
+        }
+        let slots = self.cx.host.roster(active.run).map_or(0, |roster| roster.job.slots());
+        self.measure_rates(probe_bytes(slots as u64));
+        tracing::info!(?far, links = ?*self.cx.links.lock(), "measured the links");
+        Some(())
+    }
+
+    fn between_runs(&mut self) {
+        let (bytes, before) = (probe_bytes(self.cx.host.outlook().0.slots), *self.cx.links.lock());
+        let is_due = self.round_trips_at.is_none_or(|at| at.elapsed() > ROUND_TRIPS_EVERY);
+        if bytes == 0 || is_due && self.measure_round_trips().is_none() {
+            return;
+        }
+        let have_moved = !before.is_about(*self.cx.links.lock());
+        if self
+            .rates
+            .is_none_or(|(at, earlier)| have_moved || bytes >= GROWTH * earlier || at.elapsed() > RATES_EVERY)
+        {
+            self.measure_rates(bytes);
+        }
+    }
+
+    /// Returns who is far. Fails if too few servers answer.
+    fn measure_round_trips(&mut self) -> Option<Servers> {
+        let round_trips = round_trips(self.cx);
+        let Some((usual, far)) = judge(round_trips.clone()) else {
+            thread::sleep(CALL_TIME);
+            return None;
+        };
+        *self.cx.round_trip.lock() = usual;
+        self.cx.links.lock().round_trip_us = needed(round_trips)?.as_micros().try_into().unwrap_or(u32::MAX);
+        self.round_trips_at = Some(Instant::now());
+        Some(far)
+    }
+
+    fn measure_rates(&mut self, bytes: usize) {
+        let rate = needed(piece_times(self.cx, bytes))
+            .map(|time| PROBE_PIECE_BYTES as f64 / 1e3 / time.as_secs_f64());
+        let mut links = self.cx.links.lock();
+        *links = rate.map_or(*links, |rate| LinkSpeed { kilobytes_a_second: rate as u32, ..*links });
+        self.rates = Some((Instant::now(), bytes));
+    }
+}
+
+fn probe_bytes(slots: u64) -> usize {
+    (slots * PROBE_BYTES_A_SLOT).min(LONGEST_PROBE_BYTES.into()) as usize
+}
+
+/// The figure that a committee must make do with.
+fn needed(mut figures: Vec<Figure>) -> Option<Duration> {
+    figures.sort_unstable();
+    figures.get(NEEDED_RANK).or(figures.last()).map(|&(time, _)| time)
+}
+
+/// Each server begins with the next, so that a link mostly carries one measurement at a time.
+fn piece_times(cx: &Context, bytes: usize) -> Vec<Figure> {
+    let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
+    peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
+    let peers = peers.into_iter().take_while(|_| bytes >= SHORTEST_PROBE_BYTES && !cx.is_stopping());
+    peers.filter_map(|peer| Some((piece_time(cx, peer, bytes)?, peer))).collect()
+}
+
+/// How long `peer` takes to send a piece, once TCP has had time to open its window.
+fn piece_time(cx: &Context, peer: ServerId, bytes: usize) -> Option<Duration> {
+    let mut wire = cx.port.dial(peer, Instant::now() + CALL_TIME).ok()?;
+    let (deadline, mut piece) = (Instant::now() + RATE_TIME, vec![0; PROBE_PIECE_BYTES]);
+    wire.send(&Hello::Probe { bytes: bytes as u32 }, deadline).ok()?;
+    let arrive = |_| wire.recv_bytes(&mut piece, deadline).ok().map(|()| Instant::now());
+    let arrivals: Vec<_> = (0..bytes / PROBE_PIECE_BYTES).map_while(arrive).collect();
+    let second_half = &arrivals[arrivals.len().saturating_sub(1) / 2..];
+    (*second_half.last()? - second_half[0]).checked_div(second_half.len() as u32 - 1)
+}
+
+fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
+    let call = |_| {
+        let began = Instant::now();
+        cx.port.dial(peer, began + CALL_TIME).ok().map(|_| began.elapsed() / ROUND_TRIPS_A_CALL)
+    };
+    (0..CALLS).map_while(call).min()
+}
+
+/// To those who answer.
+fn round_trips(cx: &Context) -> Vec<Figure> {
+    let measure = |peer| Some((round_trip(cx, peer)?, peer));
+    thread::scope(|scope| {
+        let peers = Servers::ALL.without(cx.me).iter();
+        let tasks: Vec<_> = peers.map(|peer| scope.spawn(move || measure(peer))).collect();
+        tasks.into_iter().filter_map(|task| task.join().ok()?).collect()
+    })
+}
+
+/// The usual round trip, and who is far.
+fn judge(mut round_trips: Vec<Figure>) -> Option<(Duration, Servers)> {
+    round_trips.sort();
+    let &(usual, _) = round_trips.get(USUAL_RANK)?;
+    let far = round_trips.iter().filter(|&&(time, _)| time > usual + NOTABLE.max(usual / 2));
+    Some((usual, far.map(|&(_, peer)| peer).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn liars_cannot_make_the_links_seem_slower_than_an_honest_one() {
+        let pretended = [900, 900, 10, 11, 12, 13].map(Duration::from_millis).into_iter().zip(ServerId::ALL);
+        assert_eq!(needed(pretended.collect()), Some(Duration::from_millis(13)));
+    }
+
+    #[test]
+    fn only_a_marked_difference_makes_a_server_far() {
+        let far = |micros: [u64; 6]| {
+            let round_trips = micros.map(Duration::from_micros).into_iter().zip(ServerId::ALL);
+            judge(round_trips.collect()).unwrap().1
+        };
+        assert_eq!(far([1100, 1500, 4200, 1300, 1900, 1200]), Servers::of([ServerId::ALL[2]]));
+        assert!(far([100, 150, 600, 130, 190, 120]).is_empty());
+        assert!(far([0, 0, 20_000, 21_000, 26_000, 19_000]).is_empty());
+    }
+}
