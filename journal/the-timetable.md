@@ -35,7 +35,7 @@ The price is that a server with half the others' speed is found on one of those 
 ## Measuring the links
 
 We first took the best figure of the last two hours, sampled at random moments, so that liars could not loosen the timetable by flooding the links for a few seconds.
-But then a link that really became slower before the cutoff replaced every committee in turn. Only the latest measurement counts now. Liars who can flood links
+But then a link that really became slower before the cutoff would replace every committee in turn. Only the latest measurement counts now. Liars who can flood links
 can slow the honest five too, so the first design protected little. Of a server's six links the fourth best counts, which two liars cannot push beyond an honest one.
 
 ## Why seven minutes are out of reach
