@@ -72,3 +72,10 @@ recorded by their bytes and layers and not by their seconds, or liars could plan
 in twelve nights: the first offer could make a committee that an earlier night had ruled out. Selection had the same fault, since liars are always ready first. Both now wait for a committee that may be honest.
 
 **Outages pointed at the innocent.** With crashes among the evidence, a server that once lost power was shown as one of two liars. They still order the committees, but the list of suspects leaves them out.
+
+**So did lateness, as a hostile review found.** One late night of the honest five rules out the true pair. The liars then fail a check in all other committees but one, and two honest servers are
+named for ever. Now only failed checks name anybody, and a committee that finishes in time is cleared of lateness. The same review found that a complaint of a broken connection to *nobody* counted
+as an outage of all five, and so expired: twenty committees a month. It now counts against its author.
+
+**What we gave up.** The old rule also swapped a member that was merely last, or a committee slower than the run's best, three times a night. That is what replaced healthy committees.
+Without it, a server that is slow on a first night stays as long as its committee keeps the timetable.
