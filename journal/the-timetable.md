@@ -77,5 +77,8 @@ in twelve nights: the first offer could make a committee that an earlier night h
 named for ever. Now only failed checks name anybody, and a committee that finishes in time is cleared of lateness. The same review found that a complaint of a broken connection to *nobody* counted
 as an outage of all five, and so expired: twenty committees a month. It now counts against its author.
 
+**Room for a busy machine hid a slow server.** Small runs get 15 ms a layer on a first night, so that a starved test machine replaces nobody. The fault test in which one member sleeps 5 ms before
+each message then ended without a handover. A busy machine holds up everybody, so that room no longer counts while three members name the same straggler. The test is unchanged.
+
 **What we gave up.** The old rule also swapped a member that was merely last, or a committee slower than the run's best, three times a night. That is what replaced healthy committees.
 Without it, a server that is slow on a first night stays as long as its committee keeps the timetable.

@@ -49,13 +49,14 @@ impl Interval {
     /// Ends it, and begins the next.
     pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
-        let work = mem::take(&mut self.work);
+        let (work, links) = (mem::take(&mut self.work), *context.cx.links.lock());
         Timing {
             took_ms: millis(mem::replace(&mut self.began, Instant::now()).elapsed()),
             scheduled_ms: millis(context.time_for(work)),
+            spare_ms: millis(context.timetable.spare_time_for(work, links)),
             work,
             largest_step: mem::take(&mut self.largest_step),
-            links: *context.cx.links.lock(),
+            links,
             estimate: context.estimate,
         }
     }

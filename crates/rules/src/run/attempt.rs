@@ -100,7 +100,12 @@ impl ActiveRun {
     fn review(&mut self, checkpoint: Checkpoint) {
         let is_strict = self.is_strict();
         let RunStage::Computing(attempt) = &mut self.stage else { return };
-        let (current, timing) = (attempt.members(), attempt.timing());
+        let (current, mut timing) = (attempt.members(), attempt.timing());
+        let stragglers = attempt.named_by_three(|report| report.stragglers);
+        // Busy machines do not explain that one member holds up all the others.
+        if !stragglers.is_empty() {
+            timing.scheduled_ms = timing.scheduled_ms.saturating_sub(timing.spare_ms);
+        }
         attempt.slowdown_meter.record(timing, is_strict);
         if timing.took_ms <= timing.scheduled_ms {
             self.committees.halve_timeout(current);
@@ -113,7 +118,6 @@ impl ActiveRun {
         evidence.hint(pausers.iter().map(|pauser| Servers::of([pauser])));
         // Somebody is always last. That counts for something only if the committee is late.
         if lags {
-            let stragglers = attempt.named_by_three(|report| report.stragglers);
             evidence.note_lag(current);
             evidence.hint(stragglers.iter().map(|straggler| Servers::of([straggler])));
             evidence.hint(attempt.accusations(|report| report.stragglers).map(Servers::of));
@@ -221,6 +225,7 @@ impl Attempt {
         Timing {
             took_ms: self.median(|it| it.took_ms),
             scheduled_ms: self.median(|it| it.scheduled_ms),
+            spare_ms: self.median(|it| it.spare_ms),
             work: work(|it| it.work),
             largest_step: work(|it| it.largest_step),
             links: LinkSpeed {

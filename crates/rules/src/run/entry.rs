@@ -83,6 +83,8 @@ pub struct Timing {
     pub took_ms: u32,
     /// What the timetable gave it.
     pub scheduled_ms: u32,
+    /// The part of that which allows for busy machines.
+    pub spare_ms: u32,
     /// What was done in it.
     pub work: Work,
     /// The most that one of its steps did.

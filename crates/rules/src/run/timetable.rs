@@ -49,6 +49,16 @@ impl Timetable {
         })
     }
 
+    /// The part of [`Self::time_for`] that a small run gets on a first night because its machines may be busy.
+    pub fn spare_time_for(&self, work: Work, links: LinkSpeed) -> Duration {
+        let if_idle = FIRST_NIGHT_PACE * links.worse(FIRST_NIGHT_LINKS).seconds(work);
+        duration(if self.nights.is_empty() {
+            (self.first_night_seconds(work, links) - if_idle).max(0.0)
+        } else {
+            0.0
+        })
+    }
+
     /// The time for the longest step that can follow `progress_ppm`, if an earlier night has shown what the steps are.
     pub fn longest_step(&self, progress_ppm: u32, links: LinkSpeed) -> Option<Duration> {
         let night = self.model(links)?;

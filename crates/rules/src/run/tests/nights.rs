@@ -49,8 +49,15 @@ impl Log {
             if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
                 checkpoint.progress_ppm = interval * 10_000;
                 let [took_ms, scheduled_ms] = [took_s, scheduled_s].map(|seconds| (seconds * 1e3) as u32);
-                *timing =
-                    Timing { took_ms, scheduled_ms, work: WORK, largest_step: WORK, links, estimate: NIGHT };
+                *timing = Timing {
+                    took_ms,
+                    scheduled_ms,
+                    spare_ms: 0,
+                    work: WORK,
+                    largest_step: WORK,
+                    links,
+                    estimate: NIGHT,
+                };
             }
             self.cast(committee, vote);
             self.cast(Servers::ALL, Vote::ReadyToTakeOver);
