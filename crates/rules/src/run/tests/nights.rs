@@ -15,7 +15,7 @@ const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 2
 fn healthy_s(links: LinkSpeed, interval: u32) -> f64 {
     let bytes_s = WORK.bytes as f64 / 1e3 / f64::from(links.kilobytes_a_second);
     let layers_s = 0.6 * WORK.layers as f64 * f64::from(links.round_trip_us) / 1e6;
-    (bytes_s + layers_s + 2.0) * if interval / 10 % 4 == 0 { 1.3 } else { 0.93 }
+    (bytes_s + layers_s + 2.0) * if (interval / 10).is_multiple_of(4) { 1.3 } else { 0.93 }
 }
 
 /// How a night went.
