@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::bits::{Binary, State, Unary};
 use crate::fusion::fuse;
-use crate::schedule::{Instruction, critical_path, schedule};
+use crate::schedule::{Instruction, critical_path, depth, latest, schedule};
 use crate::{Bits, Column, RouteId, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
@@ -86,6 +86,24 @@ impl Program {
         (Self { gates, order, reads, results, cost }, kept)
     }
 
+    /// The targets, and as many nodes on the way to `deferred` as need no further layers.
+    ///
+    /// Those are the ones that would be due by then if every gate were as late as it can be. So the products of
+    /// one sum stay together, and remain one gate.
+    pub fn with_deferred(targets: Vec<Bits>, deferred: impl Iterator<Item = Bits>) -> Vec<Bits> {
+        let needed = survey(targets.clone()).0.len();
+        let (gates, nodes) = survey(targets.into_iter().chain(deferred).collect());
+        let (layers, all_layers) = (depth(&gates[..needed]), depth(&gates));
+        let deadlines = latest(&gates, |_| all_layers);
+        let is_due = |register: usize| register < needed || deadlines[register] <= layers;
+        let runs = |&(register, _): &(usize, Bits)| match gates[register] {
+            // A batch does not outlive its program.
+            Gate::Unary(Unary::Unpack(..), batch) => is_due(batch),
+            _ => is_due(register),
+        };
+        nodes.into_iter().enumerate().filter(runs).map(|(_, node)| node).collect()
+    }
+
     pub fn has_batches(&self) -> bool {
         self.order.iter().any(|step| matches!(step, Instruction::Depart(_)))
     }
@@ -95,6 +113,13 @@ fn count_reads(gates: &[Gate], results: &[usize]) -> Vec<u32> {
     let mut reads = vec![0; gates.len()];
     gates.iter().flat_map(Gate::operands).chain(results.iter().copied()).for_each(|read| reads[read] += 1);
     reads
+}
+
+/// [`linearise`], for a look that runs nothing.
+fn survey(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
+    let (gates, nodes) = linearise(targets);
+    nodes.iter().for_each(|node| node.0.register.set(None));
+    (gates, nodes)
 }
 
 /// Lists the nodes that the targets depend on, each after its operands.

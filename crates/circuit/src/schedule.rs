@@ -106,6 +106,11 @@ fn layers(gate: &Gate) -> usize {
     }
 }
 
+/// The least time in which all gates can be done.
+pub(crate) fn depth(gates: &[Gate]) -> usize {
+    earliest(gates).into_iter().max().unwrap_or(0)
+}
+
 /// When each gate is done at the earliest.
 fn earliest(gates: &[Gate]) -> Vec<usize> {
     let mut done: Vec<usize> = Vec::with_capacity(gates.len());
@@ -116,7 +121,7 @@ fn earliest(gates: &[Gate]) -> Vec<usize> {
 }
 
 /// By when each gate must be done, for all to be done when they are `due`.
-fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
+pub(crate) fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
     let mut done: Vec<usize> = (0..gates.len()).map(due).collect();
     for (register, gate) in gates.iter().enumerate().rev() {
         let start = done[register] - layers(gate);

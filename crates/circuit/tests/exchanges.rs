@@ -1,6 +1,6 @@
 //! Exchanges are recorded like gates, and run beside them.
 
-use gridlock_circuit::{Abort, Bits, Clear, Column, Evaluated, Int, Leak, Opener, Route, Span};
+use gridlock_circuit::{Abort, Bits, Clear, Column, Evaluated, Int, Leak, Machine, Opener, Route, Span};
 
 const ROWS: usize = 200;
 
@@ -48,6 +48,39 @@ fn a_ripple_runs_on_through_an_exchange() {
     });
     // The second adder is only a batch and its journey behind the first.
     assert!(layers <= 32 + 8 + 3, "{layers}");
+}
+
+#[test]
+fn deferred_work_shares_the_layers_of_many_short_evaluations() {
+    let work = |machine: &mut Machine, route: &Route, start: &Int| {
+        let round = |values: Int, _| {
+            let sum = machine.send(route, &values)? + values;
+            Ok::<_, Abort>(Int::choose(&sum.bit(8), start, &sum.assume_range(start.range())))
+        };
+        let result = (0..20).try_fold(start.clone(), round)?;
+        machine.schedule_early(result.bits());
+        Ok::<_, Abort>(result)
+    };
+    with_rotation(2, |machine, span, route| {
+        let (x, before) = (secret(span, 8, |row| row), machine.tally());
+        let alone = work(machine, &route, &x)?;
+        machine.evaluate(&[])?;
+        let between = machine.tally();
+        let layers = between.layers - before.layers;
+
+        let beside = machine.defer(|machine| work(machine, &route, &x))?;
+        let pieces = layers / 7;
+        (0..pieces).try_for_each(|_| machine.evaluate(&[chain(&x.bit(0), &x.bit(1), 7)]))?;
+        machine.evaluate(beside.bits())?;
+        let after = machine.tally();
+        assert!(after.layers - between.layers <= layers + pieces, "{before:?} {between:?} {after:?}");
+        assert_eq!(after.gates - between.gates, between.gates - before.gates + 7 * pieces * ROWS as u64);
+        assert_eq!(
+            machine.open(&Bits::differ(alone.bits(), beside.bits()), Leak::Optimality)?,
+            [false; ROWS]
+        );
+        Ok(())
+    });
 }
 
 #[test]
