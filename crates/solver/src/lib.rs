@@ -15,6 +15,7 @@
 //!
 //! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::Begin`] on.
 
+mod attempts;
 mod clustering;
 pub mod epochs;
 mod exact;

@@ -1,7 +1,7 @@
 //! How long each stage runs. It depends on the number of firms and on nothing else.
 
 use crate::clustering::ClusterSchedule;
-use crate::epochs::{self, Epoch};
+use crate::epochs::{Epoch, long, short, standard};
 
 /// The sizes at which the solver cuts its work into steps differently. No result depends on them, so a
 /// test lowers them to send a small economy the way of a large one.
@@ -72,6 +72,8 @@ pub struct SolveSchedule {
     pub epochs: Vec<Epoch>,
     /// They move surpluses and shortfalls in turn.
     pub sweeps: Vec<Sweep>,
+    /// The epoch at whose start the search for the next attempt's cells begins. By default it waits for the end.
+    pub clusters_in_epoch: Option<usize>,
     /// Where steps end.
     pub sizes: StepSizes,
 }
@@ -79,7 +81,7 @@ pub struct SolveSchedule {
 impl SolveSchedule {
     /// PDHG, between these tightenings and sweeps.
     pub fn new(tightenings: usize, epochs: Vec<Epoch>, sweeps: Vec<Sweep>) -> Self {
-        Self { tightenings, clip_bits: 14, epochs, sweeps, sizes: StepSizes::USUAL }
+        Self { tightenings, clip_bits: 14, epochs, sweeps, clusters_in_epoch: None, sizes: StepSizes::USUAL }
     }
 
     /// PDHG's iterations, in all epochs.
@@ -122,19 +124,28 @@ const CHECK_INTERVAL: usize = 4;
 impl Schedule {
     /// The schedule of every run with so many firms that opens nothing.
     pub fn fixed(firms: usize) -> Self {
-        let attempt = |tightenings, sweeps| {
-            SolveSchedule::new(tightenings, epochs::standard(), Sweep::series(sweeps, &WEIGHTS, 2, firms))
+        let attempt = |tightenings, epochs: fn() -> Vec<Epoch>, sweeps| {
+            SolveSchedule::new(tightenings, epochs(), Sweep::series(sweeps, &WEIGHTS, 2, firms))
         };
         let attempts = match firms {
-            0..=16 => vec![attempt(4, 6)],
-            17..=63 => vec![attempt(4, 10)],
-            _ => vec![attempt(10, 14)],
+            0..=16 => vec![attempt(4, standard, 6)],
+            17..=63 => vec![attempt(8, standard, 10)],
+            64..=8192 => vec![
+                SolveSchedule { clusters_in_epoch: Some(5), ..attempt(16, long, 14) },
+                SolveSchedule { clusters_in_epoch: Some(0), ..attempt(4, standard, 10) },
+                attempt(4, standard, 10),
+            ],
+            _ => vec![
+                SolveSchedule { clusters_in_epoch: Some(3), ..attempt(10, standard, 14) },
+                SolveSchedule { clusters_in_epoch: Some(0), ..attempt(4, short, 8) },
+                attempt(4, short, 8),
+            ],
         };
         Self {
             attempts,
             clusterings: vec![ClusterSchedule::for_firms(firms)],
             checks: Vec::new(),
-            further: attempt(4, 12),
+            further: attempt(4, standard, 12),
             further_attempts: 0,
             certificate_passes: (2 * firms).min(253),
             refinement_phases: 6,
@@ -151,12 +162,24 @@ impl Schedule {
         sweeps.resize(SPARE_SWEEPS_FACTOR * sweeps.len(), last);
         schedule.checks = (FIRST_CHECK..sweeps.len()).step_by(CHECK_INTERVAL).collect();
         schedule.further_attempts = further_attempts;
+        // The next attempt may never be needed.
+        schedule.attempts.iter_mut().for_each(|attempt| attempt.clusters_in_epoch = None);
         schedule
     }
 
     /// How often a run may ask whether it is balanced: at each check, and between two attempts.
     pub fn most_verdicts(&self) -> u32 {
-        self.further_attempts.saturating_add((self.checks.len() + self.attempts.len() - 1) as u32)
+        (self.most_attempts() - 1).saturating_add(self.checks.len() as u32)
+    }
+
+    pub(crate) fn most_attempts(&self) -> u32 {
+        self.further_attempts.saturating_add(self.attempts.len() as u32)
+    }
+
+    /// The iteration of an attempt beside which the search for the next one's cells begins.
+    pub(crate) fn clusters_from(&self, number: u32) -> Option<usize> {
+        let attempt = self.attempt(number);
+        attempt.clusters_in_epoch.map(|epoch| attempt.epochs[epoch].iterations.start)
     }
 
     /// The counts for the cells of an attempt, by its number.

@@ -10,7 +10,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Reduction, SecretState, V
 use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::pdhg::{PRICE, Pdhg};
+use crate::pdhg::{FLOW_FRACTION, Iterated, PRICE, Pdhg};
 use crate::presolve::scale::Scale;
 use crate::presolve::tighten_bounds::tighten;
 use crate::schedule::SolveSchedule;
@@ -18,6 +18,8 @@ use crate::sweeps::Sweeps;
 
 /// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
 pub const CAPACITY_BITS: usize = 44;
+/// A cell that loses more than 2 to this power of its coarsest flow units, or about a typical account, has failed.
+const TOLERANCE_BITS: usize = 12;
 /// Passes of bound tightening in one step.
 const TIGHTENINGS_PER_STEP: usize = 4;
 
@@ -146,11 +148,10 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
                 }
             }
             SolveStage::Pdhg { iteration } => {
-                let epoch = schedule.epoch_of(iteration).expect("the last iteration is followed by a window");
-                match Pdhg::advance(self.machine, self.state, graph, epoch, schedule.sizes, iteration)? {
-                    iteration if iteration < epoch.iterations.end => SolveStage::Pdhg { iteration },
-                    iteration => SolveStage::Window { iteration },
-                }
+                let (iterated, next) =
+                    iterate(self.machine, self.state, graph, schedule, iteration, usize::MAX)?;
+                iterated.store(self.machine, self.state)?;
+                next
             }
             SolveStage::Round => self.round()?,
             SolveStage::Flood { sweep, pass } => match self.sweeps().flood(sweep, pass)? {
@@ -167,9 +168,9 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
 
     /// A scalar: whether every account inside a cell would be settled if the sweeps ended here.
     pub fn has_settled(&mut self) -> Result<Bits, Abort> {
-        let is_inexact = self.payables(IS_INEXACT).bit(0);
-        let is_unbalanced = self.sweeps().is_unbalanced()?;
-        Ok(!self.machine.any(&(is_unbalanced | self.graph.accounts(Payable).any(&is_inexact)))?)
+        let (_, is_settled) = self.outcome()?;
+        let is_inside = self.payables(IS_INSIDE).bit(0);
+        Ok(!self.machine.any(&(is_inside ^ is_settled))?)
     }
 
     fn tighten(&mut self, first: usize) -> Result<SolveStage, Abort> {
@@ -206,7 +207,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
 
     fn round(&mut self) -> Result<SolveStage, Abort> {
         let (pdhg, below) = (Pdhg::load(self.state, self.graph), self.payables(BELOW));
-        let coarsest_unit = self.state.take(COARSEST_UNIT, &self.graph.firms);
+        let coarsest_unit = self.state.get(COARSEST_UNIT, &self.graph.firms);
         let is_held_back = self.state.take(IS_CLIPPED, below.span()).bit(0) & pdhg.is_half_full(&below);
         self.machine.schedule_early(std::slice::from_ref(&is_held_back));
         let (change, unit) = self.sweeps().start(&pdhg, &below)?;
@@ -227,20 +228,30 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
     }
 
     fn finish(&mut self) -> Result<(), Abort> {
+        let (change, is_settled) = self.outcome()?;
+        let flow = (self.payables(START) + change).assume_range(self.payables(CAPACITY).range());
+        Sweeps::retire(self.state);
+        [IS_INSIDE, IS_INEXACT, COARSEST_UNIT].into_iter().for_each(|key| self.state.remove(key));
+        self.state.put(self.machine, &[FLOW.with(&flow), IS_SETTLED.with(&Int::from(&is_settled))])
+    }
+
+    /// Between two sweeps, the change of each flow that can be kept, and the accounts that are settled.
+    fn outcome(&mut self) -> Result<(Int, Bits), Abort> {
         let payables = self.graph.accounts(Payable);
-        let [capacity, start, rough_change] = [CAPACITY, START, ROUGH_CHANGE].map(|key| self.payables(key));
+        let [rough_change, is_inside, is_inexact] =
+            [ROUGH_CHANGE, IS_INSIDE, IS_INEXACT].map(|key| self.payables(key));
         let is_unbalanced = Int::from(&self.sweeps().is_unbalanced()?);
-        let change = (&rough_change + self.sweeps().finish()).assume_range(rough_change.range());
+        let change = (&rough_change + self.sweeps().change()).assume_range(rough_change.range());
         let of_firms = [(Reduction::Union, is_unbalanced), (Reduction::Sum, payables.sum(&change))];
         let of_cells = self.partition.reduce(self.machine, &of_firms)?;
-        let (is_balanced, loses) = (!of_cells[0].bit(0), of_cells[1].is_negative());
+        let (is_balanced, gain) = (!of_cells[0].bit(0), &of_cells[1]);
 
-        let change = change.when(&payables.spread_bits(&(&is_balanced & !loses)));
-        let flow = (start + change).assume_range(capacity.range());
-        let [is_inside, is_inexact] =
-            [IS_INSIDE, IS_INEXACT].map(|key| self.state.take(key, flow.span()).bit(0));
-        let is_settled = Int::from(&(payables.spread_bits(&is_balanced) & is_inside & !is_inexact));
-        self.state.put(self.machine, &[FLOW.with(&flow), IS_SETTLED.with(&is_settled)])
+        // A start that is all but optimal may be a little better than what replaces it. More is a failure.
+        let coarsest_unit = self.state.get(COARSEST_UNIT, &self.graph.firms);
+        let coarse_gain = gain.shifted_right(&coarsest_unit, TOLERANCE_BITS + 2);
+        let has_failed = !&is_balanced | coarse_gain.plus(1 << TOLERANCE_BITS).is_negative();
+        let is_settled = is_inside.bit(0) & !is_inexact.bit(0) & !payables.spread_bits(&has_failed);
+        Ok((change.when(&payables.spread_bits(&(is_balanced & !gain.is_negative()))), is_settled))
     }
 
     fn payables(&mut self, key: Key<Vector>) -> Int {
@@ -251,6 +262,32 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let Self { graph, partition, schedule, .. } = *self;
         Sweeps { machine: self.machine, state: self.state, graph, partition, schedule }
     }
+}
+
+/// Records a step's worth of PDHG's iterations from `first` on, but no more than `most`. Also returns the stage
+/// that follows them.
+pub fn iterate(
+    machine: &mut Machine,
+    state: &mut SecretState,
+    graph: &Graph,
+    schedule: &SolveSchedule,
+    first: usize,
+    most: usize,
+) -> Result<(Iterated, SolveStage), Abort> {
+    let epoch = schedule.epoch_of(first).expect("the last iteration is followed by a window");
+    let left = epoch.iterations.end - first;
+    let most = most.min(schedule.sizes.step_work / graph.accounts(Payable).inner().len()).max(1);
+    let iteration = first + left.min(most);
+    let next = if left > most { SolveStage::Pdhg { iteration } } else { SolveStage::Window { iteration } };
+    Ok((Pdhg::iterate(machine, state, graph, epoch, first..iteration)?, next))
+}
+
+/// The flow as it was at PDHG's last change of window, and the tightened capacities.
+pub fn so_far(state: &mut SecretState, graph: &Graph) -> (Int, Int) {
+    let [capacity, start, below] =
+        [CAPACITY, START, BELOW].map(|key| state.get(key, graph.accounts(Payable).inner()));
+    let flow = start - below + (&Pdhg::load(state, graph).flow >> FLOW_FRACTION);
+    (flow.assume_range(0..=2 * capacity.range().end()), capacity)
 }
 
 /// What an attempt leaves. All but the prices are on the payables.

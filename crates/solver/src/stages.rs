@@ -2,25 +2,19 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Vector};
-use gridlock_graph::{Graph, Oblivious, Partition};
+use gridlock_graph::{Graph, Oblivious};
 use serde::{Deserialize, Serialize};
 
-use crate::clustering::{CELLS, ClusterStage, Clustering, Guide, IS_INSIDE};
+use crate::clustering::ClusterStage;
 use crate::exact::Exact;
 use crate::labels::Direction;
 use crate::schedule::Schedule;
-use crate::solve::{CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
+use crate::solve::SolveStage;
 use crate::{pair_netting, rings};
 
 /// The best valid flow so far.
-const BEST: Key<Vector> = Key::new("best flows");
-/// The accounts that could carry flow, and that no attempt has settled.
-const IS_UNSETTLED: Key<Vector> = Key::new("unsettled accounts");
-const FELL_BACK: Key<Scalar> = Key::new("fell back");
-/// What the attempt on the whole economy leaves for the others.
-const TIGHT: Key<Vector> = Key::new("tightened capacities");
-const ROUGH: Key<Vector> = Key::new("rough flows");
-const PRICE: Key<Vector> = Key::new("prices");
+pub(crate) const BEST: Key<Vector> = Key::new("best flows");
+pub(crate) const FELL_BACK: Key<Scalar> = Key::new("fell back");
 
 /// The solver's next step. All of it is public, and with the [`SecretState`] it is all that is needed
 /// to resume.
@@ -32,6 +26,8 @@ pub enum SolverStage {
     Weigh {
         /// Its number.
         attempt: u32,
+        /// Where the attempt before it stands, if that has not ended.
+        beside: Option<SolveStage>,
     },
     /// A step of finding those cells.
     Cluster {
@@ -39,6 +35,13 @@ pub enum SolverStage {
         attempt: u32,
         /// Which step.
         stage: ClusterStage,
+        /// Where the attempt before it stands. Its PDHG goes on in the same steps.
+        beside: Option<SolveStage>,
+    },
+    /// Sets up an attempt in the cells that have been found.
+    BeginInCells {
+        /// Its number.
+        attempt: u32,
     },
     /// A step of an attempt.
     Attempt {
@@ -88,7 +91,7 @@ impl SolverStage {
     pub fn name(self) -> &'static str {
         match self {
             Self::Attempt { attempt: 0, stage } if stage.is_balancing() => "settlement",
-            Self::Weigh { .. } | Self::Cluster { .. } => "cells: clustering",
+            Self::Weigh { .. } | Self::Cluster { .. } | Self::BeginInCells { .. } => "cells: clustering",
             Self::Begin | Self::NetPairs { .. } => "pair netting",
             Self::Attempt { attempt: 0, .. } => "descent",
             Self::Check { .. } => "settlement",
@@ -114,7 +117,10 @@ impl SolverStage {
         };
         match self {
             Self::Begin => 0.0,
-            Self::Weigh { attempt } | Self::Cluster { attempt, .. } => within(attempt, SolveStage::Scale),
+            Self::Weigh { attempt, beside } | Self::Cluster { attempt, beside, .. } => {
+                within(attempt - 1, beside.unwrap_or(SolveStage::Finish))
+            }
+            Self::BeginInCells { attempt } => within(attempt, SolveStage::Scale),
             Self::Attempt { attempt, stage } => within(attempt, stage),
             Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
             Self::NetPairs { .. } => 0.97,
@@ -165,13 +171,16 @@ pub struct Solver<'a, 'b> {
     pub coins: Coins,
 }
 
-impl<'a, 'b> Solver<'a, 'b> {
+impl Solver<'_, '_> {
     /// Does one stage.
     pub fn step(&mut self, stage: SolverStage) -> Result<Next, Abort> {
         match stage {
             SolverStage::Begin => self.begin().map(Next::Continue),
-            SolverStage::Weigh { attempt } => self.weigh(attempt).map(Next::Continue),
-            SolverStage::Cluster { attempt, stage } => self.cluster(attempt, stage).map(Next::Continue),
+            SolverStage::Weigh { attempt, beside } => self.weigh(attempt, beside).map(Next::Continue),
+            SolverStage::Cluster { attempt, stage, beside } => {
+                self.cluster(attempt, stage, beside).map(Next::Continue)
+            }
+            SolverStage::BeginInCells { attempt } => self.begin_in_cells(attempt).map(Next::Continue),
             SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
             SolverStage::Check { sweep } => self.check(sweep),
             SolverStage::NetPairs { attempts } => self.net_pairs(attempts).map(Next::Continue),
@@ -198,80 +207,6 @@ impl<'a, 'b> Solver<'a, 'b> {
         exact.upper_bound(self.machine, self.graph, self.schedule.attempt(0).tightenings)
     }
 
-    fn begin(&mut self) -> Result<SolverStage, Abort> {
-        let capacity = self.graph.capacity(Payable).clone();
-        let flow = pair_netting::mutual(self.machine, self.graph, &capacity.saturate(CAPACITY_BITS))?;
-        let is_inside = Bits::constant(capacity.span(), true);
-        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
-        Ok(SolverStage::Attempt { attempt: 0, stage })
-    }
-
-    fn weigh(&mut self, attempt: u32) -> Result<SolverStage, Abort> {
-        let [flow, capacity] = [ROUGH, TIGHT].map(|key| self.payables(key));
-        let was_cut = match attempt {
-            1 => Bits::constant(flow.span(), false),
-            _ => !self.payables(IS_INSIDE).bit(0),
-        };
-        let stage = self.clustering(attempt).begin(&Guide { flow, capacity, was_cut })?;
-        Ok(SolverStage::Cluster { attempt, stage })
-    }
-
-    fn cluster(&mut self, attempt: u32, stage: ClusterStage) -> Result<SolverStage, Abort> {
-        if let Some(stage) = self.clustering(attempt).step(stage)? {
-            return Ok(SolverStage::Cluster { attempt, stage });
-        }
-        let [flow, capacity, is_inside] = [BEST, TIGHT, IS_INSIDE].map(|key| self.payables(key));
-        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0) };
-        Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
-    }
-
-    fn attempt(&mut self, attempt: u32, stage: SolveStage) -> Result<Next, Abort> {
-        let partition = match attempt {
-            0 => Partition::whole(&self.graph.firms),
-            _ => Partition::load(self.machine, self.state, CELLS, &self.graph.firms)?,
-        };
-        Ok(Next::Continue(match self.solve(attempt, &partition).step(stage)? {
-            Some(SolveStage::Flood { sweep, pass: 0 })
-                if attempt == 0 && self.schedule.checks.contains(&sweep) =>
-            {
-                SolverStage::Check { sweep }
-            }
-            Some(stage) => SolverStage::Attempt { attempt, stage },
-            None => return self.end_attempt(attempt),
-        }))
-    }
-
-    fn check(&mut self, sweep: usize) -> Result<Next, Abort> {
-        let partition = Partition::whole(&self.graph.firms);
-        Ok(Next::Verdict {
-            balanced: self.solve(0, &partition).has_settled()?,
-            conclude: SolverStage::Attempt { attempt: 0, stage: SolveStage::Finish },
-            resume: SolverStage::Attempt { attempt: 0, stage: SolveStage::Flood { sweep, pass: 0 } },
-        })
-    }
-
-    fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
-        let Solved { flow, rough, capacity, price, is_settled } = Solved::take(self.state, self.graph);
-        let was_unsettled = match attempt {
-            0 => {
-                self.state
-                    .put(self.machine, &[TIGHT.with(&capacity), ROUGH.with(&rough), PRICE.with(&price)])?;
-                capacity.is_nonzero()
-            }
-            _ => self.payables(IS_UNSETTLED).bit(0),
-        };
-        let is_unsettled = Int::from(&(was_unsettled & !is_settled));
-        let fell_back = Int::from(&self.machine.any(&is_unsettled.bit(0))?);
-        let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
-        self.state.put(self.machine, &parts)?;
-        Partition::remove(self.machine, self.state, CELLS);
-        let attempts = attempt + 1;
-        Ok(Next::Continue(match (attempts as usize) < self.schedule.attempts.len() {
-            true => SolverStage::Weigh { attempt: attempts },
-            false => SolverStage::NetPairs { attempts },
-        }))
-    }
-
     fn net_pairs(&mut self, attempts: u32) -> Result<SolverStage, Abort> {
         let best = self.flow();
         let best = pair_netting::net(self.machine, self.graph, &best)?;
@@ -293,9 +228,8 @@ impl<'a, 'b> Solver<'a, 'b> {
     /// therefore the better start unless the best flow is as good.
     fn conclude(&mut self, attempts: u32) -> Result<Next, Abort> {
         let best = self.flow();
-        let start = Int::choose(&self.fell_back().fill(best.span()), &self.payables(ROUGH), &best);
-        let price = self.state.take(PRICE, &self.graph.firms);
-        [IS_UNSETTLED, IS_INSIDE, TIGHT, ROUGH].into_iter().for_each(|key| self.state.remove(key));
+        let (rough, price) = self.retire_attempts();
+        let start = Int::choose(&self.fell_back().fill(best.span()), &rough, &best);
         Exact::start(self.machine, start, &price).store(self.machine, self.state)?;
         Ok(Next::Feasible { further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32) })
     }
@@ -326,18 +260,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         })
     }
 
-    fn solve<'s>(&'s mut self, attempt: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
-        let schedule = self.schedule.attempt(attempt);
-        Solve { machine: self.machine, state: self.state, graph: self.graph, partition, schedule }
-    }
-
-    fn clustering<'s>(&'s mut self, attempt: u32) -> Clustering<'s, 'a, 'b> {
-        let Self { graph, schedule, coins, .. } = *self;
-        let schedule = schedule.clustering(attempt);
-        Clustering { machine: self.machine, state: self.state, graph, schedule, coins, number: attempt }
-    }
-
-    fn payables(&mut self, key: Key<Vector>) -> Int {
+    pub(crate) fn payables(&mut self, key: Key<Vector>) -> Int {
         self.state.get(key, self.graph.accounts(Payable).inner())
     }
 }

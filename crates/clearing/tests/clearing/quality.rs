@@ -72,7 +72,6 @@ fn until_optimal_is_exact_and_proves_it() {
 }
 
 #[test]
-#[ignore = "needs the attempt in cells"]
 fn a_long_chain_tied_into_the_economy_loses_only_itself() {
     let rest = economy(Kind::Market, 300, 3);
     let best = best_total(rest.rows());
@@ -86,7 +85,6 @@ fn a_long_chain_tied_into_the_economy_loses_only_itself() {
 }
 
 #[test]
-#[ignore = "needs the attempt in cells"]
 fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
     let rest = economy(Kind::Market, 300, 2);
     let best = best_total(rest.rows());
@@ -110,7 +108,6 @@ fn beside_outliers(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) 
 }
 
 #[test]
-#[ignore = "needs the attempt in cells"]
 fn a_short_ring_of_outliers_is_cleared_and_costs_the_others_nothing() {
     let rest = economy(Kind::Tiers, 300, 2);
     let alone = best_total(rest.rows());
@@ -126,7 +123,6 @@ fn a_short_ring_of_outliers_is_cleared_and_costs_the_others_nothing() {
 }
 
 #[test]
-#[ignore = "needs the attempt in cells"]
 fn a_tangle_of_outliers_loses_only_its_own_remainder_and_is_reported() {
     let rest = economy(Kind::Tiers, 300, 2);
     let alone = best_total(rest.rows());
@@ -170,7 +166,6 @@ fn a_tangle_of_outliers_tells_its_makers_the_size_of_the_typical_account() {
 }
 
 #[test]
-#[ignore = "needs the attempt in cells"]
 fn a_second_economy_on_a_far_larger_scale_is_not_taken_for_outliers() {
     let (small, large) = (economy(Kind::Market, 500, 1), economy(Kind::Market, 30, 2));
     let enlarged = large.rows().iter().map(|row| Row::new(row.debtor, row.creditor, row.amount_cents << 16));

@@ -16,6 +16,8 @@ mod prices;
 mod steps;
 mod window;
 
+use std::ops::Range;
+
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
@@ -25,7 +27,7 @@ use self::prices::Prices;
 use self::window::Window;
 use crate::epochs::Epoch;
 use crate::presolve::scale::Scale;
-use crate::schedule::{SolveSchedule, StepSizes};
+use crate::schedule::SolveSchedule;
 
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;
@@ -46,6 +48,19 @@ pub struct Pdhg {
     /// For each firm, the bit lengths of its cell's typical and largest accounts.
     typical: Int,
     largest: Int,
+}
+
+/// The state after some iterations.
+pub struct Iterated {
+    window: Window,
+    prices: Prices,
+}
+
+impl Iterated {
+    pub fn store(self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
+        self.window.store(machine, state)?;
+        state.put(machine, &self.prices.parts())
+    }
 }
 
 impl Pdhg {
@@ -85,29 +100,22 @@ impl Pdhg {
         state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow)])
     }
 
-    /// Runs a step's worth of an epoch's iterations from `first` on, and returns the next.
-    pub fn advance(
+    /// Records some iterations of one epoch. They run when their result is stored, or before.
+    pub fn iterate(
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &Graph,
         epoch: &Epoch,
-        sizes: StepSizes,
-        first: usize,
-    ) -> Result<usize, Abort> {
-        let work = epoch.iterations.len() * graph.accounts(Payable).inner().len();
-        let steps = work.div_ceil(sizes.step_work);
-        let end = epoch.iterations.end.min(first + epoch.iterations.len().div_ceil(steps));
-
+        iterations: Range<usize>,
+    ) -> Result<Iterated, Abort> {
         let (mut window, mut prices) = (Window::load(state, graph), Prices::load(state, &graph.firms));
-        for iteration in first..end {
+        for iteration in iterations {
             let gain = gain(machine, graph, &prices.price)?;
             let preconditioner = window.iterate(machine, graph, &gain, epoch, iteration)?;
             prices.iterate(epoch, iteration, &window.imbalance(), &preconditioner);
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));
         }
-        window.store(machine, state)?;
-        state.put(machine, &prices.parts())?;
-        Ok(end)
+        Ok(Iterated { window, prices })
     }
 
     /// The flows that have risen at least half way from `start`, which is in cents, to their capacity.

@@ -162,14 +162,19 @@ impl Sweeps<'_, '_, '_> {
         Ok(self.residuals_and_excess(0)?.1.is_nonzero())
     }
 
-    /// Takes the sweeps out of the state, and returns the cents that they added to each payable's flow.
-    pub fn finish(&mut self) -> Int {
+    /// The cents that the sweeps have added to each payable's flow.
+    pub fn change(&mut self) -> Int {
         let payables = self.graph.accounts(Payable);
-        let unit = payables.spread(&self.state.take(UNIT, &self.graph.firms));
+        let unit = payables.spread(&self.state.get(UNIT, &self.graph.firms));
         let [below, first_below] =
-            [RESIDUAL[0], FIRST_BELOW].map(|key| self.state.take(key, payables.inner()));
-        [ROOT].into_iter().chain(RESIDUAL).chain(BASE).chain(GAIN.0).for_each(|key| self.state.remove(key));
+            [RESIDUAL[0], FIRST_BELOW].map(|key| self.state.get(key, payables.inner()));
         (below - first_below).shifted_left(&unit)
+    }
+
+    /// Takes the sweeps out of the state.
+    pub fn retire(state: &mut SecretState) {
+        let keys = [UNIT, ROOT, FIRST_BELOW].into_iter().chain(RESIDUAL).chain(BASE).chain(GAIN.0);
+        keys.for_each(|key| state.remove(key));
     }
 
     /// Both in the direction of a sweep. A receivable's residual capacity is its payable's in the other.

@@ -1,0 +1,176 @@
+//! The series of attempts: one on the whole economy, and then some in cells, each on a partition of its own.
+//!
+//! The clustering is long and narrow, and PDHG is wide. So on the fixed schedule the next attempt's cells are
+//! found while this attempt's PDHG is still running, in the same layers.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Key, Vector};
+use gridlock_graph::Partition;
+
+use crate::clustering::{self, ClusterStage, Clustering, Guide};
+use crate::pair_netting;
+use crate::solve::{self, CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
+use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
+
+/// The partition of the attempt that is under way.
+const CELLS: Key<Vector> = Key::new("attempt: cells");
+/// The accounts that could carry flow, and that no attempt has settled.
+const IS_UNSETTLED: Key<Vector> = Key::new("unsettled accounts");
+/// What the attempt on the whole economy leaves for all that follows.
+const TIGHT: Key<Vector> = Key::new("tightened capacities");
+const ROUGH: Key<Vector> = Key::new("rough flows");
+const PRICE: Key<Vector> = Key::new("prices");
+
+impl<'a, 'b> Solver<'a, 'b> {
+    pub(crate) fn begin(&mut self) -> Result<SolverStage, Abort> {
+        let capacity = self.graph.capacity(Payable).clone();
+        let flow = pair_netting::mutual(self.machine, self.graph, &capacity.saturate(CAPACITY_BITS))?;
+        let is_inside = Bits::constant(capacity.span(), true);
+        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
+        Ok(SolverStage::Attempt { attempt: 0, stage })
+    }
+
+    /// The clustering has found this attempt's cells.
+    pub(crate) fn begin_in_cells(&mut self, attempt: u32) -> Result<SolverStage, Abort> {
+        let cells = Partition::load(self.machine, self.state, clustering::CELLS, &self.graph.firms)?;
+        cells.store(self.machine, self.state, CELLS)?;
+        Partition::remove(self.machine, self.state, clustering::CELLS);
+        let [flow, capacity, is_inside] = [BEST, TIGHT, clustering::IS_INSIDE].map(|key| self.payables(key));
+        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0) };
+        Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
+    }
+
+    pub(crate) fn attempt(&mut self, attempt: u32, stage: SolveStage) -> Result<Next, Abort> {
+        let partition = self.partition(attempt)?;
+        let Some(next) = self.solve(attempt, &partition).step(stage)? else {
+            return self.end_attempt(attempt);
+        };
+        Ok(Next::Continue(match (stage, next) {
+            (SolveStage::Window { iteration }, _)
+                if self.schedule.clusters_from(attempt) == Some(iteration) =>
+            {
+                SolverStage::Weigh { attempt: attempt + 1, beside: Some(next) }
+            }
+            (_, SolveStage::Flood { sweep, pass: 0 })
+                if attempt == 0 && self.schedule.checks.contains(&sweep) =>
+            {
+                SolverStage::Check { sweep }
+            }
+            _ => SolverStage::Attempt { attempt, stage: next },
+        }))
+    }
+
+    pub(crate) fn check(&mut self, sweep: usize) -> Result<Next, Abort> {
+        let partition = self.partition(0)?;
+        Ok(Next::Verdict {
+            balanced: self.solve(0, &partition).has_settled()?,
+            conclude: SolverStage::Attempt { attempt: 0, stage: SolveStage::Finish },
+            resume: SolverStage::Attempt { attempt: 0, stage: SolveStage::Flood { sweep, pass: 0 } },
+        })
+    }
+
+    fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
+        let Solved { flow, rough, capacity, price, is_settled } = Solved::take(self.state, self.graph);
+        Partition::remove(self.machine, self.state, CELLS);
+        let was_unsettled = if attempt == 0 {
+            self.state.put(self.machine, &[TIGHT.with(&capacity), ROUGH.with(&rough), PRICE.with(&price)])?;
+            capacity.is_nonzero()
+        } else {
+            self.payables(IS_UNSETTLED).bit(0)
+        };
+        let is_unsettled = Int::from(&(was_unsettled & !is_settled));
+        let fell_back = Int::from(&self.machine.any(&is_unsettled.bit(0))?);
+        let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
+        self.state.put(self.machine, &parts)?;
+
+        let attempts = attempt + 1;
+        let conclude = SolverStage::NetPairs { attempts };
+        if attempts >= self.schedule.most_attempts() {
+            return Ok(Next::Continue(conclude));
+        }
+        let resume = match self.schedule.clusters_from(attempt) {
+            Some(_) => SolverStage::BeginInCells { attempt: attempts },
+            None => SolverStage::Weigh { attempt: attempts, beside: None },
+        };
+        Ok(Next::Verdict { balanced: !fell_back.bit(0), conclude, resume })
+    }
+
+    /// Every partition is guided by PDHG's flow on the whole economy, as far as that has come.
+    pub(crate) fn weigh(&mut self, attempt: u32, beside: Option<SolveStage>) -> Result<SolverStage, Abort> {
+        let (flow, capacity) = match (attempt, beside) {
+            (1, Some(_)) => solve::so_far(self.state, self.graph),
+            _ => (self.payables(ROUGH), self.payables(TIGHT)),
+        };
+        let was_cut = match attempt {
+            1 => Bits::constant(flow.span(), false),
+            _ => !self.payables(clustering::IS_INSIDE).bit(0),
+        };
+        let stage = self.clustering(attempt).begin(&Guide { flow, capacity, was_cut })?;
+        Ok(SolverStage::Cluster { attempt, stage, beside })
+    }
+
+    pub(crate) fn cluster(
+        &mut self,
+        attempt: u32,
+        stage: ClusterStage,
+        beside: Option<SolveStage>,
+    ) -> Result<SolverStage, Abort> {
+        let (graph, before) = (self.graph, self.schedule.attempt(attempt - 1));
+        let (next, beside) = match beside {
+            Some(window @ SolveStage::Window { .. }) => {
+                let partition = self.partition(attempt - 1)?;
+                (Some(stage), self.solve(attempt - 1, &partition).step(window)?)
+            }
+            Some(SolveStage::Pdhg { iteration }) => {
+                let (iterated, beside) = self.machine.defer(|machine| {
+                    solve::iterate(machine, self.state, graph, before, iteration, iterations_beside(stage))
+                })?;
+                let next = self.clustering(attempt).step(stage)?;
+                iterated.store(self.machine, self.state)?;
+                (next, Some(beside))
+            }
+            _ => (self.clustering(attempt).step(stage)?, beside),
+        };
+        Ok(match (next, beside) {
+            (Some(stage), _) => SolverStage::Cluster { attempt, stage, beside },
+            (None, Some(stage)) => SolverStage::Attempt { attempt: attempt - 1, stage },
+            (None, None) => SolverStage::BeginInCells { attempt },
+        })
+    }
+
+    /// Takes all that the attempts leave out of the state, and returns PDHG's flow and prices on the whole economy.
+    pub(crate) fn retire_attempts(&mut self) -> (Int, Int) {
+        let (rough, price) = (self.payables(ROUGH), self.state.take(PRICE, &self.graph.firms));
+        [IS_UNSETTLED, clustering::IS_INSIDE, TIGHT, ROUGH]
+            .into_iter()
+            .for_each(|key| self.state.remove(key));
+        (rough, price)
+    }
+
+    fn partition(&mut self, attempt: u32) -> Result<Partition, Abort> {
+        match attempt {
+            0 => Ok(Partition::whole(&self.graph.firms)),
+            _ => Partition::load(self.machine, self.state, CELLS, &self.graph.firms),
+        }
+    }
+
+    fn solve<'s>(&'s mut self, attempt: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
+        let schedule = self.schedule.attempt(attempt);
+        Solve { machine: self.machine, state: self.state, graph: self.graph, partition, schedule }
+    }
+
+    fn clustering<'s>(&'s mut self, attempt: u32) -> Clustering<'s, 'a, 'b> {
+        let Self { graph, schedule, coins, .. } = *self;
+        let schedule = schedule.clustering(attempt);
+        Clustering { machine: self.machine, state: self.state, graph, schedule, coins, number: attempt }
+    }
+}
+
+/// The iterations of PDHG that fit in the layers of a step of the clustering. A sort is mostly openings.
+fn iterations_beside(stage: ClusterStage) -> usize {
+    match stage {
+        ClusterStage::Merge { .. } => 5,
+        ClusterStage::Sort { .. } => 1,
+        _ => 3,
+    }
+}
