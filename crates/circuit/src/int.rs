@@ -262,6 +262,11 @@ impl Int {
         self.negated_when(&self.is_negative()).assume_range(0..=self.max.max(-self.min))
     }
 
+    /// The absolute value, less one if it is negative. This is free.
+    pub fn magnitude(&self) -> Self {
+        Self::from_fn(0..=self.max.max(!self.min), |i| self.bit(i) ^ self.is_negative())
+    }
+
     /// `self + other + carry`, for the price of one addition.
     pub fn add_with_carry(&self, other: &Self, carry: &Bits) -> Self {
         ripple(self.min + other.min..=self.max + other.max + 1, |i| self.bit(i), other, carry.clone())

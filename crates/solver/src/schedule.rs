@@ -70,6 +70,8 @@ pub struct SolveSchedule {
     pub clip_bits: usize,
     /// The scales of PDHG, from coarse to fine.
     pub epochs: Vec<Epoch>,
+    /// By how many bits a cell's scale may stay above that of the epoch, while it is far from balanced.
+    pub most_delay_bits: usize,
     /// They move surpluses and shortfalls in turn.
     pub sweeps: Vec<Sweep>,
     /// The epoch at whose start the search for the next attempt's cells begins. By default it waits for the end.
@@ -81,7 +83,15 @@ pub struct SolveSchedule {
 impl SolveSchedule {
     /// PDHG, between these tightenings and sweeps.
     pub fn new(tightenings: usize, epochs: Vec<Epoch>, sweeps: Vec<Sweep>) -> Self {
-        Self { tightenings, clip_bits: 14, epochs, sweeps, clusters_in_epoch: None, sizes: StepSizes::USUAL }
+        Self {
+            tightenings,
+            clip_bits: 14,
+            epochs,
+            most_delay_bits: 10,
+            sweeps,
+            clusters_in_epoch: None,
+            sizes: StepSizes::USUAL,
+        }
     }
 
     /// PDHG's iterations, in all epochs.

@@ -140,7 +140,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
             SolveStage::Tighten { pass } => self.tighten(pass)?,
             SolveStage::Scale => self.scale()?,
             SolveStage::Window { iteration } => {
-                Pdhg::change_window(self.machine, self.state, graph, schedule, iteration)?;
+                Pdhg::change_window(self.machine, self.state, graph, self.partition, schedule, iteration)?;
                 if iteration < schedule.iterations() {
                     SolveStage::Pdhg { iteration }
                 } else {

@@ -20,7 +20,7 @@ use std::ops::Range;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
-use gridlock_graph::Graph;
+use gridlock_graph::{Graph, Partition};
 
 pub use self::prices::PRICE;
 use self::prices::Prices;
@@ -38,6 +38,10 @@ const LEAST_STEP_BITS: usize = 2;
 /// The longest step is 2 to this power times the shortest.
 const STEP_BITS: usize = 11;
 
+/// The scale waits for a cell whose largest imbalance has more than this many bits, in units of the next window.
+/// That is half of the window's reach.
+const PENDING_BITS: i128 = 13;
+
 /// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Pdhg {
     pub capacity: Int,
@@ -48,6 +52,8 @@ pub struct Pdhg {
     /// For each firm, the bit lengths of its cell's typical and largest accounts.
     typical: Int,
     largest: Int,
+    /// For each firm, the exponent of its cell's unit in the last window that was begun.
+    pub unit: Int,
 }
 
 /// The state after some iterations.
@@ -78,7 +84,8 @@ impl Pdhg {
         let [typical, largest] =
             [&scale.typical, &scale.largest].map(|size| size.plus(FLOW_FRACTION as i128));
         let (prices, inflow) = (Prices::new(&graph.firms), Int::constant(&graph.firms, 0));
-        let mut parts = vec![CAPACITY.with(&capacity), FLOW.with(&flow), INFLOW.with(&inflow)];
+        let mut parts =
+            vec![CAPACITY.with(&capacity), FLOW.with(&flow), INFLOW.with(&inflow), UNIT.with(&inflow)];
         parts.extend([TYPICAL.with(&typical), LARGEST.with(&largest)].into_iter().chain(prices.parts()));
         state.put(machine, &parts)
     }
@@ -88,16 +95,19 @@ impl Pdhg {
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &Graph,
+        partition: &Partition,
         schedule: &SolveSchedule,
         iteration: usize,
     ) -> Result<(), Abort> {
         let mut pdhg = Self::load(state, graph);
-        let ended = iteration.checked_sub(1).and_then(|last| schedule.epoch_of(last));
-        let class = ended.map(|epoch| Window::load(state, graph).end(state, graph, &mut pdhg, epoch));
+        let class = (iteration > 0).then(|| Window::load(state, graph).end(state, graph, &mut pdhg));
         if let Some(epoch) = schedule.epoch_of(iteration) {
+            machine.schedule_early(pdhg.flow.bits());
+            let most_delay = if iteration > 0 { schedule.most_delay_bits } else { 0 };
+            pdhg.unit = pdhg.next_unit(machine, partition, epoch, most_delay)?;
             Window::begin(machine, state, graph, &pdhg, epoch, class.as_ref())?;
         }
-        state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow)])
+        state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow), UNIT.with(&pdhg.unit)])
     }
 
     /// Records some iterations of one epoch. They run when their result is stored, or before.
@@ -124,22 +134,43 @@ impl Pdhg {
     }
 
     /// For each firm, the exponent of its cell's unit in an epoch.
-    pub fn unit(&self, epoch: &Epoch) -> Int {
+    ///
+    /// An imbalance that is wider than the window could never be removed. So while there is one, the unit stays
+    /// where it is, up to `most_delay` bits above the schedule.
+    fn next_unit(
+        &self,
+        machine: &mut Machine,
+        partition: &Partition,
+        epoch: &Epoch,
+        most_delay: usize,
+    ) -> Result<Int, Abort> {
         let for_largest = self.largest.plus(-epoch.fall - STEP_BITS as i128);
         let shortest_step = self.typical.plus(epoch.least).max(&for_largest);
-        shortest_step.plus(-(LEAST_STEP_BITS as i128)).positive_part()
+        let scheduled = shortest_step.plus(-(LEAST_STEP_BITS as i128)).positive_part();
+        if most_delay == 0 {
+            return Ok(scheduled);
+        }
+        let coarsest = self.unit.min(&scheduled.plus(most_delay as i128));
+        machine.schedule_early(&[coarsest.bits(), scheduled.bits()].concat());
+        let needed = self.imbalance_bits(machine, partition)?.plus(-PENDING_BITS);
+        Ok(needed.min(&coarsest).max(&scheduled))
+    }
+
+    /// For each firm, the bit length of the largest inflow in its cell, either way.
+    pub fn imbalance_bits(&self, machine: &mut Machine, partition: &Partition) -> Result<Int, Abort> {
+        Ok(partition.union(machine, &self.inflow.magnitude())?.bit_length())
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let [capacity, flow] = [CAPACITY, FLOW].map(|key| state.get(key, graph.accounts(Payable).inner()));
-        let [inflow, price, typical, largest] =
-            [INFLOW, PRICE, TYPICAL, LARGEST].map(|key| state.get(key, &graph.firms));
-        Self { capacity, flow, inflow, price, typical, largest }
+        let [inflow, price, typical, largest, unit] =
+            [INFLOW, PRICE, TYPICAL, LARGEST, UNIT].map(|key| state.get(key, &graph.firms));
+        Self { capacity, flow, inflow, price, typical, largest, unit }
     }
 
     /// Forgets all but the prices.
     pub fn retire(state: &mut SecretState) {
-        [CAPACITY, FLOW, INFLOW, TYPICAL, LARGEST].into_iter().for_each(|key| state.remove(key));
+        [CAPACITY, FLOW, INFLOW, TYPICAL, LARGEST, UNIT].into_iter().for_each(|key| state.remove(key));
         Prices::retire(state);
     }
 }
@@ -149,6 +180,7 @@ const FLOW: Key<Vector> = Key::new("descent: flows");
 const INFLOW: Key<Vector> = Key::new("descent: inflows");
 const TYPICAL: Key<Vector> = Key::new("descent: typical size");
 const LARGEST: Key<Vector> = Key::new("descent: largest size");
+const UNIT: Key<Vector> = Key::new("descent: units");
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
 pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {

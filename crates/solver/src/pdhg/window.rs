@@ -38,8 +38,8 @@ impl Window {
         epoch: &Epoch,
         last_class: Option<&Int>,
     ) -> Result<(), Abort> {
-        let (Pdhg { capacity, flow, inflow, .. }, unit) = (pdhg, pdhg.unit(epoch));
-        let (range, account_unit) = (0..=(1 << WIDTH) - 1, graph.accounts(Payable).spread(&unit));
+        let Pdhg { capacity, flow, inflow, unit, .. } = pdhg;
+        let (range, account_unit) = (0..=(1 << WIDTH) - 1, graph.accounts(Payable).spread(unit));
         let position = flow.shifted_right(&account_unit, WIDTH - 1).assume_range(range.clone());
         // This rounds the residual capacity above up, so that an account smaller than a unit can still
         // take part.
@@ -47,7 +47,7 @@ impl Window {
 
         let steps = Steps::begin(machine, graph, &top, epoch, last_class)?;
         let sum = net(graph, &graph.copy_to_reverse_arcs(machine, &position)?);
-        let base = inflow.shifted_right(&unit, width_of(&sum.range())) - &sum;
+        let base = inflow.shifted_right(unit, width_of(&sum.range())) - &sum;
 
         let mut parts = vec![POSITION.with(&position), FIRST_POSITION.with(&position), TOP.with(&top)];
         parts.extend([SUM.with(&sum), FIRST_SUM.with(&sum), BASE.with(&base)]);
@@ -101,17 +101,16 @@ impl Window {
 
     /// Takes the window out of the state, and adds all that has moved to the wide flows and inflows.
     /// Returns the classes of the payables' steps.
-    pub fn end(self, state: &mut SecretState, graph: &Graph, pdhg: &mut Pdhg, epoch: &Epoch) -> Int {
+    pub fn end(self, state: &mut SecretState, graph: &Graph, pdhg: &mut Pdhg) -> Int {
         let first_position = state.get(FIRST_POSITION, self.position.span());
         let first_sum = state.get(FIRST_SUM, &graph.firms);
         PARTS.into_iter().for_each(|key| state.remove(key));
 
-        let (unit, Pdhg { flow, inflow, .. }) = (pdhg.unit(epoch), pdhg);
-        let moved = (self.position - first_position).shifted_left(&graph.accounts(Payable).spread(&unit));
+        let Pdhg { flow, inflow, unit, .. } = pdhg;
+        let moved = (self.position - first_position).shifted_left(&graph.accounts(Payable).spread(unit));
         let bound = flow.range().end() * graph.most_accounts() as i128;
         *flow = (&*flow + moved).assume_range(flow.range());
-        *inflow =
-            inflow.shallow_add(&(self.sum - first_sum).shifted_left(&unit)).assume_range(-bound..=bound);
+        *inflow = inflow.shallow_add(&(self.sum - first_sum).shifted_left(unit)).assume_range(-bound..=bound);
         self.steps.end(state)
     }
 

@@ -7,7 +7,7 @@
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Partition, Sides};
 
-use super::{RESIDUAL_BITS, magnitude};
+use super::RESIDUAL_BITS;
 use crate::labels::Direction;
 use crate::schedule::{MAX_WEIGHT, Sweep};
 
@@ -110,7 +110,7 @@ impl Lengths<'_> {
 
 /// For each firm, the most bits that a thin arc has in its cell, one-hot.
 fn thin_bits(machine: &mut Machine, partition: &Partition, excess: &Int) -> Result<Vec<Bits>, Abort> {
-    let size = magnitude(excess).saturate(RESIDUAL_BITS);
+    let size = excess.magnitude().saturate(RESIDUAL_BITS);
     // The magnitude of a negative number lacks one.
     let size = size + Int::from(&excess.is_negative());
     let sums = partition.sums(machine, &[size, Int::from(&excess.is_nonzero())])?;

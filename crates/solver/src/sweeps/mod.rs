@@ -49,11 +49,10 @@ impl Sweeps<'_, '_, '_> {
     pub fn start(&mut self, pdhg: &Pdhg, start: &Int) -> Result<(Int, Int), Abort> {
         let Self { graph, partition, .. } = *self;
         let payables = graph.accounts(Payable);
-        let largest = partition.union(self.machine, &magnitude(&(&pdhg.inflow >> FLOW_FRACTION)))?;
         // Each flow may exceed its capacity by one of PDHG's units, and to cut that off adds to the imbalance.
-        let last_unit = pdhg.unit(self.schedule.epochs.last().expect("PDHG has an epoch"));
-        let cut_off = last_unit.plus(graph.most_accounts().ilog2() as i128 + 1 - FLOW_FRACTION as i128);
-        let unit = largest.bit_length().max(&cut_off).plus(-IMBALANCE_BITS).positive_part();
+        let cut_off = pdhg.unit.plus(graph.most_accounts().ilog2() as i128 + 1);
+        let largest = pdhg.imbalance_bits(self.machine, partition)?.max(&cut_off);
+        let unit = largest.plus(-IMBALANCE_BITS - FLOW_FRACTION as i128).positive_part();
         let one = Int::constant(&graph.firms, 1).shifted_left(&unit);
         let fraction = payables.spread(&one.plus(-1));
         let round_down = |cents: &Int| Int::from_fn(cents.range(), |i| cents.bit(i) & !fraction.bit(i));
@@ -192,12 +191,6 @@ impl Sweeps<'_, '_, '_> {
     fn accounts(&mut self, keys: Sides<Key<Vector>>) -> Sides<Int> {
         Sides::from_fn(|side| self.state.get(keys[side], self.graph.accounts(side).inner()))
     }
-}
-
-/// The absolute value, less one if it is negative. This is free.
-fn magnitude(value: &Int) -> Int {
-    let most = *value.range().end().max(&!value.range().start());
-    Int::from_fn(0..=most, |i| value.bit(i) ^ value.is_negative())
 }
 
 fn wrapped(excess: &Int) -> Int {
