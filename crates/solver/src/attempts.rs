@@ -8,9 +8,9 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Vector};
 use gridlock_graph::Partition;
 
 use crate::clustering::{self, ClusterStage, Clustering, Guide};
-use crate::pair_netting;
 use crate::solve::{self, CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
 use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
+use crate::{pair_netting, rings};
 
 /// The partition of the attempt that is under way.
 const CELLS: Key<Vector> = Key::new("attempt: cells");
@@ -23,8 +23,15 @@ const PRICE: Key<Vector> = Key::new("prices");
 
 impl<'a, 'b> Solver<'a, 'b> {
     pub(crate) fn begin(&mut self) -> Result<SolverStage, Abort> {
-        let capacity = self.graph.capacity(Payable).clone();
-        let flow = pair_netting::mutual(self.machine, self.graph, &capacity.saturate(CAPACITY_BITS))?;
+        let capacity = self.graph.capacity(Payable).saturate(CAPACITY_BITS);
+        let flow = pair_netting::mutual(self.machine, self.graph, &capacity)?;
+        self.state.put(self.machine, &[BEST.with(&flow)])?;
+        Ok(SolverStage::Rings)
+    }
+
+    pub(crate) fn begin_whole(&mut self) -> Result<SolverStage, Abort> {
+        let (capacity, flow) = (self.graph.capacity(Payable).saturate(CAPACITY_BITS), self.flow());
+        let flow = rings::clear(self.machine, self.graph, &capacity, &flow, rings::FIRST_PORTS)?;
         let is_inside = Bits::constant(capacity.span(), true);
         let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })

@@ -1,23 +1,30 @@
 //! Clears rings of any length and any size, where their debts are the largest that their firms have left.
 //!
-//! The iterative methods move information one arc a step, so they cannot see round a long ring.
+//! The iterative methods move information one arc a step, so they cannot see round a long ring. They also
+//! clip giant debts, and so can tell which of a ring is the smallest only once the ring has been cleared.
 
-use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int};
 use gridlock_graph::{Graph, Oblivious, cycle_minima};
 
-/// For each round, how many of its largest payables and receivables a firm offers.
+/// How many of its largest payables and receivables a firm offers in the round before the attempts…
+pub const FIRST_PORTS: usize = 2;
+/// …and in the round after them.
 ///
 /// Two rings through one firm may be entered on one and left on the other. The first round then clears the
 /// smaller amount on both, and the second what is left of the larger.
-pub const PORTS: [usize; 2] = [2, 1];
+pub const LAST_PORTS: usize = 1;
 
 /// Debts are ranked by their length and this many further bits, so to within 2%.
 const MANTISSA_BITS: usize = 6;
 
 /// Adds to a valid flow the most that each ring can still carry.
-pub fn clear(machine: &mut Oblivious, graph: &Graph, flow: &Int, ports: usize) -> Result<Int, Abort> {
-    let capacity = graph.capacity(Payable);
+pub fn clear(
+    machine: &mut Oblivious,
+    graph: &Graph,
+    capacity: &Int,
+    flow: &Int,
+    ports: usize,
+) -> Result<Int, Abort> {
     let residual = (capacity - flow).assume_range(capacity.range());
     let priority = graph.copy_to_reverse_arcs(machine, &floating_point(&residual))?;
     Ok((flow + cycle_minima(machine, ports, &priority, &residual)?).assume_range(capacity.range()))

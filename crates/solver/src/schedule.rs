@@ -141,7 +141,7 @@ impl Schedule {
             0..=16 => vec![attempt(4, standard, 6)],
             17..=63 => vec![attempt(8, standard, 10)],
             64..=8192 => vec![
-                SolveSchedule { clusters_in_epoch: Some(5), ..attempt(16, long, 14) },
+                SolveSchedule { clusters_in_epoch: Some(5), clip_bits: 20, ..attempt(16, long, 14) },
                 SolveSchedule { clusters_in_epoch: Some(0), ..attempt(4, standard, 10) },
                 attempt(4, standard, 10),
             ],

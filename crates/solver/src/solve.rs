@@ -40,6 +40,7 @@ const IS_SETTLED: Key<Vector> = Key::new("attempt: settled accounts");
 pub struct Problem {
     /// It must be valid.
     pub flow: Int,
+    /// Of at most [`CAPACITY_BITS`].
     pub capacity: Int,
     /// The accounts whose flow may change. None may join two cells.
     pub is_inside: Bits,
@@ -127,7 +128,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         problem: Problem,
     ) -> Result<SolveStage, Abort> {
         let Problem { flow, capacity, is_inside } = problem;
-        let capacity = Int::choose(&is_inside, &capacity.saturate(CAPACITY_BITS), &flow);
+        let capacity = Int::choose(&is_inside, &capacity, &flow);
         let is_inside = Int::from(&is_inside);
         state.put(machine, &[CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)])?;
         Ok(SolveStage::Tighten { pass: 0 })

@@ -20,8 +20,10 @@ pub(crate) const FELL_BACK: Key<Scalar> = Key::new("fell back");
 /// to resume.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum SolverStage {
-    /// Nets the pairs, and sets up the attempt on the whole economy, which has the number 0.
+    /// Nets what pairs of firms owe each other.
     Begin,
+    /// Clears rings, and sets up the attempt on the whole economy, which has the number 0.
+    Rings,
     /// Weighs the accounts for an attempt in cells.
     Weigh {
         /// Its number.
@@ -60,16 +62,9 @@ pub enum SolverStage {
         /// How many there were.
         attempts: u32,
     },
-    /// Clears the long rings that are left.
-    Rings {
-        /// How many attempts there were.
-        attempts: u32,
-        /// How many rounds came before this one.
-        round: usize,
-    },
-    /// Ends the schedule.
+    /// Clears the rings that are left, and ends the schedule.
     Conclude {
-        /// How many it made.
+        /// How many attempts there were.
         attempts: u32,
     },
     /// Tries to prove the best flow optimal.
@@ -95,7 +90,7 @@ impl SolverStage {
             Self::Begin | Self::NetPairs { .. } => "pair netting",
             Self::Attempt { attempt: 0, .. } => "descent",
             Self::Check { .. } => "settlement",
-            Self::Rings { .. } | Self::Conclude { .. } => "rings",
+            Self::Rings | Self::Conclude { .. } => "rings",
             Self::Attempt { stage, .. } if stage.is_balancing() => "cells: settlement",
             Self::Attempt { .. } => "cells: descent",
             Self::Certify { .. } => "certificate",
@@ -116,7 +111,7 @@ impl SolverStage {
             0.97 * (done / schedule.attempts.len() as f64).min(1.0)
         };
         match self {
-            Self::Begin => 0.0,
+            Self::Begin | Self::Rings => 0.0,
             Self::Weigh { attempt, beside } | Self::Cluster { attempt, beside, .. } => {
                 within(attempt - 1, beside.unwrap_or(SolveStage::Finish))
             }
@@ -124,7 +119,7 @@ impl SolverStage {
             Self::Attempt { attempt, stage } => within(attempt, stage),
             Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
             Self::NetPairs { .. } => 0.97,
-            Self::Rings { .. } | Self::Conclude { .. } => 0.98,
+            Self::Conclude { .. } => 0.98,
             Self::Certify { .. } | Self::Refine { .. } => 1.0,
         }
     }
@@ -176,6 +171,7 @@ impl Solver<'_, '_> {
     pub fn step(&mut self, stage: SolverStage) -> Result<Next, Abort> {
         match stage {
             SolverStage::Begin => self.begin().map(Next::Continue),
+            SolverStage::Rings => self.begin_whole().map(Next::Continue),
             SolverStage::Weigh { attempt, beside } => self.weigh(attempt, beside).map(Next::Continue),
             SolverStage::Cluster { attempt, stage, beside } => {
                 self.cluster(attempt, stage, beside).map(Next::Continue)
@@ -184,7 +180,6 @@ impl Solver<'_, '_> {
             SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
             SolverStage::Check { sweep } => self.check(sweep),
             SolverStage::NetPairs { attempts } => self.net_pairs(attempts).map(Next::Continue),
-            SolverStage::Rings { attempts, round } => self.rings(attempts, round).map(Next::Continue),
             SolverStage::Conclude { attempts } => self.conclude(attempts),
             SolverStage::Certify { refinements } => self.certify(refinements),
             SolverStage::Refine { refinements, phase } => self.refine(refinements, phase).map(Next::Continue),
@@ -211,23 +206,15 @@ impl Solver<'_, '_> {
         let best = self.flow();
         let best = pair_netting::net(self.machine, self.graph, &best)?;
         self.state.put(self.machine, &[BEST.with(&best)])?;
-        Ok(SolverStage::Rings { attempts, round: 0 })
+        Ok(SolverStage::Conclude { attempts })
     }
 
-    fn rings(&mut self, attempts: u32, round: usize) -> Result<SolverStage, Abort> {
-        let best = self.flow();
-        let best = rings::clear(self.machine, self.graph, &best, rings::PORTS[round])?;
-        self.state.put(self.machine, &[BEST.with(&best)])?;
-        Ok(match round + 1 {
-            round if round < rings::PORTS.len() => SolverStage::Rings { attempts, round },
-            _ => SolverStage::Conclude { attempts },
-        })
-    }
-
-    /// Leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
+    /// Also leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
     /// therefore the better start unless the best flow is as good.
     fn conclude(&mut self, attempts: u32) -> Result<Next, Abort> {
-        let best = self.flow();
+        let (graph, best) = (self.graph, self.flow());
+        let best = rings::clear(self.machine, graph, graph.capacity(Payable), &best, rings::LAST_PORTS)?;
+        self.state.put(self.machine, &[BEST.with(&best)])?;
         let (rough, price) = self.retire_attempts();
         let start = Int::choose(&self.fell_back().fill(best.span()), &rough, &best);
         Exact::start(self.machine, start, &price).store(self.machine, self.state)?;

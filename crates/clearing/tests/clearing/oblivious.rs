@@ -117,7 +117,7 @@ impl Backend for Recorder {
 }
 
 /// Very different economies of one shape: no invoices, a ring, one pair many times over, a market, and
-/// small debts beside a giant one.
+/// small debts beside a tangle of giant ones.
 fn economies() -> Vec<(Job, Vec<u8>)> {
     let firms = FIRMS as u64;
     let market = Recipe::plain(Kind::Wild, FIRMS as u32, 100, 1).generate();
@@ -128,7 +128,12 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
         market.rows().iter().map(|row| (row.debtor.into(), row.creditor.into(), row.amount_cents)).collect(),
         (0..firms)
             .map(|firm| (firm, (firm + 1) % firms, 100))
-            .chain([(3, 9, 1 << 39), (9, 3, 1 << 39)])
+            .chain(
+                [[(3, 9); 4], [(9, 4), (9, 5), (9, 6), (9, 7)], [(4, 3), (5, 3), (6, 3), (7, 3)]]
+                    .concat()
+                    .into_iter()
+                    .map(|(from, to)| (from, to, 1 << 39)),
+            )
             .collect(),
     ];
     let padding = Padding { min_slots_a_side: 48, hide_partners: true };
@@ -174,7 +179,7 @@ fn economies_of_one_shape_make_the_same_calls() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// The last economy has a giant debt, which the first attempt sees only in part.
+/// The last economy has giant debts, which the first attempt sees only in part.
 #[test]
 fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
     let mut by_verdicts = BTreeMap::new();

@@ -123,13 +123,14 @@ fn a_short_ring_of_outliers_is_cleared_and_costs_the_others_nothing() {
 }
 
 #[test]
-fn a_tangle_of_outliers_loses_only_its_own_remainder_and_is_reported() {
+fn so_is_a_tangle_of_outliers() {
     let rest = economy(Kind::Tiers, 300, 2);
     let alone = best_total(rest.rows());
     let tangle: Vec<_> =
         (0..6).flat_map(|i| [1, 2, 4].map(|ahead| (40 * i, 40 * ((i + ahead) % 6)))).collect();
-    let (others, audit, _) = beside_outliers(&rest, &tangle);
-    assert!(audit.fell_back && others >= alone - alone / 1000, "{others} of {alone}");
+    let (others, audit, best) = beside_outliers(&rest, &tangle);
+    assert!(others >= alone - alone / 1000, "{others} of {alone}");
+    assert!(audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
 }
 
 /// The total of `others`, and the least setoff of six colluders who trade with nobody else. Their debts go
