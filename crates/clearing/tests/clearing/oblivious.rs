@@ -63,6 +63,15 @@ fn is_tour(opened: &[u64]) -> bool {
         && walk.iter().skip(1).position(|&name| name == 0) == Some(stops - 1)
 }
 
+/// Whether the opened outcomes of comparing all pairs of firms put them in an order without ties.
+fn is_total_order(opened: &[u64]) -> bool {
+    let mut ranks = [0; FIRMS];
+    for (place, (row, earlier)) in (0..FIRMS).flat_map(|row| (0..row).map(move |i| (row, i))).enumerate() {
+        ranks[if opened[place / 64] >> (place % 64) & 1 == 1 { row } else { earlier }] += 1;
+    }
+    (0..FIRMS).all(|rank| ranks.contains(&rank))
+}
+
 impl Tap {
     fn note(&self, call: &'static str, numbers: impl IntoIterator<Item = usize>) {
         self.calls.lock().unwrap().push((call, numbers.into_iter().collect()));
@@ -157,11 +166,12 @@ fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
         if phase == "join" && is_level_of_a_sort(&calls) {
             continue;
         }
-        // Nothing else may be opened but single bits, and the tours of the sweeps.
+        // Nothing else may be opened but single bits, the tours of the sweeps, and the sorts of the firms.
         for (call, opened) in calls.iter().filter(|call| call.0 == "open").zip(opened) {
             match call.1[0] {
                 1 => verdicts.push(opened[0] & 1 == 1),
                 _ if is_tour(&opened) => tours += 1,
+                len if len == FIRMS * (FIRMS - 1) / 2 => assert!(is_total_order(&opened), "{phase}"),
                 len => panic!("{phase} opened {len} bits"),
             }
         }
@@ -285,8 +295,17 @@ fn assert_first_four_are_in_random_order((job, input): (Job, Vec<u8>)) {
 
 #[test]
 fn a_new_backend_after_every_step_gives_the_same_result() {
-    let (mut job, input) = economies().remove(3);
-    job.mode = Mode::UNTIL_OPTIMAL;
+    assert_backends_do_not_matter(economies().remove(3), Mode::UNTIL_OPTIMAL);
+}
+
+/// So a liar who aborts a step learns no other verdict when it is done again.
+#[test]
+fn so_it_does_for_attempts_in_cells() {
+    assert_backends_do_not_matter(economies().remove(4), Mode::UntilBalanced { max_blocks: 2 });
+}
+
+fn assert_backends_do_not_matter((job, input): (Job, Vec<u8>), mode: Mode) {
+    let job = Job { mode, ..job };
     let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
     let mut sealed = BTreeMap::new();
     for step in 0.. {
@@ -300,7 +319,8 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
         }
         run.step(&mut Clear::with_seed([1, 3, 30, 2][step % 4], 1 + step as u64)).unwrap();
     }
-    assert_eq!(run.finish().statements.to_bytes(), rehearse(&job, &input, |_| {}).unwrap().statements);
+    let (output, rehearsal) = (run.finish(), rehearse(&job, &input, |_| {}).unwrap());
+    assert_eq!((output.statements.to_bytes(), output.blocks), (rehearsal.statements, rehearsal.blocks));
 }
 
 /// Counted work can differ between two runs of one job in two ways only.

@@ -85,25 +85,25 @@ fn a_long_chain_tied_into_the_economy_loses_only_itself() {
 }
 
 #[test]
-fn a_ring_too_long_to_clear_spoils_nothing_else_and_is_reported() {
+fn a_ring_too_long_for_any_attempt_is_cleared_and_spoils_nothing_else() {
     let rest = economy(Kind::Market, 300, 2);
     let best = best_total(rest.rows());
-    for (mode, certified) in [(Mode::Fixed, None), (Mode::UntilOptimal { max_blocks: 1 }, Some(false))] {
-        let cleared = clear(&with_ring(&rest, 3000), mode);
-        let kept: u128 = cleared.setoffs[..rest.rows().len()].iter().copied().map(u128::from).sum();
-        assert!(kept >= best - best / 10_000);
-        assert!(cleared.audit.fell_back && cleared.certified == certified);
+    for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 0 }] {
+        let setoffs = clear(&with_ring(&rest, 3000), mode).setoffs;
+        let (others, ring) = setoffs.split_at(rest.rows().len());
+        assert!(others.iter().copied().map(u128::from).sum::<u128>() >= best - best / 10_000);
+        assert_eq!(ring[0], 1_000_000_000);
     }
 }
 
 /// What the economy's own invoices clear, the audit and the optimum, when some of its firms add
 /// sixteen invoices of nearly the largest amount along each of these links.
-fn beside_outliers(rest: &Economy, links: &[(u32, u32)]) -> (u128, Audit, u128) {
+fn beside_outliers(rest: &Economy, links: &[(u32, u32)], mode: Mode) -> (u128, Audit, u128) {
     let mut rows = rest.rows().to_vec();
     for (i, &(debtor, creditor)) in (0..).zip(links) {
         rows.extend([Row::new(debtor, creditor, MAX_AMOUNT_CENTS - 31_415_926_535 * (i * i % 17)); 16]);
     }
-    let (best, cleared) = (best_total(&rows), clear(&Economy::numbered(rows), Mode::Fixed));
+    let (best, cleared) = (best_total(&rows), clear(&Economy::numbered(rows), mode));
     (cleared.setoffs[..rest.rows().len()].iter().copied().map(u128::from).sum(), cleared.audit, best)
 }
 
@@ -113,7 +113,7 @@ fn a_short_ring_of_outliers_is_cleared_and_costs_the_others_nothing() {
     let alone = best_total(rest.rows());
     for len in [2, 3, 8] {
         let ring: Vec<_> = (0..len).map(|i| (30 * i + 7, 30 * ((i + 1) % len) + 7)).collect();
-        let (others, audit, best) = beside_outliers(&rest, &ring);
+        let (others, audit, best) = beside_outliers(&rest, &ring, Mode::Fixed);
         assert!(others >= alone - alone / 1000, "ring of {len}: {others} of {alone}");
         assert!(
             !audit.fell_back && audit.total_cents >= best - alone / 1000,
@@ -128,9 +128,11 @@ fn so_is_a_tangle_of_outliers() {
     let alone = best_total(rest.rows());
     let tangle: Vec<_> =
         (0..6).flat_map(|i| [1, 2, 4].map(|ahead| (40 * i, 40 * ((i + ahead) % 6)))).collect();
-    let (others, audit, best) = beside_outliers(&rest, &tangle);
-    assert!(others >= alone - alone / 1000, "{others} of {alone}");
-    assert!(audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
+    for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 0 }] {
+        let (others, audit, best) = beside_outliers(&rest, &tangle, mode);
+        assert!(others >= alone - alone / 1000, "{others} of {alone}");
+        assert!(audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
+    }
 }
 
 /// The total of `others`, and the least setoff of six colluders who trade with nobody else. Their debts go

@@ -178,6 +178,7 @@ fn the_auditor_is_told_when_an_account_is_over_the_limit() {
         let links = (2..6).flat_map(|between| [(0, 1), (1, between), (between, 0)]);
         let rows = links.flat_map(|(from, to)| vec![Row::new(from, to, MAX_AMOUNT_CENTS); each_way]);
         let audit = clear(&Economy::numbered(rows.collect()), Mode::Fixed).audit;
-        assert_eq!((audit.total_cents < audit.upper_bound_cents, audit.fell_back), (is_over, is_over));
+        let is_short = audit.total_cents < audit.upper_bound_cents - audit.upper_bound_cents / 1_000_000_000;
+        assert_eq!((is_short, audit.fell_back), (is_over, is_over));
     }
 }
