@@ -93,7 +93,7 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
 /// Small enough for two cores, and untidy enough to show that unconfirmed invoices are left out.
 fn small_economy() -> Economy {
     let variations = Variations { no_shows: 0.03, disagree: 0.01, ..Variations::default() };
-    Recipe { variations, ..Recipe::plain(Kind::Market, 100, 1_500, 1) }.generate()
+    Recipe { variations, ..Recipe::plain(Kind::Market, 60, 1_500, 1) }.generate()
 }
 
 fn clear_earlier_demo(dir: &Path) -> anyhow::Result<()> {

@@ -73,7 +73,7 @@ impl Trace {
             alter(&mut run.schedule);
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
-            if let Stage::Shuffle
+            if let Stage::CheckOrder
             | Stage::Solve(
                 SolverStage::Begin
                 | SolverStage::Attempt { stage: SolveStage::Round, .. }

@@ -13,6 +13,8 @@ use crate::join;
 use crate::sort_join::SortJoin;
 
 const NAMES: Key<Table> = Key::new("names");
+const CHECKED_NAMES: [Key<Vector>; 3] =
+    [Key::new("counterparties"), Key::new("references"), Key::new("spoilers")];
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
 const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
 const CONFIRMED: Key<Vector> = Key::new("confirmed");
@@ -74,15 +76,30 @@ impl<'a> StepContext<'a, '_> {
     }
 
     fn after_batches(&self, done: usize) -> Stage {
-        if done < self.batches() { Stage::CatchUp { batch: done, sort_join: None } } else { Stage::Shuffle }
+        if done < self.batches() {
+            Stage::CatchUp { batch: done, sort_join: None }
+        } else {
+            Stage::CheckOrder
+        }
+    }
+
+    pub(super) fn check_order(&mut self) -> Result<Stage, Abort> {
+        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
+        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
+        let Names { counterparty, reference, ends_account, spoiler } = names;
+        let parts = [counterparty, reference, spoiler, vec![ends_account]].map(|table| Int::unsigned(&table));
+        let keys = CHECKED_NAMES.into_iter().chain([ENDS_ACCOUNT]);
+        self.state.put(self.machine, &Vec::from_iter(keys.zip(&parts).map(|(key, part)| key.with(part))))?;
+        Ok(Stage::Shuffle)
     }
 
     pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
-        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
-        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
-        let account = accounts::numbers(self.layout, &names.ends_account);
-        self.machine.evaluate(&[&names.spoiler, account.bits()].concat())?;
-        self.state.put(self.machine, &[ENDS_ACCOUNT.with(&Int::from(&names.ends_account))])?;
+        let slots = self.layout.slots.inner();
+        let [counterparty, reference, spoiler] =
+            CHECKED_NAMES.map(|key| self.state.take(key, slots).bits().to_vec());
+        let ends_account = self.state.get(ENDS_ACCOUNT, slots).bit(0);
+        let account = accounts::numbers(self.layout, &ends_account);
+        let names = Names { counterparty, reference, ends_account, spoiler };
         let records = join::records(self.job, self.layout, names, &self.outstanding_amounts(), &account);
         Ok(Stage::Join(SortJoin::shuffle(self.machine, self.state, records)?))
     }

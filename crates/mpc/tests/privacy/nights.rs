@@ -77,7 +77,7 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
     let books = world.deposit("books", &Column::from_bytes(&input));
     let shuffled = world.attempt(&first, |party_index| {
         let mut run = Run::start(&job, party_index.unseal(&books)).unwrap();
-        (0..2).for_each(|_| run.step(party_index.member).unwrap());
+        (0..3).for_each(|_| run.step(party_index.member).unwrap());
         Checkpoint::seal(party_index, &run, "first")
     });
     let begun = world.attempt(&second, |party_index| {
