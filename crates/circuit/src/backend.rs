@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use crate::{Column, PermutationQueue};
+use crate::{Column, PermutationQueue, Urgency};
 
 /// Runs the non-linear part of a circuit, in the clear or on shares.
 ///
@@ -50,6 +50,9 @@ pub trait Lane: Send {
     /// One layer. Each gate is the XOR of one or more products, and costs as much traffic as a lone
     /// AND. All columns of a gate have the same length, which may be zero. Gates differ in length.
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort>;
+
+    /// Says how urgent the next layer is. It is only a hint.
+    fn set_urgency(&mut self, _urgency: Urgency) {}
 }
 
 /// Names a secret permutation inside the backend that made it.

@@ -48,7 +48,7 @@ impl Clear {
 
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
-        for (ColumnBatch { route, table }, recipient) in batches {
+        for (ColumnBatch { route, table, .. }, recipient) in batches {
             recipient(permute(&table, &self.routes[&route]).into());
         }
         Ok(())

@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::iter::repeat_n;
+use std::iter::{Zip, repeat_n};
+use std::slice::Iter;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
@@ -12,11 +13,11 @@ use crate::bits::Unary;
 use crate::program::{Gate, Program};
 use crate::queue::Deposit;
 use crate::schedule::Instruction;
-use crate::{Abort, Column, Lane, Product, Span};
+use crate::{Abort, Column, Lane, Product, Span, Urgency};
 
 /// One lane on its way through a program. Each call of `next` takes it as far as its next batch.
 pub(crate) struct Execution<'a> {
-    steps: std::slice::Iter<'a, Instruction>,
+    steps: Zip<Iter<'a, Instruction>, Iter<'a, Urgency>>,
     results: &'a [usize],
     registers: Registers<'a>,
     engine: &'a mut dyn Lane,
@@ -33,10 +34,14 @@ impl Iterator for Execution<'_> {
 
     fn next(&mut self) -> Option<Deposit> {
         while self.stop.is_none() {
-            self.stop = match *self.steps.next()? {
-                Instruction::Depart(register) => return Some(self.registers.depart(register)),
+            let (instruction, &urgency) = self.steps.next()?;
+            self.stop = match *instruction {
+                Instruction::Depart(register) => return Some(self.registers.depart(register, urgency)),
                 Instruction::Linear(register) => self.registers.run_linear(register).err(),
-                Instruction::Layer(ref layer) => self.registers.run_layer(layer, self.engine).err(),
+                Instruction::Layer(ref layer) => {
+                    self.engine.set_urgency(urgency);
+                    self.registers.run_layer(layer, self.engine).err()
+                }
             };
         }
         None
@@ -47,7 +52,13 @@ impl<'a> Execution<'a> {
     pub fn start(program: &'a Program, lane: usize, engine: &'a mut dyn Lane) -> Self {
         let (values, reads) = (program.gates.iter().map(|_| None).collect(), program.reads.clone());
         let registers = Registers { gates: &program.gates, lane, values, reads, batches: BTreeMap::new() };
-        Self { steps: program.order.iter(), results: &program.results, registers, engine, stop: None }
+        Self {
+            steps: program.order.iter().zip(&program.urgencies),
+            results: &program.results,
+            registers,
+            engine,
+            stop: None,
+        }
     }
 
     /// Runs what is left, and returns the lane's piece of each result.
@@ -92,13 +103,19 @@ impl Registers<'_> {
         Ok(())
     }
 
-    fn depart(&mut self, register: usize) -> Deposit {
+    fn depart(&mut self, register: usize, urgency: Urgency) -> Deposit {
         let Gate::ColumnBatch { route, rows, ref columns } = self.gates[register] else {
             unreachable!("only batches depart")
         };
         let (reply, arrival) = channel();
         self.batches.insert(register, Expected { arrival, arrived: None });
-        Deposit { route, rows, pieces: columns.iter().map(|&column| self.take(column)).collect(), reply }
+        Deposit {
+            route,
+            rows,
+            urgency,
+            pieces: columns.iter().map(|&column| self.take(column)).collect(),
+            reply,
+        }
     }
 
     /// Waits for a batch if need be, and cuts this lane's rows out of one column.

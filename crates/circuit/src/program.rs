@@ -6,12 +6,15 @@ use std::sync::Arc;
 use crate::bits::{Binary, State, Unary};
 use crate::fusion::fuse;
 use crate::schedule::{Instruction, critical_path, depth, latest, schedule};
+use crate::urgency::{Urgency, urgencies};
 use crate::{Bits, Column, RouteId, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
 pub(crate) struct Program {
     pub gates: Vec<Gate>,
     pub order: Vec<Instruction>,
+    /// For each instruction of `order`.
+    pub urgencies: Vec<Urgency>,
     /// How often each register is read. A result that outlives the program has one read more.
     pub reads: Vec<u32>,
     pub results: Vec<usize>,
@@ -83,7 +86,7 @@ impl Program {
                 _ => {}
             }
         }
-        (Self { gates, order, reads, results, cost }, kept)
+        (Self { urgencies: urgencies(&gates, &order), gates, order, reads, results, cost }, kept)
     }
 
     /// The targets, and as many nodes on the way to `deferred` as need no further layers.

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use rayon::prelude::*;
 
 use crate::evaluated::{columns_per_task, joined};
-use crate::{Abort, Column, RouteId};
+use crate::{Abort, Column, RouteId, Urgency};
 
 /// The most columns in a batch: a byte for each row.
 pub const BATCH_COLUMNS: usize = 8;
@@ -28,6 +28,15 @@ pub struct ColumnBatch {
     pub route: RouteId,
     /// Each as long as the route. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
     pub table: Vec<Column>,
+    /// Of what waits for its arrival.
+    pub urgency: Urgency,
+}
+
+impl ColumnBatch {
+    /// A batch that nothing waits for.
+    pub fn new(route: RouteId, table: Vec<Column>) -> Self {
+        Self { route, table, urgency: Urgency::default() }
+    }
 }
 
 /// Takes delivery of a batch's columns.
@@ -36,7 +45,7 @@ pub type Recipient = Box<dyn FnOnce(Arc<Vec<Column>>) + Send>;
 /// Cuts a table into batches of about equal width. Few batches take the least CPU. But a long table
 /// spends its time on the links, and it takes several batches to keep them all busy.
 pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = Range<usize>> {
-    let to_fill_links = if rows < LONG_ROWS { 0 } else { (columns / 3).min(4) };
+    let to_fill_links = if rows < crate::knob("LONG", LONG_ROWS) { 0 } else { (columns / crate::knob("WIDTH", 3)).min(crate::knob("MOST", 4)) };
     let count = columns.div_ceil(BATCH_COLUMNS).max(to_fill_links);
     let (width, wider) = (columns / count.max(1), columns % count.max(1));
     let start = move |batch: usize| batch * width + batch.min(wider);
@@ -70,18 +79,19 @@ impl PendingTable {
 pub(crate) struct Deposit {
     pub route: RouteId,
     pub rows: usize,
+    pub urgency: Urgency,
     pub pieces: Vec<Column>,
     pub reply: Sender<Arc<Vec<Column>>>,
 }
 
 /// Puts together the deposits of all lanes, in their order.
 pub(crate) fn assemble(planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, Recipient) {
-    let Deposit { route, rows, ref pieces, .. } = deposits[0];
+    let Deposit { route, rows, urgency, ref pieces, .. } = deposits[0];
     let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), rows);
     let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(rows)).map(column).collect();
     let replies: Vec<_> = deposits.into_iter().map(|deposit| deposit.reply).collect();
     // A lane has stopped listening only if it has failed, and then it says so itself.
     let deliver =
         move |arrived: Arc<Vec<Column>>| replies.iter().for_each(|reply| drop(reply.send(arrived.clone())));
-    (ColumnBatch { route, table }, Box::new(deliver))
+    (ColumnBatch { route, table, urgency }, Box::new(deliver))
 }

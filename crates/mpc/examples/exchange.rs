@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         meter.report("a route", routes, rows);
         let mut tables = vec![table(); routes];
         for _ in 0..calls {
-            let column_batches = ids.iter().zip(tables).map(|(&route, table)| ColumnBatch { route, table });
+            let column_batches = ids.iter().zip(tables).map(|(&route, table)| ColumnBatch::new(route, table));
             tables = member.exchange(column_batches.collect())?;
         }
         verify(member)?;

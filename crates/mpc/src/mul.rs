@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use gridlock_circuit::{Abort, Column, Product};
+use gridlock_circuit::{Abort, Column, Product, Urgency};
 use gridlock_kernels::planes::bilinear;
 
 use crate::committee::planes;
@@ -74,6 +74,10 @@ impl gridlock_circuit::Lane for Lane {
         }
         let column = |(gate, words): (&&[Product], _)| Column::from_words(PLANES, gate[0].0.len(), words);
         Ok(gates.iter().zip(sums).map(column).collect())
+    }
+
+    fn set_urgency(&mut self, urgency: Urgency) {
+        self.party.wire.set_urgency(urgency);
     }
 }
 

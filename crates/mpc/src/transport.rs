@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use gridlock_circuit::Urgency;
 use gridlock_sharing::ServerId;
 
 /// No message is longer than this, and none is empty.
@@ -31,6 +32,10 @@ pub trait Channel: Send {
 
     /// Waits for the next message from `from`, which must have this tag and fill `message` exactly.
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError>;
+
+    /// Says how urgent the messages are that it sends from now on. They may pass less urgent ones of other
+    /// channels. At first it is [`Urgency::HIGHEST`].
+    fn set_urgency(&mut self, _urgency: Urgency) {}
 }
 
 /// Why a message could not be sent or received.

@@ -1,8 +1,5 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
-/// The most connections that a shuffle worker has to one peer.
-const STRIPES: usize = 2;
-
 /// How a committee divides its work. All five members must use the same, or set-up fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
@@ -29,18 +26,18 @@ impl Tuning {
     pub fn for_lanes(lanes: usize) -> Self {
         Self {
             lanes,
-            workers: 4,
+            workers: gridlock_circuit::knob("W", 4),
             batch_words: 1 << 18,
             one_trip_words: 4096,
             direct_words: 2048,
-            term_layers: 64,
+            term_layers: gridlock_circuit::knob("TERM", 64),
             chunk_words: 8192,
         }
     }
 
     /// The same for members who are some 20 ms apart, where a trip is worth more traffic.
     pub fn far_apart(self) -> Self {
-        Self { one_trip_words: 20_480, ..self }
+        Self { one_trip_words: gridlock_circuit::knob("OT", 20_480), ..self }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
@@ -52,17 +49,6 @@ impl Tuning {
     /// The number of threads that announce the pieces of a long opening.
     pub(crate) fn open_workers(&self) -> usize {
         self.lanes.min(8)
-    }
-
-    /// For each channel, how many connections should share its messages. A shuffle worker sends megabytes
-    /// to one peer at a time, and one TCP stream seldom fills a link.
-    pub fn connections(&self) -> Vec<usize> {
-        [
-            vec![1; 1 + 2 * self.lanes],
-            vec![self.lanes.min(STRIPES); self.workers],
-            vec![1; self.open_workers()],
-        ]
-        .concat()
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {

@@ -16,7 +16,7 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
     let opened = harness.run_honestly(|me, member| {
         let route = member.route(index.share(me), Ways::Both)?;
         let there_and_back = |table: &Table| {
-            [route, route.inverse()].map(|route| ColumnBatch { route, table: table.share(me) })
+            [route, route.inverse()].map(|route| ColumnBatch::new(route, table.share(me)))
         };
         let arrived = member.exchange(tables.iter().flat_map(there_and_back).collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
@@ -79,7 +79,7 @@ fn routes_serve_many_exchanges_with_gates_between() {
         for _ in 0..4 {
             for route in [outward, homeward].repeat(70) {
                 table = member
-                    .exchange(vec![ColumnBatch { route, table }, ColumnBatch { route, table: Vec::new() }])?
+                    .exchange(vec![ColumnBatch::new(route, table), ColumnBatch::new(route, Vec::new())])?
                     .remove(0);
                 table = member.lanes()[0].and(&[(&table[0], &table[0])])?;
             }

@@ -113,7 +113,7 @@ fn run(
             let route = if script == Script::Inverse { route.inverse() } else { route };
             let filler = vec![table.share(me).remove(0); 61];
             let column_batches =
-                [table.share(me), filler, table.share(me)].map(|table| ColumnBatch { route, table });
+                [table.share(me), filler, table.share(me)].map(|table| ColumnBatch::new(route, table));
             let arrived = member.exchange(column_batches.into())?.remove(0);
             member.forget(route);
             arrived

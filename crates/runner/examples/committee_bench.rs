@@ -115,7 +115,7 @@ impl Bench<'_> {
         let table: Vec<_> = (0..bits).map(|bit| self.secret(bit, slots)).collect();
         self.measure(&format!("{bits}-bit exchange, a slot"), slots * count, |member| {
             (0..count).try_fold(table, |table, _| {
-                Ok(member.exchange(vec![ColumnBatch { route, table }])?.remove(0))
+                Ok(member.exchange(vec![ColumnBatch::new(route, table)])?.remove(0))
             })
         })?;
         Ok(())

@@ -22,7 +22,7 @@ use crate::{
     watchdog::{LONGEST_TICK, TICK, Watchdog},
 };
 
-/// Members read of their selects at different moments, and then make hundreds of connections through ports
+/// Members read of their selects at different moments, and then make their connections through ports
 /// that liars may be flooding. All have only just reported ready, so a long timeout costs little.
 const CONNECT_TIMEOUTS: u32 = 4;
 
@@ -53,11 +53,11 @@ pub(crate) fn serve(
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
-        channels: compute::tuning(&books.roster.job).connections(),
+        channels: compute::tuning(&books.roster.job).channels(),
         timeout: active.timeout() * CONNECT_TIMEOUTS,
         is_wanted: &|| computing(cx, active).is_some(),
     };
-    let Links { heartbeats, control, lanes, sockets: _open } =
+    let Links { heartbeats, control, lanes, connections: _open } =
         match Links::connect(&cx.port, &plan, &context.meter) {
             Ok(links) => links,
             Err(complaint) => return complain(cx, active, complaint),

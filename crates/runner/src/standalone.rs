@@ -31,7 +31,7 @@ pub fn with_member<T>(
     work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
 ) -> io::Result<T> {
     let (port, meter) = (Port::new(charter, key, listener)?, Arc::new(Meter::default()));
-    let links = connect(&port, members, tuning.connections(), &meter)?;
+    let links = connect(&port, members, tuning.channels(), &meter)?;
     let member = Member::new(port.me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
     Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
 }
@@ -39,7 +39,7 @@ pub fn with_member<T>(
 pub(crate) fn connect(
     port: &Port,
     members: Servers,
-    channels: Vec<usize>,
+    channels: usize,
     meter: &Arc<Meter>,
 ) -> io::Result<Links> {
     let timeout = Duration::from_secs(120);

@@ -17,9 +17,9 @@ pub trait Exchange: Backend {
     /// Moves whole tables along their routes, and returns them in order.
     fn exchange(&mut self, tables: Vec<ColumnBatch>) -> Result<Vec<Vec<Column>>, Abort> {
         let mut column_batches = Vec::new();
-        let ship = |ColumnBatch { route, table }| {
+        let ship = |ColumnBatch { route, table, urgency }| {
             PendingTable::new(table, |table, recipient| {
-                column_batches.push((ColumnBatch { route, table }, recipient))
+                column_batches.push((ColumnBatch { route, table, urgency }, recipient))
             })
         };
         let shipments: Vec<_> = tables.into_iter().map(ship).collect();

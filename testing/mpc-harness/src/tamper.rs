@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridlock_circuit::Urgency;
 use gridlock_mpc::{Channel, LinkError, Tag, Transport};
 use gridlock_sharing::ServerId;
 
@@ -46,5 +47,9 @@ impl Channel for Tampered<Box<dyn Channel>> {
 
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
         self.inner.recv(from, tag, message).map(|()| (self.observe)(from, tag, message))
+    }
+
+    fn set_urgency(&mut self, urgency: Urgency) {
+        self.inner.set_urgency(urgency);
     }
 }

@@ -45,7 +45,7 @@ impl ReceiverSchedule {
         if let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me()) {
             wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
         }
-        self.wait_until_begun(wire, self.begun.saturating_sub(LEAD_LAYERS))
+        self.wait_until_begun(wire, self.begun.saturating_sub(gridlock_circuit::knob("LEAD", LEAD_LAYERS)))
     }
 
     /// Afterwards no word of progress is unread.

@@ -1,5 +1,7 @@
 //! A party's channel to the other four.
 
+use gridlock_circuit::Urgency;
+
 use crate::committee::{LagrangeConstants, PartyIndex};
 use crate::fault::Alarm;
 use crate::{Channel, Fault, MAX_MESSAGE_BYTES, Tag};
@@ -20,6 +22,10 @@ impl Wire {
 
     pub fn lagrange(&self) -> &LagrangeConstants {
         &self.lagrange
+    }
+
+    pub fn set_urgency(&mut self, urgency: Urgency) {
+        self.channel.set_urgency(urgency);
     }
 
     /// Sends `words`, in as many messages as it takes.

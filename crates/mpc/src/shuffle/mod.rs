@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlock_circuit::{
-    Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId, Ways,
+    Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId, Urgency, Ways,
 };
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
@@ -197,7 +197,11 @@ fn enqueue<'a>(
 ) -> PendingTable {
     let mut bytes = 0..;
     PendingTable::new(table, |input, recipient| {
-        let pass = Pass { hops, input, offset_byte: bytes.next().filter(|_| with_offsets) };
+        // Each pass is a hand-over ahead of the next, so that they do not all want the same links at once.
+        let lead = Urgency::of_hand_overs(1, hops.rows * input.len());
+        jobs.iter_mut().for_each(|earlier| earlier.pass.urgency = earlier.pass.urgency + lead);
+        let offset_byte = bytes.next().filter(|_| with_offsets);
+        let pass = Pass { hops, input, offset_byte, urgency: Urgency::default() };
         jobs.push(Job { pass, accumulator: hops.direction as usize, recipient });
     })
 }
@@ -210,11 +214,11 @@ impl PermutationQueue for Exchanges {
         self.party().wire.check()?;
         let (known, mut accumulators): (Vec<_>, Vec<_>) =
             self.routes.iter_mut().map(|(&id, route)| ((id, &route.hops), &mut route.accumulator)).unzip();
-        let job = |(ColumnBatch { route, table }, recipient)| {
+        let job = |(ColumnBatch { route, table, urgency }, recipient)| {
             let accumulator =
                 known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
             Job {
-                pass: Pass { hops: known[accumulator].1, input: table, offset_byte: None },
+                pass: Pass { hops: known[accumulator].1, input: table, offset_byte: None, urgency },
                 accumulator,
                 recipient,
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{BATCH_COLUMNS, Column};
+use gridlock_circuit::{BATCH_COLUMNS, Column, Urgency};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
@@ -22,6 +22,8 @@ pub struct Pass<'a> {
     pub input: Vec<Column>,
     /// For tags and the probe, which byte of each hop's offsets these columns take up.
     pub offset_byte: Option<usize>,
+    /// Of what waits for the output.
+    pub urgency: Urgency,
 }
 
 /// What I held during a pass, which is what the check needs.
@@ -44,11 +46,15 @@ impl Pass<'_> {
 
         let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
         for (round, leg) in legs.iter().enumerate() {
+            worker
+                .party
+                .wire
+                .set_urgency(self.urgency + Urgency::of_hand_overs(legs.len() - round, rows * width));
             // The output's mask is drawn while I have no share that anyone could be waiting for.
             if leg.is_none() && mask.is_none() {
                 mask = Some(pads.random_table(width, rows));
             }
-            let _turn = (round == 0).then(|| token.take());
+            let _turn = (round == 0 && gridlock_circuit::knob("BATON", 1) == 1).then(|| token.take());
             if round == 0 && leg.is_some() {
                 share = Some(BitMatrix::build(width, rows, |chunk, words| {
                     add_xor_share(words, &self.input, chunk, path.trio(0), &lagrange)

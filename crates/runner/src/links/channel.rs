@@ -1,100 +1,89 @@
-//! Connections to each of the four other members, all driven by the one thread that owns the channel.
-//!
-//! No helper thread stands between the protocol and the kernel, so a layer of the circuit costs one
-//! wake-up for each flight of messages. Whenever the owner must wait, to send or to receive, it takes
-//! in what the others have sent. That is why five members who all send at once cannot deadlock.
-//!
-//! A channel may have several connections to each member, which its messages take in turn.
+//! One thread's ordered stream of messages to and from each of the four other members.
 
 use std::{
-    io::IoSlice,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use gridlock_mpc::MAX_UNREAD_BYTES;
+use gridlock_circuit::Urgency;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
-use rustix::event::{PollFd, PollFlags};
 
 use super::{
-    meter::Meter,
-    tls_connection::{READ_BYTES, TlsConnection, wait_for_any},
+    frame::{Header, charge},
+    inbox::{Stream, WINDOW_BYTES},
+    multiplexer::{HALT_LATENCY, Multiplexer},
 };
 
-/// How soon a waiting thread notices that the attempt is over.
-const HALT_LATENCY: Duration = Duration::from_millis(50);
-
 pub(crate) struct TlsChannel {
-    ends: Vec<End>,
-    /// How many messages have gone to each server, and how many have come from it.
-    sent: [usize; ServerId::COUNT],
-    received: [usize; ServerId::COUNT],
-    meter: Arc<Meter>,
-    scratch: Vec<u8>,
+    multiplexer: Arc<Multiplexer>,
+    index: u16,
+    /// Of the messages that it sends from now on.
+    pub(super) urgency: Urgency,
+    /// How many messages have gone to each server, and what they were charged.
+    sequences: [u32; ServerId::COUNT],
+    charged: [u64; ServerId::COUNT],
     messages_sent: Arc<AtomicU64>,
 }
 
-struct End {
-    peer: ServerId,
-    wire: TlsConnection,
-    /// What arrived before the break can still be taken.
-    broken: bool,
-}
-
-/// The protocol step and the length. Both ends know them, so a difference is a fault.
-fn header(step: u32, bytes: usize) -> [u8; 8] {
-    (u64::from(step) << 32 | bytes as u64).to_le_bytes()
-}
-
 impl TlsChannel {
-    /// Both ends must list the connections between them in the same order.
-    pub(super) fn new(wires: Vec<(ServerId, TlsConnection)>, meter: Arc<Meter>) -> Self {
-        let ends = wires.into_iter().map(|(peer, wire)| End { peer, wire, broken: false }).collect();
-        let (sent, received) = Default::default();
+    pub(super) fn new(multiplexer: Arc<Multiplexer>, index: u16) -> Self {
         Self {
-            ends,
-            sent,
-            received,
-            messages_sent: meter.message_counter(),
-            meter,
-            scratch: vec![0; READ_BYTES],
+            messages_sent: multiplexer.meter.message_counter(),
+            multiplexer,
+            index,
+            urgency: Urgency::HIGHEST,
+            sequences: Default::default(),
+            charged: Default::default(),
         }
     }
 
     pub fn peers(&self) -> Vec<ServerId> {
-        ServerId::ALL.into_iter().filter(|&peer| self.ends_to(peer).next().is_some()).collect()
+        self.multiplexer.peers.into()
     }
 
-    /// Returns once the kernel has the whole message.
+    /// Queues a message. It waits only if the peer has left a whole window unread.
     pub fn send(&mut self, to: ServerId, step: u32, message: &[u8]) -> Result<(), Complaint> {
-        let end = self.end(to, self.sent[to.index()])?;
-        self.sent[to.index()] += 1;
-        let header = header(step, message.len());
-        let queued = self.ends[end].wire.queue(&[IoSlice::new(&header), IoSlice::new(message)]);
-        self.ends[end].broken |= queued.is_err();
+        self.send_at(self.urgency, to, step, message)
+    }
+
+    pub(super) fn send_at(
+        &mut self,
+        urgency: Urgency,
+        to: ServerId,
+        step: u32,
+        message: &[u8],
+    ) -> Result<(), Complaint> {
+        self.charged[to.index()] += charge(message.len());
+        let needed = self.charged[to.index()].saturating_sub(WINDOW_BYTES);
+        self.wait_for(to, |stream| (stream.taken_by_peer >= needed).then_some(()))?;
+
+        let sequence = self.sequences[to.index()];
+        self.sequences[to.index()] = sequence.wrapping_add(1);
+        let header = Header::Message { channel: self.index, step, sequence, length: message.len() as u32 };
+        let (frame, meter) = ([&header.encode(), message].concat(), &self.multiplexer.meter);
         self.messages_sent.fetch_add(1, Ordering::Relaxed);
-        self.meter.count_bytes(header.len() + message.len());
-        self.wait_until(end, PollFlags::OUT, |end| {
-            let flushed = end.wire.flush();
-            end.broken |= flushed.is_err();
-            flushed.unwrap_or(false)
-        })
+        meter.count_bytes(frame.len());
+        match self.multiplexer.outbox.push(to, self.index, urgency, frame) {
+            true => Ok(()),
+            false => Err(meter.halt(RunFault::Disconnected.by(to))),
+        }
     }
 
     /// Receives a message of exactly this step and length.
     pub fn recv(&mut self, from: ServerId, step: u32, message: &mut [u8]) -> Result<(), Complaint> {
-        let end = self.end(from, self.received[from.index()])?;
-        self.received[from.index()] += 1;
-        let mut received = [0; 8];
-        self.take(end, &mut received)?;
-        if received != header(step, message.len()) {
-            return Err(self.meter.halt(RunFault::CheckFailed.by(from)));
+        let (their_step, theirs, credit) = self.wait_for(from, Stream::take)?;
+        if (their_step, theirs.len()) != (step, message.len()) {
+            return Err(self.multiplexer.meter.halt(RunFault::CheckFailed.by(from)));
         }
-        self.take(end, message)
+        message.copy_from_slice(&theirs);
+        if let Some(taken) = credit {
+            self.multiplexer.outbox.signal(from, Header::Credit { channel: self.index, taken });
+        }
+        Ok(())
     }
 
     /// Sends the same message to all four, and returns theirs.
@@ -106,78 +95,37 @@ impl TlsChannel {
         Ok(answers)
     }
 
-    fn ends_to(&self, peer: ServerId) -> impl Iterator<Item = usize> {
-        (0..self.ends.len()).filter(move |&end| self.ends[end].peer == peer)
-    }
-
-    /// The connection that a message takes, after `earlier` messages the same way.
-    fn end(&self, peer: ServerId, earlier: usize) -> Result<usize, Complaint> {
-        self.meter.check()?;
-        let turn = earlier.checked_rem(self.ends_to(peer).count());
-        let end = turn.and_then(|turn| self.ends_to(peer).nth(turn));
-        end.ok_or_else(|| self.meter.halt(RunFault::Local.by_someone()))
-    }
-
-    fn take(&mut self, end: usize, into: &mut [u8]) -> Result<(), Complaint> {
-        let mut taken = 0;
-        self.wait_until(end, PollFlags::IN, |end| {
-            taken += end.wire.take(&mut into[taken..]);
-            taken == into.len()
-        })
-    }
-
-    fn wait_until(
-        &mut self,
-        awaited: usize,
-        event: PollFlags,
-        mut is_done: impl FnMut(&mut End) -> bool,
-    ) -> Result<(), Complaint> {
-        if is_done(&mut self.ends[awaited]) {
-            return Ok(());
+    /// Waits until `attempt` succeeds. The peer is late by the part of that wait in which nobody else was heard.
+    fn wait_for<T>(
+        &self,
+        peer: ServerId,
+        attempt: impl Fn(&mut Stream) -> Option<T>,
+    ) -> Result<T, Complaint> {
+        let Multiplexer { peers, meter, inboxes, .. } = &*self.multiplexer;
+        meter.check()?;
+        if !peers.contains(peer) {
+            return Err(meter.halt(RunFault::Local.by_someone()));
         }
-        let (meter, peer) = (self.meter.clone(), self.ends[awaited].peer);
-        let _waiting = meter.waiting();
-        let mut others_last_heard = Instant::now();
+        let inbox = &inboxes[usize::from(self.index)];
+        let mut state = inbox.state.lock();
+        if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
+            return Ok(outcome);
+        }
+        let (_waiting, began) = (meter.waiting(), Instant::now());
         loop {
-            meter.check()?;
-            if self.ends[awaited].broken {
+            if state.streams[peer.index()].has_ended {
                 return Err(meter.halt(RunFault::Disconnected.by(peer)));
             }
-            if self.take_in(awaited, event).map_err(|_| meter.halt(RunFault::Local.by_someone()))? {
-                others_last_heard = Instant::now();
-            }
-            if is_done(&mut self.ends[awaited]) {
-                meter.count_lateness(peer, others_last_heard.elapsed());
-                return Ok(());
-            }
-        }
-    }
-
-    /// Sleeps until the awaited end is ready or anything arrives, and decrypts what has. Says whether
-    /// any other member had something.
-    fn take_in(&mut self, awaited: usize, event: PollFlags) -> std::io::Result<bool> {
-        let mut unread = [0; ServerId::COUNT];
-        self.ends.iter().for_each(|end| unread[end.peer.index()] += end.wire.available());
-        let interest = |(i, end): (usize, &End)| {
-            let mut flags = if i == awaited { event } else { PollFlags::empty() };
-            // A member that floods us is no longer read, and TCP holds it back.
-            flags.set(PollFlags::IN, unread[end.peer.index()] < MAX_UNREAD_BYTES);
-            (!end.broken && !flags.is_empty()).then_some((i, flags))
-        };
-        let watched: Vec<_> = self.ends.iter().enumerate().filter_map(interest).collect();
-        let mut sockets: Vec<_> =
-            watched.iter().map(|&(i, flags)| PollFd::new(&**self.ends[i].wire.socket(), flags)).collect();
-        wait_for_any(&mut sockets, HALT_LATENCY)?;
-        let events: Vec<_> = sockets.iter().map(PollFd::revents).collect();
-
-        let (mut heard_others, peer) = (false, self.ends[awaited].peer);
-        for ((i, _), events) in watched.into_iter().zip(events) {
-            if !events.difference(PollFlags::OUT).is_empty() {
-                let end = &mut self.ends[i];
-                end.broken = end.wire.fill(&mut self.scratch).is_err();
-                heard_others |= end.peer != peer;
+            state.awaited = Some(peer);
+            inbox.changed.wait_for(&mut state, HALT_LATENCY);
+            state.awaited = None;
+            meter.check()?;
+            if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
+                let others =
+                    peers.without(peer).iter().filter_map(|it| state.streams[it.index()].last_arrival);
+                meter.count_lateness(peer, others.fold(began, Instant::max).elapsed());
+                return Ok(outcome);
             }
         }
-        Ok(heard_others)
     }
 }

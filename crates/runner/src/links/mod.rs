@@ -1,11 +1,17 @@
-//! The connections among a committee: mutual TLS, one or two connections for each member and thread.
+//! The connections among a committee: mutual TLS, with all channels multiplexed over a few connections.
 //!
-//! With 20 lanes that is some 250 connections a server. In return no lock, queue or thread is shared
-//! between lanes, encryption spreads over the cores by itself, and so does the kernel's work.
+//! A [`channel`] puts its messages, each a [`frame`], in the one [`outbox`]. The most urgent leaves first, at
+//! the rate that the [`pacer`] has found. At the other end the [`multiplexer`] sorts them into each channel's
+//! [`inbox`]. `journal/one-send-queue.md` has the measurements.
 
 mod channel;
+mod frame;
 mod heartbeat;
+mod inbox;
 mod meter;
+mod multiplexer;
+mod outbox;
+mod pacer;
 mod port;
 #[cfg(test)]
 mod tests;
@@ -14,7 +20,6 @@ mod transport;
 
 use std::{
     io::ErrorKind,
-    net::TcpStream,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -24,10 +29,12 @@ use gridlock_protocol::Digest;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
+use self::outbox::Outlet;
 pub(crate) use self::{
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
+    multiplexer::Connections,
     port::{Hello, LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES, Port},
     transport::TlsTransport,
 };
@@ -36,8 +43,6 @@ pub use self::{
     tls_connection::{Session, TlsConnection},
 };
 
-/// Handshakes in flight with each peer. It keeps four peers' together within a listener's backlog.
-const DIALLERS: usize = 12;
 /// A call that takes longer is made afresh, unless the attempt is over by then.
 const ONE_CALL: Duration = Duration::from_secs(5);
 const REDIAL: Duration = Duration::from_millis(50);
@@ -68,15 +73,15 @@ pub(crate) struct Links {
     pub lanes: TlsTransport,
     /// Holds every connection open. A member that gives up keeps this until the log has its
     /// complaint, or else the others would blame it for hanging up.
-    pub sockets: Vec<Arc<TcpStream>>,
+    pub connections: Connections,
 }
 
 /// What to connect.
 pub(crate) struct Plan<'a> {
     pub attempt: Digest,
     pub members: Servers,
-    /// For each of the circuit's channels, how many connections it has to each member.
-    pub channels: Vec<usize>,
+    /// How many channels the circuit has.
+    pub channels: usize,
     /// How long a member may take over its connections.
     pub timeout: Duration,
     /// Whether the attempt still stands.
@@ -86,42 +91,45 @@ pub(crate) struct Plan<'a> {
 impl Links {
     /// Of two members, the one with the lower number dials.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
-        // A bundle is the connections of one user: the heartbeats, the control channel, and then the circuit's.
-        let widths = [&[1, 1], &plan.channels[..]].concat();
-        let bundle_of = Vec::from_iter(widths.iter().enumerate().flat_map(|(i, &width)| vec![i; width]));
-        let (count, deadline) = (bundle_of.len(), Instant::now() + plan.timeout);
+        // Connection 0 has the heartbeats. Each of the others carries frames one way: the odd ones from the dialler.
+        let (count, deadline) = (1 + 2 * gridlock_circuit::knob("K", 1), Instant::now() + plan.timeout);
+        let local_fault = RunFault::Local.by_someone();
         let link = |peer: ServerId, index| {
             let obtain = if port.me < peer { dial } else { claim };
             let wire = obtain(port, plan, peer, index, deadline);
-            wire.map(|wire| (index, peer, wire)).ok_or(RunFault::Unreachable.by(peer))
+            wire.map(|wire| (peer, index, wire)).ok_or(RunFault::Unreachable.by(peer))
         };
+        let peers = plan.members.without(port.me);
         let wires = thread::scope(|scope| {
-            let mut tasks = Vec::new();
-            for peer in plan.members.without(port.me).iter() {
-                let threads = if port.me < peer { DIALLERS } else { 1 };
-                tasks.extend((0..threads).map(|first| {
-                    scope.spawn(move || {
-                        (first..count).step_by(threads).map(|index| link(peer, index)).collect()
-                    })
-                }));
-            }
-            let joined =
-                tasks.into_iter().map(|task| task.join().unwrap_or(Err(RunFault::Local.by_someone())));
-            joined.collect::<Result<Vec<Vec<_>>, _>>()
+            let start = |peer| (0..count).map(move |index| scope.spawn(move || link(peer, index)));
+            let tasks: Vec<_> = peers.iter().flat_map(start).collect();
+            let joined: Vec<_> =
+                tasks.into_iter().map(|task| task.join().unwrap_or(Err(local_fault))).collect();
+            joined.into_iter().collect::<Result<Vec<_>, _>>()
         })?;
 
-        let mut wires = Vec::from_iter(wires.into_iter().flatten());
-        wires.sort_by_key(|&(index, ..)| index);
         let sockets = wires.iter().map(|(.., wire)| wire.socket().clone()).collect();
-        let mut bundles: Vec<Vec<(ServerId, TlsConnection)>> = widths.iter().map(|_| Vec::new()).collect();
-        for (index, peer, wire) in wires {
-            bundles[bundle_of[index]].push((peer, wire));
+        let (mut heartbeats, mut incoming, mut outlets) = (Vec::new(), Vec::new(), Vec::<Outlet>::new());
+        for (peer, index, wire) in wires {
+            if index == 0 {
+                heartbeats.push((peer, wire));
+                outlets.push(Outlet { peer, wires: Default::default() });
+            } else if (index % 2 == 1) == (port.me < peer) {
+                wire.keep_send_queue_short();
+                outlets.last_mut().expect("connection 0 comes first").wires.push_back(wire);
+            } else {
+                incoming.push((peer, wire));
+            }
         }
-        let heartbeats = Heartbeats::new(bundles.remove(0));
-        let mut channels: Vec<_> =
-            bundles.into_iter().map(|wires| TlsChannel::new(wires, meter.clone())).collect();
-        let control = channels.remove(0);
-        Ok(Self { heartbeats, control, lanes: TlsTransport::new(channels, meter.clone()), sockets })
+        let connections = Connections::start(outlets, incoming, sockets, 1 + plan.channels, meter.clone())
+            .map_err(|_| local_fault)?;
+        let channel = |index: usize| TlsChannel::new(connections.multiplexer().clone(), index as u16);
+        Ok(Self {
+            heartbeats: Heartbeats::new(heartbeats),
+            control: channel(0),
+            lanes: TlsTransport::new((1..=plan.channels).map(channel).collect(), meter.clone()),
+            connections,
+        })
     }
 }
 

@@ -2,17 +2,18 @@
 
 use std::{
     io::Write,
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::{Barrier, atomic::AtomicBool, atomic::Ordering},
     time::Duration,
 };
 
+use gridlock_circuit::Urgency;
 use gridlock_custody::{Purpose, deal};
 use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
 use gridlock_net::tls;
 use gridlock_protocol::SecretKey;
 
-use super::*;
+use super::{frame::Header, inbox::WINDOW_BYTES, *};
 use crate::testing;
 
 const ONE: ServerId = ServerId::ALL[0];
@@ -27,18 +28,18 @@ fn ports() -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
 
 /// Runs `act` on servers 1 to 5, and keeps all links open until all have returned.
 fn committee<T: Send>(act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync) -> Vec<T> {
-    committee_with(&[], act)
+    committee_with(0, act)
 }
 
-/// The same, with channels for the circuit that have so many connections each.
+/// The same, with so many channels for the circuit.
 fn committee_with<T: Send>(
-    channels: &[usize],
+    channels: usize,
     act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync,
 ) -> Vec<T> {
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = crate::standalone::connect(port, members, channels.to_vec(), &meter).unwrap();
+        let mut links = crate::standalone::connect(port, members, channels, &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
@@ -72,7 +73,7 @@ fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pau
 fn messages_that_take_several_connections_arrive_in_order() {
     let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Step::ExchangeHop.into());
     let message = |i: usize| vec![i as u8; if i.is_multiple_of(3) { MAX_MESSAGE_BYTES } else { 1 }];
-    committee_with(&[1, 3], |me, links, _| {
+    committee_with(2, |me, links, _| {
         let (peers, mut channel) = (links.control.peers(), links.lanes.channel(1));
         let pairs = || (0..count).flat_map(|i| peers.iter().map(move |&peer| (i, peer)));
         pairs().for_each(|(i, peer)| channel.send(peer, tag, &message(i)).unwrap());
@@ -117,8 +118,54 @@ fn a_flood_is_held_back_and_a_halt_wakes_both_ends() {
             meter.bytes_sent()
         })
     });
-    // The rest lies in the kernel's buffers.
-    assert!(sent[0] < MAX_UNREAD_BYTES as u64 + (64 << 20));
+    assert!(sent[0] < MAX_UNREAD_BYTES as u64 + (4 << 20));
+}
+
+#[test]
+fn a_channel_that_nobody_reads_holds_up_no_other_and_goes_on_once_it_is_read() {
+    let (tag, window) = (Step::ExchangeHop.into(), MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES);
+    committee_with(1, |me, Links { control, lanes, .. }, _| {
+        let (mut channel, mut message) = (lanes.channel(0), vec![0; MAX_MESSAGE_BYTES]);
+        if me == ONE {
+            (0..window).for_each(|_| channel.send(TWO, tag, &message).unwrap());
+            control.send(TWO, 7, &message).unwrap();
+            (0..2 * window).for_each(|_| channel.send(TWO, tag, &message).unwrap());
+        } else if me == TWO {
+            control.recv(ONE, 7, &mut message).unwrap();
+            (0..3 * window).for_each(|_| channel.recv(ONE, tag, &mut message).unwrap());
+        }
+    });
+}
+
+#[test]
+fn frames_that_would_take_unbounded_memory_or_make_no_sense_are_laid_at_the_senders_door() {
+    let message = |channel, sequence, length: usize| {
+        let header = Header::Message { channel, step: 7, sequence, length: length as u32 };
+        [&header.encode()[..], &vec![0; length]].concat()
+    };
+    let flood = |length| {
+        let count = WINDOW_BYTES / frame::charge(length) + 1;
+        (0..count as u32).flat_map(|sequence| message(1, sequence, length)).collect()
+    };
+    let attacks: [Vec<u8>; 7] = [
+        flood(MAX_MESSAGE_BYTES),
+        flood(0),
+        message(1, 0, MAX_MESSAGE_BYTES + 1),
+        message(2, 0, 1),
+        message(1, 5, 1).repeat(2),
+        Header::Credit { channel: 2, taken: 0 }.encode().into(),
+        vec![0xff; Header::BYTES],
+    ];
+    for frames in attacks {
+        committee_with(1, |me, links, _| {
+            if me == ONE {
+                links.connections.multiplexer().outbox.push(TWO, 0, Urgency::HIGHEST, frames.clone());
+            } else if me == TWO {
+                let bystander = ServerId::ALL[2];
+                assert_eq!(links.control.recv(bystander, 7, &mut [0]), Err(RunFault::CheckFailed.by(ONE)));
+            }
+        });
+    }
 }
 
 #[test]
@@ -127,7 +174,7 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
     committee(|me, links, _| {
         if me == ONE {
             links.control.send(TWO, 7, b"last").unwrap();
-            links.sockets.iter().for_each(|socket| socket.shutdown(std::net::Shutdown::Write).unwrap());
+            links.connections.close();
         }
         hung_up.wait();
         if me == TWO {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridlock_circuit::Urgency;
 use gridlock_mpc::{LinkError, Tag, Transport};
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
@@ -33,11 +34,16 @@ impl Transport for TlsTransport {
 
 impl gridlock_mpc::Channel for TlsChannel {
     fn send(&mut self, to: ServerId, tag: Tag, message: &[u8]) -> Result<(), LinkError> {
-        TlsChannel::send(self, to, tag.code().into(), message).map_err(link_error)
+        let urgency = if tag.from_king { self.urgency.a_trip_later() } else { self.urgency };
+        self.send_at(urgency, to, tag.code().into(), message).map_err(link_error)
     }
 
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
         TlsChannel::recv(self, from, tag.code().into(), message).map_err(link_error)
+    }
+
+    fn set_urgency(&mut self, urgency: Urgency) {
+        self.urgency = urgency;
     }
 }
 

@@ -1,0 +1,77 @@
+//! What has arrived for one channel, and the credit that it has with each peer.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use gridlock_mpc::MAX_UNREAD_BYTES;
+use gridlock_sharing::ServerId;
+use parking_lot::{Condvar, Mutex};
+
+use super::frame::charge;
+
+/// Credit is returned whenever this much has been taken.
+const CREDIT_BYTES: u64 = 1 << 20;
+/// How far a sender may be ahead of the credit that it has had. An honest one never needs as much.
+pub(super) const WINDOW_BYTES: u64 = MAX_UNREAD_BYTES as u64 + 2 * CREDIT_BYTES;
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    pub state: Mutex<InboxState>,
+    pub changed: Condvar,
+}
+
+#[derive(Default)]
+pub(super) struct InboxState {
+    pub streams: [Stream; ServerId::COUNT],
+    /// Whom the channel's owner waits for. Nobody else's frames need wake it.
+    pub awaited: Option<ServerId>,
+}
+
+/// One channel's traffic with one peer. Amounts are totals, counted by [`charge`].
+#[derive(Default)]
+pub(super) struct Stream {
+    /// Steps and contents, by sequence number.
+    unread: BTreeMap<u32, (u32, Vec<u8>)>,
+    next_sequence: u32,
+    arrived: u64,
+    taken: u64,
+    credited: u64,
+    pub last_arrival: Option<Instant>,
+    /// What the peer says that it has taken of ours.
+    pub taken_by_peer: u64,
+    /// Nothing more will come. What came before can still be taken.
+    pub has_ended: bool,
+}
+
+impl Inbox {
+    /// Changes what is known of `peer`, and wakes the owner if it waits for that.
+    pub fn update<T>(&self, peer: ServerId, change: impl FnOnce(&mut Stream) -> T) -> T {
+        let mut state = self.state.lock();
+        let outcome = change(&mut state.streams[peer.index()]);
+        if state.awaited == Some(peer) {
+            self.changed.notify_one();
+        }
+        outcome
+    }
+}
+
+impl Stream {
+    /// False if the peer has exceeded its credit, or sent one number twice.
+    pub fn put(&mut self, sequence: u32, step: u32, message: Vec<u8>) -> bool {
+        self.arrived += charge(message.len());
+        self.last_arrival = Some(Instant::now());
+        self.arrived <= self.credited + WINDOW_BYTES
+            && self.unread.insert(sequence, (step, message)).is_none()
+    }
+
+    /// The next message with its step, and the credit that is due for it, if any.
+    pub fn take(&mut self) -> Option<(u32, Vec<u8>, Option<u64>)> {
+        let (step, message) = self.unread.remove(&self.next_sequence)?;
+        self.next_sequence = self.next_sequence.wrapping_add(1);
+        self.taken += charge(message.len());
+        let is_due = self.taken >= self.credited + CREDIT_BYTES;
+        if is_due {
+            self.credited = self.taken;
+        }
+        Some((step, message, is_due.then_some(self.taken)))
+    }
+}
