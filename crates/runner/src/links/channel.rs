@@ -23,8 +23,7 @@ pub(crate) struct TlsChannel {
     index: u16,
     /// Of the messages that it sends from now on.
     pub(super) urgency: Urgency,
-    /// How many messages have gone to each server, and what they were charged.
-    sequences: [u32; ServerId::COUNT],
+    /// What the messages to each server have been charged.
     charged: [u64; ServerId::COUNT],
     messages_sent: Arc<AtomicU64>,
 }
@@ -36,7 +35,6 @@ impl TlsChannel {
             multiplexer,
             index,
             urgency: Urgency::HIGHEST,
-            sequences: Default::default(),
             charged: Default::default(),
         }
     }
@@ -61,13 +59,11 @@ impl TlsChannel {
         let needed = self.charged[to.index()].saturating_sub(WINDOW_BYTES);
         self.wait_for(to, |stream| (stream.taken_by_peer >= needed).then_some(()))?;
 
-        let sequence = self.sequences[to.index()];
-        self.sequences[to.index()] = sequence.wrapping_add(1);
-        let header = Header::Message { channel: self.index, step, sequence, length: message.len() as u32 };
+        let header = Header::Message { channel: self.index, step, length: message.len() as u64 };
         let (frame, meter) = ([&header.encode(), message].concat(), &self.multiplexer.meter);
         self.messages_sent.fetch_add(1, Ordering::Relaxed);
         meter.count_bytes(frame.len());
-        match self.multiplexer.outbox.push(to, self.index, urgency, frame) {
+        match self.multiplexer.outbox(to).push(self.index, urgency, frame) {
             true => Ok(()),
             false => Err(meter.halt(RunFault::Disconnected.by(to))),
         }
@@ -81,7 +77,7 @@ impl TlsChannel {
         }
         message.copy_from_slice(&theirs);
         if let Some(taken) = credit {
-            self.multiplexer.outbox.signal(from, Header::Credit { channel: self.index, taken });
+            self.multiplexer.outbox(from).credit(self.index, taken);
         }
         Ok(())
     }

@@ -3,13 +3,10 @@
 /// The start of every frame. Only a message has more to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Header {
-    /// `length` bytes follow. `sequence` counts the channel's messages to this peer, since they may take
-    /// different connections.
-    Message { channel: u16, step: u32, sequence: u32, length: u32 },
-    /// The channel's owner has taken this much in all, counted by [`charge`]. It bounds memory.
+    /// `length` bytes follow.
+    Message { channel: u16, step: u32, length: u64 },
+    /// The channel's owner has taken this much in all, counted by [`charge`].
     Credit { channel: u16, taken: u64 },
-    /// So many bytes of messages have arrived in all, whether or not they were taken. It feeds the pacer.
-    Acknowledgement { arrived: u64 },
 }
 
 /// What a message counts against its channel's window. The addition stands for the bookkeeping, so that a
@@ -23,11 +20,8 @@ impl Header {
 
     pub fn encode(self) -> [u8; Self::BYTES] {
         let (kind, channel, step, number) = match self {
-            Self::Message { channel, step, sequence, length } => {
-                (0, channel, step, u64::from(sequence) << 32 | u64::from(length))
-            }
+            Self::Message { channel, step, length } => (0, channel, step, length),
             Self::Credit { channel, taken } => (1, channel, 0, taken),
-            Self::Acknowledgement { arrived } => (2, 0, 0, arrived),
         };
         (kind | u128::from(channel) << 16 | u128::from(step) << 32 | u128::from(number) << 64).to_le_bytes()
     }
@@ -36,9 +30,8 @@ impl Header {
         let all = u128::from_le_bytes(bytes);
         let (channel, step, number) = ((all >> 16) as u16, (all >> 32) as u32, (all >> 64) as u64);
         let header = match all as u16 {
-            0 => Self::Message { channel, step, sequence: (number >> 32) as u32, length: number as u32 },
-            1 => Self::Credit { channel, taken: number },
-            _ => Self::Acknowledgement { arrived: number },
+            0 => Self::Message { channel, step, length: number },
+            _ => Self::Credit { channel, taken: number },
         };
         (header.encode() == bytes).then_some(header)
     }

@@ -1,6 +1,6 @@
 //! What has arrived for one channel, and the credit that it has with each peer.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::VecDeque, time::Instant};
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
 use gridlock_sharing::ServerId;
@@ -29,9 +29,8 @@ pub(super) struct InboxState {
 /// One channel's traffic with one peer. Amounts are totals, counted by [`charge`].
 #[derive(Default)]
 pub(super) struct Stream {
-    /// Steps and contents, by sequence number.
-    unread: BTreeMap<u32, (u32, Vec<u8>)>,
-    next_sequence: u32,
+    /// Steps and contents.
+    unread: VecDeque<(u32, Vec<u8>)>,
     arrived: u64,
     taken: u64,
     credited: u64,
@@ -55,18 +54,17 @@ impl Inbox {
 }
 
 impl Stream {
-    /// False if the peer has exceeded its credit, or sent one number twice.
-    pub fn put(&mut self, sequence: u32, step: u32, message: Vec<u8>) -> bool {
+    /// False if the peer has exceeded its credit.
+    pub fn put(&mut self, step: u32, message: Vec<u8>) -> bool {
         self.arrived += charge(message.len());
         self.last_arrival = Some(Instant::now());
+        self.unread.push_back((step, message));
         self.arrived <= self.credited + WINDOW_BYTES
-            && self.unread.insert(sequence, (step, message)).is_none()
     }
 
     /// The next message with its step, and the credit that is due for it, if any.
     pub fn take(&mut self) -> Option<(u32, Vec<u8>, Option<u64>)> {
-        let (step, message) = self.unread.remove(&self.next_sequence)?;
-        self.next_sequence = self.next_sequence.wrapping_add(1);
+        let (step, message) = self.unread.pop_front()?;
         self.taken += charge(message.len());
         let is_due = self.taken >= self.credited + CREDIT_BYTES;
         if is_due {

@@ -1,8 +1,8 @@
-//! The connections among a committee: mutual TLS, with all channels multiplexed over a few connections.
+//! The connections among a committee: mutual TLS, with all channels to a peer on one connection.
 //!
-//! A [`channel`] puts its messages, each a [`frame`], in the one [`outbox`]. The most urgent leaves first, at
-//! the rate that the [`pacer`] has found. At the other end the [`multiplexer`] sorts them into each channel's
-//! [`inbox`]. `journal/one-send-queue.md` has the measurements.
+//! A [`channel`] puts its messages, each a [`frame`], in the peer's [`outbox`], and the most urgent leaves first.
+//! At the other end the [`multiplexer`] sorts them into each channel's [`inbox`]. `journal/one-send-queue.md` has
+//! the measurements.
 
 mod channel;
 mod frame;
@@ -11,7 +11,6 @@ mod inbox;
 mod meter;
 mod multiplexer;
 mod outbox;
-mod pacer;
 mod port;
 #[cfg(test)]
 mod tests;
@@ -29,7 +28,6 @@ use gridlock_protocol::Digest;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
-use self::outbox::Outlet;
 pub(crate) use self::{
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
@@ -45,6 +43,8 @@ pub use self::{
 
 /// A call that takes longer is made afresh, unless the attempt is over by then.
 const ONE_CALL: Duration = Duration::from_secs(5);
+/// Between two members: one for heartbeats, one for frames from the dialler, and one for frames to it.
+const CONNECTIONS: usize = 3;
 const REDIAL: Duration = Duration::from_millis(50);
 
 /// What members say to each other outside the circuit.
@@ -91,8 +91,7 @@ pub(crate) struct Plan<'a> {
 impl Links {
     /// Of two members, the one with the lower number dials.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
-        // Connection 0 has the heartbeats. Each of the others carries frames one way: the odd ones from the dialler.
-        let (count, deadline) = (1 + 2 * gridlock_circuit::knob("K", 1), Instant::now() + plan.timeout);
+        let deadline = Instant::now() + plan.timeout;
         let local_fault = RunFault::Local.by_someone();
         let link = |peer: ServerId, index| {
             let obtain = if port.me < peer { dial } else { claim };
@@ -101,7 +100,7 @@ impl Links {
         };
         let peers = plan.members.without(port.me);
         let wires = thread::scope(|scope| {
-            let start = |peer| (0..count).map(move |index| scope.spawn(move || link(peer, index)));
+            let start = |peer| (0..CONNECTIONS).map(move |index| scope.spawn(move || link(peer, index)));
             let tasks: Vec<_> = peers.iter().flat_map(start).collect();
             let joined: Vec<_> =
                 tasks.into_iter().map(|task| task.join().unwrap_or(Err(local_fault))).collect();
@@ -109,19 +108,15 @@ impl Links {
         })?;
 
         let sockets = wires.iter().map(|(.., wire)| wire.socket().clone()).collect();
-        let (mut heartbeats, mut incoming, mut outlets) = (Vec::new(), Vec::new(), Vec::<Outlet>::new());
+        let (mut heartbeats, mut outgoing, mut incoming) = (Vec::new(), Vec::new(), Vec::new());
         for (peer, index, wire) in wires {
-            if index == 0 {
-                heartbeats.push((peer, wire));
-                outlets.push(Outlet { peer, wires: Default::default() });
-            } else if (index % 2 == 1) == (port.me < peer) {
-                wire.keep_send_queue_short();
-                outlets.last_mut().expect("connection 0 comes first").wires.push_back(wire);
-            } else {
-                incoming.push((peer, wire));
+            match (index, port.me < peer) {
+                (0, _) => heartbeats.push((peer, wire)),
+                (1, true) | (2, false) => outgoing.push((peer, wire)),
+                _ => incoming.push((peer, wire)),
             }
         }
-        let connections = Connections::start(outlets, incoming, sockets, 1 + plan.channels, meter.clone())
+        let connections = Connections::start(outgoing, incoming, sockets, 1 + plan.channels, meter.clone())
             .map_err(|_| local_fault)?;
         let channel = |index: usize| TlsChannel::new(connections.multiplexer().clone(), index as u16);
         Ok(Self {

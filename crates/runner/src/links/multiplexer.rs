@@ -1,12 +1,12 @@
-//! The threads between an attempt's channels and its connections: one that sends, and one for each
-//! connection that receives. A receiving thread never waits for a channel, so no channel holds up another.
+//! The threads between an attempt's channels and its connections: for each peer, one that sends and one that
+//! receives. The latter never waits for a channel, so no channel holds up another.
 
 use std::{
     io,
     net::TcpStream,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -15,73 +15,65 @@ use std::{
 use gridlock_mpc::MAX_MESSAGE_BYTES;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
-use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
 
 use super::{
     frame::Header,
     inbox::Inbox,
     meter::Meter,
-    outbox::{Outbox, Outlet},
+    outbox::Outbox,
     tls_connection::{READ_BYTES, TlsConnection, wait_for_any},
 };
 
 /// How soon a waiting thread notices that the attempt is over.
 pub(super) const HALT_LATENCY: Duration = Duration::from_millis(50);
-/// What has arrived is acknowledged whenever it has grown by this much.
-const ACKNOWLEDGED_BYTES: u64 = 64 << 10;
 /// How long the last messages of an attempt that went well may take to leave.
 const LINGER: Duration = Duration::from_secs(10);
 
 /// What the channels and the threads share.
 pub(super) struct Multiplexer {
     pub peers: Servers,
-    pub outbox: Outbox,
+    /// By peer.
+    outboxes: [Option<Outbox>; ServerId::COUNT],
     /// By channel.
     pub inboxes: Vec<Inbox>,
     pub meter: Arc<Meter>,
-    inlets: [Inlet; ServerId::COUNT],
     is_stopped: AtomicBool,
-}
-
-/// What the threads that receive from one peer share.
-#[derive(Default)]
-struct Inlet {
-    open_connections: AtomicUsize,
-    /// The bytes that have arrived, and how many of them were acknowledged.
-    progress: Mutex<(u64, u64)>,
 }
 
 /// Keeps the threads running and every connection open.
 pub(crate) struct Connections {
     multiplexer: Arc<Multiplexer>,
-    threads: Vec<JoinHandle<()>>,
+    senders: Vec<JoinHandle<()>>,
+    receivers: Vec<JoinHandle<()>>,
     sockets: Vec<Arc<TcpStream>>,
 }
 
 impl Connections {
     pub(super) fn start(
-        outlets: Vec<Outlet>,
+        outgoing: Vec<(ServerId, TlsConnection)>,
         incoming: Vec<(ServerId, TlsConnection)>,
         sockets: Vec<Arc<TcpStream>>,
         channels: usize,
         meter: Arc<Meter>,
     ) -> io::Result<Self> {
+        let mut outboxes = [const { None }; ServerId::COUNT];
+        for (peer, wire) in outgoing {
+            outboxes[peer.index()] = Some(Outbox::new(wire, channels));
+        }
         let multiplexer = Arc::new(Multiplexer {
-            peers: outlets.iter().map(|outlet| outlet.peer).collect(),
-            outbox: Outbox::new(channels),
+            peers: incoming.iter().map(|&(peer, _)| peer).collect(),
+            outboxes,
             inboxes: (0..channels).map(|_| Inbox::default()).collect(),
             meter,
-            inlets: Default::default(),
             is_stopped: AtomicBool::new(false),
         });
-        for (peer, _) in &incoming {
-            multiplexer.inlets[peer.index()].open_connections.fetch_add(1, Relaxed);
-        }
-        let mut connections = Self { multiplexer, threads: Vec::new(), sockets };
-        connections.spawn("link-sender", move |multiplexer| multiplexer.outbox.run(outlets))?;
+        let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), sockets };
         for (peer, wire) in incoming {
-            connections.spawn("link-receiver", move |multiplexer| multiplexer.receive(peer, wire))?;
+            let sender = connections.spawn("link-sender", move |shared| shared.outbox(peer).run())?;
+            connections.senders.push(sender);
+            let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer, wire))?;
+            connections.receivers.push(receiver);
         }
         Ok(connections)
     }
@@ -93,19 +85,17 @@ impl Connections {
     /// Gives the kernel what is still queued, unless the attempt has failed, and hangs up.
     pub(super) fn close(&mut self) {
         let linger = if self.multiplexer.meter.verdict().is_ok() { LINGER } else { Duration::ZERO };
-        self.multiplexer.outbox.close(Instant::now() + linger);
-        // The sender is the first. Until it is done we go on reading, or two who close could wait for each other.
-        for thread in self.threads.drain(..) {
-            thread.join().ok();
-            self.multiplexer.is_stopped.store(true, Relaxed);
-        }
+        self.multiplexer.outboxes.iter().flatten().for_each(|outbox| outbox.close(Instant::now() + linger));
+        // Until the senders are done we go on reading, or two who close could wait for each other.
+        self.senders.drain(..).for_each(|thread| drop(thread.join()));
+        self.multiplexer.is_stopped.store(true, Relaxed);
+        self.receivers.drain(..).for_each(|thread| drop(thread.join()));
         self.sockets.clear();
     }
 
-    fn spawn(&mut self, name: &str, body: impl FnOnce(&Multiplexer) + Send + 'static) -> io::Result<()> {
+    fn spawn(&self, name: &str, body: impl FnOnce(&Multiplexer) + Send + 'static) -> io::Result<JoinHandle<()>> {
         let multiplexer = self.multiplexer.clone();
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || body(&multiplexer))?);
-        Ok(())
+        thread::Builder::new().name(name.into()).spawn(move || body(&multiplexer))
     }
 }
 
@@ -116,6 +106,10 @@ impl Drop for Connections {
 }
 
 impl Multiplexer {
+    pub fn outbox(&self, peer: ServerId) -> &Outbox {
+        self.outboxes[peer.index()].as_ref().expect("it is a member")
+    }
+
     fn receive(&self, peer: ServerId, mut wire: TlsConnection) {
         let (mut scratch, mut pending) = (vec![0; READ_BYTES], None);
         while !self.is_stopped.load(Relaxed) {
@@ -131,9 +125,7 @@ impl Multiplexer {
                 break;
             }
         }
-        if self.inlets[peer.index()].open_connections.fetch_sub(1, Relaxed) == 1 {
-            self.inboxes.iter().for_each(|inbox| inbox.update(peer, |stream| stream.has_ended = true));
-        }
+        self.inboxes.iter().for_each(|inbox| inbox.update(peer, |stream| stream.has_ended = true));
     }
 
     /// Acts on every frame that is complete. `pending` is the header of a message that is not.
@@ -156,36 +148,22 @@ impl Multiplexer {
                 }
             };
             match header {
-                Header::Message { length, .. } if length as usize > MAX_MESSAGE_BYTES => {
-                    return Err(malformed);
-                }
+                Header::Message { length, .. } if length > MAX_MESSAGE_BYTES as u64 => return Err(malformed),
                 Header::Message { length, .. } if length as usize > wire.available() => {
                     *pending = Some(header);
                     return Ok(());
                 }
-                Header::Message { channel, step, sequence, length } => {
+                Header::Message { channel, step, length } => {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
-                    self.count_arrival(peer, Header::BYTES + message.len());
-                    if !inbox(channel)?.update(peer, |stream| stream.put(sequence, step, message)) {
+                    if !inbox(channel)?.update(peer, |stream| stream.put(step, message)) {
                         return Err(malformed);
                     }
                 }
                 Header::Credit { channel, taken } => {
-                    inbox(channel)?
-                        .update(peer, |stream| stream.taken_by_peer = stream.taken_by_peer.max(taken));
+                    inbox(channel)?.update(peer, |stream| stream.taken_by_peer = taken);
                 }
-                Header::Acknowledgement { arrived } => self.outbox.acknowledged(peer, arrived),
             }
-        }
-    }
-
-    fn count_arrival(&self, peer: ServerId, bytes: usize) {
-        let (arrived, acknowledged) = &mut *self.inlets[peer.index()].progress.lock();
-        *arrived += bytes as u64;
-        if *arrived >= *acknowledged + ACKNOWLEDGED_BYTES {
-            *acknowledged = *arrived;
-            self.outbox.signal(peer, Header::Acknowledgement { arrived: *arrived });
         }
     }
 }

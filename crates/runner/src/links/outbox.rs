@@ -1,24 +1,30 @@
-//! The one queue for all that a member sends, and the thread that empties it, most urgent message first.
+//! All that waits to go to one peer. The most urgent message leaves first.
+//!
+//! The kernel takes little more than it can send at once, so what waits for the link waits here, where it can
+//! still be passed. A thread that finds the connection idle writes its own message, which saves a wake-up.
+//! Whatever is left over falls to the thread in [`Outbox::run`].
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
-    io::IoSlice,
-    time::{Duration, Instant},
+    io::{self, IoSlice},
+    time::Instant,
 };
 
 use gridlock_circuit::Urgency;
-use gridlock_sharing::ServerId;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags};
 
-use super::{frame::Header, pacer::Pacer, tls_connection::TlsConnection};
+use super::{
+    frame::Header,
+    multiplexer::HALT_LATENCY,
+    tls_connection::{TlsConnection, wait_for_any},
+};
 
-/// A message up to this long costs the link next to nothing. It passes all others, and is not paced.
+/// A message up to this long costs the link next to nothing, and passes all longer ones.
 const SHORT_BYTES: usize = 256;
-/// Messages to one peer share a system call, up to this many bytes.
+/// Messages share a system call, up to this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
-/// How often a full socket is tried again.
-const RETRY: Duration = Duration::from_micros(500);
 
 pub(super) struct Outbox {
     state: Mutex<State>,
@@ -26,23 +32,26 @@ pub(super) struct Outbox {
 }
 
 struct State {
-    peers: [PeerQueue; ServerId::COUNT],
-    pacer: Pacer,
-    /// Counts messages, so that equally urgent ones leave in order.
-    serial: u64,
+    queue: Queue,
+    /// `None` while a thread writes to it, and once it has failed.
+    wire: Option<TlsConnection>,
+    /// The kernel has not taken all of the last write.
+    is_full: bool,
+    is_broken: bool,
     /// When to give up on what is still queued.
     closing_at: Option<Instant>,
 }
 
 #[derive(Default)]
-struct PeerQueue {
-    /// Credits and acknowledgements. Each replaces an earlier one of its kind, so they are few.
-    signals: Vec<Header>,
+struct Queue {
+    /// By channel, the latest credit that has not left. They go before all messages.
+    credits: Vec<(u16, u64)>,
     /// Each channel's messages, in order.
     channels: Vec<VecDeque<(Rank, Vec<u8>)>>,
     /// The first message of each channel that has any.
     heads: BinaryHeap<(Rank, u16)>,
-    is_broken: bool,
+    /// Counts messages, so that equally urgent ones leave in order.
+    serial: u64,
 }
 
 /// The greatest goes first.
@@ -53,53 +62,25 @@ struct Rank {
     serial: Reverse<u64>,
 }
 
-/// The sending thread's connections to one peer.
-pub(super) struct Outlet {
-    pub peer: ServerId,
-    /// The one that has gone longest without a write comes first.
-    pub wires: VecDeque<TlsConnection>,
-}
-
 impl Outbox {
-    pub fn new(channels: usize) -> Self {
-        let queue = |_| PeerQueue { channels: vec![VecDeque::new(); channels], ..PeerQueue::default() };
-        let pacer = Pacer::new(Instant::now());
-        let state = State { peers: ServerId::ALL.map(queue), pacer, serial: 0, closing_at: None };
+    pub fn new(wire: TlsConnection, channels: usize) -> Self {
+        wire.keep_send_queue_short();
+        let queue = Queue::new(channels);
+        let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
         Self { state: state.into(), has_work: Condvar::new() }
     }
 
-    /// Queues a whole frame. False if the peer can no longer be written to.
-    pub fn push(&self, to: ServerId, channel: u16, urgency: Urgency, frame: Vec<u8>) -> bool {
-        let mut state = self.state.lock();
-        state.serial += 1;
-        let rank = Rank { is_short: frame.len() <= SHORT_BYTES, urgency, serial: Reverse(state.serial) };
-        let queue = &mut state.peers[to.index()];
-        if queue.is_broken {
-            return false;
-        }
-        let messages = &mut queue.channels[usize::from(channel)];
-        messages.push_back((rank, frame));
-        if messages.len() == 1 {
-            queue.heads.push((rank, channel));
-            self.has_work.notify_one();
-        }
-        true
+    /// Queues a whole frame, and never waits for the peer. False if the connection has failed.
+    pub fn push(&self, channel: u16, urgency: Urgency, frame: Vec<u8>) -> bool {
+        self.enqueue(|queue| queue.push(channel, urgency, frame))
     }
 
-    /// Queues a credit or an acknowledgement.
-    pub fn signal(&self, to: ServerId, signal: Header) {
-        let channel = |header: Header| match header {
-            Header::Credit { channel, .. } => Some(channel),
-            _ => None,
-        };
-        let signals = &mut self.state.lock().peers[to.index()].signals;
-        signals.retain(|&earlier| channel(earlier) != channel(signal));
-        signals.push(signal);
-        self.has_work.notify_one();
-    }
-
-    pub fn acknowledged(&self, by: ServerId, arrived: u64) {
-        self.state.lock().pacer.acknowledged(by, arrived, Instant::now());
+    /// Tells the peer how much of a channel has been taken.
+    pub fn credit(&self, channel: u16, taken: u64) {
+        self.enqueue(|queue| {
+            queue.credits.retain(|&(earlier, _)| earlier != channel);
+            queue.credits.push((channel, taken));
+        });
     }
 
     /// Makes [`Self::run`] return once the kernel has everything, or at the deadline.
@@ -108,88 +89,90 @@ impl Outbox {
         self.has_work.notify_one();
     }
 
-    /// The sending thread.
-    pub fn run(&self, mut outlets: Vec<Outlet>) {
-        loop {
-            let (mut ready, mut has_full_socket) = (Vec::new(), false);
-            outlets.retain_mut(|outlet| {
-                let flushed: Result<Vec<bool>, _> =
-                    outlet.wires.iter_mut().map(TlsConnection::flush).collect();
-                let Ok(flushed) = flushed else {
-                    self.abandon(outlet);
-                    return false;
-                };
-                has_full_socket |= flushed.contains(&false);
-                if let Some(free) = flushed.iter().position(|&is_flushed| is_flushed) {
-                    outlet.wires.rotate_left(free);
-                    ready.push(outlet.peer);
-                }
-                true
-            });
-
-            let (mut state, now) = (self.state.lock(), Instant::now());
-            if state.closing_at.is_some_and(|deadline| now >= deadline) {
-                return;
-            }
-            let Some((peer, frames)) = state.take(&ready, now) else {
-                let has_more = ready.iter().any(|peer| !state.peers[peer.index()].heads.is_empty());
-                let paced = has_more.then(|| state.pacer.wait(now));
-                match paced.into_iter().chain(has_full_socket.then_some(RETRY)).min() {
-                    Some(wait) => drop(self.has_work.wait_for(&mut state, wait)),
-                    None if state.closing_at.is_some() => return,
-                    None => self.has_work.wait(&mut state),
-                }
-                continue;
-            };
-            drop(state);
-
-            let at = outlets.iter().position(|outlet| outlet.peer == peer).expect("it is ready");
-            let pieces: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame)).collect();
-            match outlets[at].wires[0].queue(&pieces) {
-                Ok(()) => outlets[at].wires.rotate_left(1),
-                Err(_) => self.abandon(&outlets.remove(at)),
+    /// Writes what no other thread does, and then hangs up.
+    pub fn run(&self) {
+        let mut state = self.state.lock();
+        while !state.is_broken && state.closing_at.is_none_or(|deadline| Instant::now() < deadline) {
+            match (state.wire.is_some(), state.has_work()) {
+                (true, true) => state = self.write(state),
+                (true, false) if state.closing_at.is_some() => break,
+                _ => self.has_work.wait(&mut state),
             }
         }
+        state.is_broken = true;
+        state.wire = None;
     }
 
-    /// A message may have been lost, so the peer must see the end of all connections.
-    fn abandon(&self, outlet: &Outlet) {
-        outlet.wires.iter().for_each(TlsConnection::hang_up);
-        self.state.lock().peers[outlet.peer.index()].is_broken = true;
+    fn enqueue(&self, add: impl FnOnce(&mut Queue)) -> bool {
+        let mut state = self.state.lock();
+        if state.is_broken {
+            return false;
+        }
+        let is_idle = state.wire.is_some() && !state.has_work();
+        add(&mut state.queue);
+        if is_idle {
+            state = self.write(state);
+            if state.has_work() || state.is_broken || state.closing_at.is_some() {
+                self.has_work.notify_one();
+            }
+        }
+        !state.is_broken
+    }
+
+    /// Makes one write, or waits a moment for room to finish the last. Others may queue meanwhile.
+    fn write<'a>(&self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
+        let mut wire = state.wire.take().expect("nobody else is writing");
+        let frames = (!state.is_full).then(|| state.queue.take());
+        let flushed: io::Result<bool> = MutexGuard::unlocked(&mut state, || {
+            match frames {
+                Some(frames) => wire.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?,
+                None => wait_for_any(&mut [PollFd::new(&**wire.socket(), PollFlags::OUT)], HALT_LATENCY)?,
+            }
+            wire.flush()
+        });
+        match flushed {
+            Ok(is_flushed) if !state.is_broken => (state.wire, state.is_full) = (Some(wire), !is_flushed),
+            _ => state.is_broken = true,
+        }
+        state
     }
 }
 
 impl State {
-    /// The frames of the next write, to one of the peers whose sockets have room.
-    fn take(&mut self, ready: &[ServerId], now: Instant) -> Option<(ServerId, Vec<Vec<u8>>)> {
-        let has_signals = |peer: &ServerId| !self.peers[peer.index()].signals.is_empty();
-        let peer = ready.iter().copied().find(has_signals).or_else(|| self.next(ready, now))?;
-        let signals = self.peers[peer.index()].signals.drain(..);
-        let (mut frames, mut bytes) = (Vec::from_iter(signals.map(|signal| signal.encode().to_vec())), 0);
-        while bytes < WRITE_BYTES && self.next(ready, now) == Some(peer) {
-            let frame = self.peers[peer.index()].pop();
-            self.pacer.sent(peer, frame.len(), now);
-            bytes += frame.len();
-            frames.push(frame);
-        }
-        Some((peer, frames))
-    }
-
-    /// Who gets the most urgent message, if that may leave now.
-    fn next(&self, ready: &[ServerId], now: Instant) -> Option<ServerId> {
-        let head = |&peer: &ServerId| Some((self.peers[peer.index()].heads.peek()?.0, peer));
-        let (rank, peer) = ready.iter().filter_map(head).max()?;
-        (rank.is_short || self.pacer.wait(now).is_zero()).then_some(peer)
+    fn has_work(&self) -> bool {
+        self.is_full || !self.queue.credits.is_empty() || !self.queue.heads.is_empty()
     }
 }
 
-impl PeerQueue {
-    fn pop(&mut self) -> Vec<u8> {
-        let (_, channel) = self.heads.pop().expect("there is a message");
+impl Queue {
+    fn new(channels: usize) -> Self {
+        Self { channels: vec![VecDeque::new(); channels], ..Self::default() }
+    }
+
+    fn push(&mut self, channel: u16, urgency: Urgency, frame: Vec<u8>) {
+        self.serial += 1;
+        let rank = Rank { is_short: frame.len() <= SHORT_BYTES, urgency, serial: Reverse(self.serial) };
         let messages = &mut self.channels[usize::from(channel)];
-        let (_, frame) = messages.pop_front().expect("a channel with a head has a message");
-        self.heads.extend(messages.front().map(|&(rank, _)| (rank, channel)));
-        frame
+        messages.push_back((rank, frame));
+        if messages.len() == 1 {
+            self.heads.push((rank, channel));
+        }
+    }
+
+    /// The frames of the next write.
+    fn take(&mut self) -> Vec<Vec<u8>> {
+        let credit = |(channel, taken)| Header::Credit { channel, taken }.encode().to_vec();
+        let (mut frames, mut bytes) = (Vec::from_iter(self.credits.drain(..).map(credit)), 0);
+        while bytes < WRITE_BYTES
+            && let Some((_, channel)) = self.heads.pop()
+        {
+            let messages = &mut self.channels[usize::from(channel)];
+            let (_, frame) = messages.pop_front().expect("a channel with a head has a message");
+            self.heads.extend(messages.front().map(|&(rank, _)| (rank, channel)));
+            bytes += frame.len();
+            frames.push(frame);
+        }
+        frames
     }
 }
 
@@ -198,24 +181,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_most_urgent_leaves_first_but_passes_none_of_its_own_channel_and_a_full_socket_stops_no_other() {
-        let [one, two, full, ..] = ServerId::ALL;
-        let outbox = Outbox::new(3);
-        let long = SHORT_BYTES + 1;
-        // To whom, channel, urgency, length, and the place in which it should leave.
-        for (to, channel, urgency, length, place) in [
-            (full, 0, 9, long, 9),
-            (one, 0, 1, long, 4),
-            (one, 0, 8, long, 5),
-            (two, 0, 5, long, 2),
-            (one, 1, 5, long, 3),
-            (one, 2, 6, long, 1),
-            (two, 1, 0, SHORT_BYTES, 0),
+    fn the_most_urgent_leaves_first_but_passes_none_of_its_own_channel() {
+        let (mut queue, long) = (Queue::new(5), SHORT_BYTES + 1);
+        // Channel, urgency, length, and the place in which it should leave.
+        for (channel, urgency, length, place) in [
+            (0, 1, long, 4),
+            (0, 8, long, 5),
+            (1, 5, long, 2),
+            (2, 5, long, 3),
+            (3, 6, long, 1),
+            (4, 0, SHORT_BYTES, 0),
         ] {
-            outbox.push(to, channel, Urgency::of_hand_overs(urgency, 0), vec![place; length]);
+            queue.push(channel, Urgency::of_hand_overs(urgency, 0), vec![place; length]);
         }
-        let writes = std::iter::from_fn(|| outbox.state.lock().take(&[one, two], Instant::now()));
-        let places: Vec<_> = writes.flat_map(|(_, frames)| frames).map(|frame| frame[0]).collect();
-        assert_eq!(places, [0, 1, 2, 3, 4, 5]);
+        assert_eq!(Vec::from_iter(queue.take().iter().map(|frame| frame[0])), [0, 1, 2, 3, 4, 5]);
     }
 }

@@ -68,9 +68,9 @@ fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pau
     });
 }
 
-/// Long and short messages alternate, so one connection runs far ahead of the others.
+/// Short messages pass long ones, but only those of other channels.
 #[test]
-fn messages_that_take_several_connections_arrive_in_order() {
+fn long_and_short_messages_of_a_channel_arrive_in_order() {
     let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Step::ExchangeHop.into());
     let message = |i: usize| vec![i as u8; if i.is_multiple_of(3) { MAX_MESSAGE_BYTES } else { 1 }];
     committee_with(2, |me, links, _| {
@@ -139,27 +139,26 @@ fn a_channel_that_nobody_reads_holds_up_no_other_and_goes_on_once_it_is_read() {
 
 #[test]
 fn frames_that_would_take_unbounded_memory_or_make_no_sense_are_laid_at_the_senders_door() {
-    let message = |channel, sequence, length: usize| {
-        let header = Header::Message { channel, step: 7, sequence, length: length as u32 };
+    let message = |channel, length: usize| {
+        let header = Header::Message { channel, step: 7, length: length as u64 };
         [&header.encode()[..], &vec![0; length]].concat()
     };
     let flood = |length| {
         let count = WINDOW_BYTES / frame::charge(length) + 1;
-        (0..count as u32).flat_map(|sequence| message(1, sequence, length)).collect()
+        message(1, length).repeat(count as usize)
     };
-    let attacks: [Vec<u8>; 7] = [
+    let attacks: [Vec<u8>; 6] = [
         flood(MAX_MESSAGE_BYTES),
         flood(0),
-        message(1, 0, MAX_MESSAGE_BYTES + 1),
-        message(2, 0, 1),
-        message(1, 5, 1).repeat(2),
+        message(1, MAX_MESSAGE_BYTES + 1),
+        message(2, 1),
         Header::Credit { channel: 2, taken: 0 }.encode().into(),
         vec![0xff; Header::BYTES],
     ];
     for frames in attacks {
         committee_with(1, |me, links, _| {
             if me == ONE {
-                links.connections.multiplexer().outbox.push(TWO, 0, Urgency::HIGHEST, frames.clone());
+                links.connections.multiplexer().outbox(TWO).push(0, Urgency::HIGHEST, frames.clone());
             } else if me == TWO {
                 let bystander = ServerId::ALL[2];
                 assert_eq!(links.control.recv(bystander, 7, &mut [0]), Err(RunFault::CheckFailed.by(ONE)));

@@ -75,7 +75,7 @@ impl TlsConnection {
         socket.set_nonblocking(true)?;
         // Our traffic comes in bursts, which BBR would spread out. Where this is refused, it only costs time.
         #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_congestion(&*socket, &std::env::var("CC").unwrap_or("cubic".into()))
+        rustix::net::sockopt::set_tcp_congestion(&*socket, &std::env::var("CC").unwrap_or("bbr".into()))
             .ok();
         let mut wire = Self { socket, session, inbox: VecDeque::new() };
         // Our callers bound what they queue, by flushing after each message.
@@ -99,11 +99,6 @@ impl TlsConnection {
         socket2::SockRef::from(&*self.socket)
             .set_tcp_notsent_lowat(gridlock_circuit::knob("LOWAT", 128 << 10) as u32)
             .ok();
-    }
-
-    pub(super) fn hang_up(&self) {
-        // It fails only if the connection has ended already.
-        self.socket.shutdown(std::net::Shutdown::Both).ok();
     }
 
     /// Encrypts `pieces` as one run of records. Nothing is sent until [`Self::flush`].
