@@ -11,7 +11,6 @@ use super::hops::Hops;
 use super::masks::Masks;
 use super::matrix::{BitMatrix, CHUNK_WORDS, chunk_of, planes_mut};
 use super::path::HOPS;
-use super::pipeline::TurnToken;
 use super::worker::{Packing, ShuffleWorker};
 use crate::Fault;
 use crate::committee::{self, LagrangeConstants, Trio, add_plane, add_weighted, planes};
@@ -36,7 +35,7 @@ pub struct Trace {
 
 impl Pass<'_> {
     /// Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
-    pub fn run(self, worker: &mut ShuffleWorker, token: &TurnToken) -> Result<Trace, Fault> {
+    pub fn run(self, worker: &mut ShuffleWorker) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
         assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
         let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));
@@ -46,15 +45,12 @@ impl Pass<'_> {
 
         let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
         for (round, leg) in legs.iter().enumerate() {
-            worker
-                .party
-                .wire
-                .set_urgency(self.urgency + Urgency::of_hand_overs(legs.len() - round, rows * width));
+            let hand_overs_left = Urgency::of_hand_overs(legs.len() - round, rows * width);
+            worker.party.wire.set_urgency(self.urgency + hand_overs_left);
             // The output's mask is drawn while I have no share that anyone could be waiting for.
             if leg.is_none() && mask.is_none() {
                 mask = Some(pads.random_table(width, rows));
             }
-            let _turn = (round == 0 && gridlock_circuit::knob("BATON", 1) == 1).then(|| token.take());
             if round == 0 && leg.is_some() {
                 share = Some(BitMatrix::build(width, rows, |chunk, words| {
                     add_xor_share(words, &self.input, chunk, path.trio(0), &lagrange)

@@ -2,9 +2,9 @@
 //!
 //! One pass uses a few links at a time, for five rounds. Passes that follow each other a round
 //! apart fill the gaps. Each shuffle worker has a thread, and a check worker works on the check behind them.
-//! Which shuffle worker takes a pass, and where a batch ends, depends only on the order of the passes.
+//! Which shuffle worker takes a pass, and where a batch ends, depends only on the order and sizes of the passes.
 
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 use std::thread;
 
 use gridlock_circuit::Recipient;
@@ -15,35 +15,17 @@ use super::pass::{Pass, Trace};
 use super::worker::ShuffleWorker;
 use crate::Fault;
 
+/// A pass holds a byte for each bit that it moves, beside its input and output. So large ones go to fewer
+/// workers, who have about this many bits among them…
+const BITS_IN_FLIGHT: usize = 1 << 29;
+/// …but to no fewer than it takes to keep all links busy.
+const FEWEST_IN_FLIGHT: usize = 4;
+
 /// A pass to be made, which of the claim accumulators is to record it, and who gets its output.
 pub struct Job<'a> {
     pub pass: Pass<'a>,
     pub accumulator: usize,
     pub recipient: Recipient,
-}
-
-/// Makes the passes along one route take their first round one after the other. Left to share its
-/// links, they would reach each round at the same moment, and leave all other links idle.
-pub struct TurnToken {
-    from_previous: Receiver<()>,
-    to_next: Sender<()>,
-}
-
-/// Passes the turn token on when it is dropped.
-pub struct Turn<'a>(&'a TurnToken);
-
-// Either neighbour may be missing or may have failed, and then there is nobody to wait for.
-impl TurnToken {
-    pub fn take(&self) -> Turn<'_> {
-        let _ = self.from_previous.recv();
-        Turn(self)
-    }
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        let _ = self.0.to_next.send(());
-    }
 }
 
 /// What the check worker is told when a pass sets out.
@@ -60,7 +42,6 @@ pub fn carry<'a>(
     jobs: impl Iterator<Item = Job<'a>>,
     accumulators: &mut [&mut ShuffleClaims],
 ) -> Result<(), Fault> {
-    let mut tokens: Vec<Receiver<()>> = accumulators.iter().map(|_| channel().1).collect();
     thread::scope(|scope| {
         let start = |worker| {
             // With no room for traces, a shuffle worker cannot pile them up faster than they are folded.
@@ -72,16 +53,13 @@ pub fn carry<'a>(
         let (tell_check_worker, notices) = channel();
         let check_worker = scope.spawn(move || keep_accumulators(notices, traces, accumulators));
 
-        for (job, worker) in jobs.zip((0..queues.len()).cycle()) {
-            let (to_next, from_this) = channel();
-            let token = TurnToken {
-                from_previous: std::mem::replace(&mut tokens[job.accumulator], from_this),
-                to_next,
-            };
+        for (number, job) in jobs.enumerate() {
             let Job { pass: Pass { hops, ref input, .. }, accumulator, .. } = job;
+            let affordable = (BITS_IN_FLIGHT / (hops.rows * input.len()).max(1)).max(FEWEST_IN_FLIGHT);
+            let worker = number % affordable.min(queues.len());
             let notice = Notice { hops, accumulator, width: input.len(), worker };
             // Either has stopped only after a fault, which the check worker returns.
-            if tell_check_worker.send(notice).is_err() || queues[worker].send((job, token)).is_err() {
+            if tell_check_worker.send(notice).is_err() || queues[worker].send(job).is_err() {
                 break;
             }
         }
@@ -94,11 +72,11 @@ pub fn carry<'a>(
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
 fn run_jobs(
     worker: &mut ShuffleWorker,
-    jobs: Receiver<(Job, TurnToken)>,
+    jobs: Receiver<Job>,
     report: SyncSender<Result<Trace, Fault>>,
 ) {
-    for (Job { pass, recipient, .. }, token) in jobs {
-        let trace = pass.run(worker, &token).inspect(|trace| recipient(trace.output.clone()));
+    for Job { pass, recipient, .. } in jobs {
+        let trace = pass.run(worker).inspect(|trace| recipient(trace.output.clone()));
         let failed = trace.is_err();
         if report.send(trace).is_err() || failed {
             break;
