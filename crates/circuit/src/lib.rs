@@ -66,8 +66,3 @@ pub use span::{Selection, Span};
 pub use state::{Catalogue, Entry, Key, Numeric, PartId, Scalar, SecretState, Table, Vector};
 pub use tally::Tally;
 pub use urgency::Urgency;
-/// KNOB
-pub fn knob(name: &str, usual: usize) -> usize {
-    static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect());
-    ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
-}

@@ -12,7 +12,7 @@ use crate::{Abort, Column, RouteId, Urgency};
 /// The most columns in a batch: a byte for each row.
 pub const BATCH_COLUMNS: usize = 8;
 /// From this length on, a batch takes longer to send than to cross the network.
-const LONG_ROWS: usize = 1 << 20;
+const LONG_ROWS: usize = 1 << 19;
 
 /// The part of a backend that moves batches.
 pub trait PermutationQueue {
@@ -45,7 +45,7 @@ pub type Recipient = Box<dyn FnOnce(Arc<Vec<Column>>) + Send>;
 /// Cuts a table into batches of about equal width. Few batches take the least CPU. But a long table
 /// spends its time on the links, and it takes several batches to keep them all busy.
 pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = Range<usize>> {
-    let to_fill_links = if rows < crate::knob("LONG", LONG_ROWS) { 0 } else { (columns / crate::knob("WIDTH", 3)).min(crate::knob("MOST", 4)) };
+    let to_fill_links = if rows < LONG_ROWS { 0 } else { (columns / 2).min(8) };
     let count = columns.div_ceil(BATCH_COLUMNS).max(to_fill_links);
     let (width, wider) = (columns / count.max(1), columns % count.max(1));
     let start = move |batch: usize| batch * width + batch.min(wider);

@@ -100,7 +100,7 @@ fn layers(gate: &Gate) -> usize {
     match gate {
         Gate::Sum { .. } => 1,
         Gate::ColumnBatch { rows, columns, .. } => {
-            EXCHANGE_LAYERS + rows * (columns.len() + 2) / crate::knob("JOURNEY", JOURNEY_BITS_A_LAYER)
+            EXCHANGE_LAYERS + rows * (columns.len() + 2) / JOURNEY_BITS_A_LAYER
         }
         _ => 0,
     }

@@ -29,7 +29,7 @@ impl Urgency {
 
     /// The time for a batch of `bits` bits to be handed over `count` times.
     pub fn of_hand_overs(count: usize, bits: usize) -> Self {
-        Self(count as u64 * (TRIP_MS + bits as u64 * crate::knob("BITF", 1) as u64 / BITS_A_MS))
+        Self(count as u64 * (TRIP_MS + bits as u64 / BITS_A_MS))
     }
 
     /// What is left after one trip.
@@ -38,10 +38,7 @@ impl Urgency {
     }
 
     fn of_layer(gates: usize) -> Self {
-        Self(
-            TRIP_MS * (1 + u64::from(gates as u64 > ONE_TRIP_GATES))
-                + gates as u64 / (crate::knob("GATES", 20_000) as u64 * 1000),
-        )
+        Self(TRIP_MS * (1 + u64::from(gates as u64 > ONE_TRIP_GATES)) + gates as u64 / GATES_A_MS)
     }
 }
 

@@ -26,18 +26,18 @@ impl Tuning {
     pub fn for_lanes(lanes: usize) -> Self {
         Self {
             lanes,
-            workers: gridlock_circuit::knob("W", 4),
+            workers: (2 * lanes).clamp(4, 12),
             batch_words: 1 << 18,
             one_trip_words: 4096,
             direct_words: 2048,
-            term_layers: gridlock_circuit::knob("TERM", 64),
+            term_layers: 64,
             chunk_words: 8192,
         }
     }
 
     /// The same for members who are some 20 ms apart, where a trip is worth more traffic.
     pub fn far_apart(self) -> Self {
-        Self { one_trip_words: gridlock_circuit::knob("OT", 20_480), ..self }
+        Self { one_trip_words: 8192, ..self }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then

@@ -15,9 +15,8 @@ fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths
         widths.iter().zip(&values).map(|(&width, values)| Table::new(width, values)).collect();
     let opened = harness.run_honestly(|me, member| {
         let route = member.route(index.share(me), Ways::Both)?;
-        let there_and_back = |table: &Table| {
-            [route, route.inverse()].map(|route| ColumnBatch::new(route, table.share(me)))
-        };
+        let there_and_back =
+            |table: &Table| [route, route.inverse()].map(|route| ColumnBatch::new(route, table.share(me)));
         let arrived = member.exchange(tables.iter().flat_map(there_and_back).collect())?;
         arrived.iter().map(|table| open(member, table)).collect::<Result<Vec<_>, _>>()
     });

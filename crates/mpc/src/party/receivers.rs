@@ -7,9 +7,9 @@ use super::Wire;
 use crate::committee::{PartyIndex, Trio};
 use crate::{Committee, Fault, LinkError, Step};
 
-/// How many layers a non-receiver may be ahead. Two cover the trip to it and back. With no limit it
-/// would send all it could at once, and the trio's messages would queue behind that or be dropped.
-const LEAD_LAYERS: usize = 3;
+/// How many layers a non-receiver may be ahead. Two cover the trip to it and back, and the others let it use
+/// a link that would be idle.
+const LEAD_LAYERS: usize = 8;
 
 /// A lane's trios, one term after another.
 ///
@@ -45,7 +45,7 @@ impl ReceiverSchedule {
         if let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me()) {
             wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
         }
-        self.wait_until_begun(wire, self.begun.saturating_sub(gridlock_circuit::knob("LEAD", LEAD_LAYERS)))
+        self.wait_until_begun(wire, self.begun.saturating_sub(LEAD_LAYERS))
     }
 
     /// Afterwards no word of progress is unread.

@@ -70,11 +70,7 @@ pub fn carry<'a>(
 
 /// The output goes on before its trace is in a claim accumulator. That is safe, because a check needs the
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
-fn run_jobs(
-    worker: &mut ShuffleWorker,
-    jobs: Receiver<Job>,
-    report: SyncSender<Result<Trace, Fault>>,
-) {
+fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: SyncSender<Result<Trace, Fault>>) {
     for Job { pass, recipient, .. } in jobs {
         let trace = pass.run(worker).inspect(|trace| recipient(trace.output.clone()));
         let failed = trace.is_err();

@@ -15,7 +15,8 @@ use gridlock_sharing::ServerId;
 use super::{
     frame::{Header, charge},
     inbox::{Stream, WINDOW_BYTES},
-    multiplexer::{HALT_LATENCY, Multiplexer},
+    meter::HALT_LATENCY,
+    multiplexer::Multiplexer,
 };
 
 pub(crate) struct TlsChannel {

@@ -12,6 +12,8 @@ use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
+/// How soon a waiting thread notices that the attempt is over.
+pub(super) const HALT_LATENCY: Duration = Duration::from_millis(50);
 /// TLS 1.3 adds a header, a type and a tag to each record of up to 16 KiB.
 const RECORD_BYTES: usize = 16 << 10;
 const RECORD_OVERHEAD_BYTES: usize = 22;

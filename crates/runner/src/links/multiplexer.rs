@@ -20,13 +20,11 @@ use rustix::event::{PollFd, PollFlags};
 use super::{
     frame::Header,
     inbox::Inbox,
-    meter::Meter,
+    meter::{HALT_LATENCY, Meter},
     outbox::Outbox,
     tls_connection::{READ_BYTES, TlsConnection, wait_for_any},
 };
 
-/// How soon a waiting thread notices that the attempt is over.
-pub(super) const HALT_LATENCY: Duration = Duration::from_millis(50);
 /// How long the last messages of an attempt that went well may take to leave.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -93,7 +91,11 @@ impl Connections {
         self.sockets.clear();
     }
 
-    fn spawn(&self, name: &str, body: impl FnOnce(&Multiplexer) + Send + 'static) -> io::Result<JoinHandle<()>> {
+    fn spawn(
+        &self,
+        name: &str,
+        body: impl FnOnce(&Multiplexer) + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
         let multiplexer = self.multiplexer.clone();
         thread::Builder::new().name(name.into()).spawn(move || body(&multiplexer))
     }
@@ -161,7 +163,11 @@ impl Multiplexer {
                     }
                 }
                 Header::Credit { channel, taken } => {
-                    inbox(channel)?.update(peer, |stream| stream.taken_by_peer = taken);
+                    let inbox = inbox(channel)?;
+                    if taken > self.outbox(peer).departed(channel) {
+                        return Err(malformed);
+                    }
+                    inbox.update(peer, |stream| stream.taken_by_peer = taken);
                 }
             }
         }

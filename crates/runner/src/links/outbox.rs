@@ -16,8 +16,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags};
 
 use super::{
-    frame::Header,
-    multiplexer::HALT_LATENCY,
+    frame::{Header, charge},
+    meter::HALT_LATENCY,
     tls_connection::{TlsConnection, wait_for_any},
 };
 
@@ -48,6 +48,8 @@ struct Queue {
     credits: Vec<(u16, u64)>,
     /// Each channel's messages, in order.
     channels: Vec<VecDeque<(Rank, Vec<u8>)>>,
+    /// By channel, the charge of all messages that have left.
+    departed: Vec<u64>,
     /// The first message of each channel that has any.
     heads: BinaryHeap<(Rank, u16)>,
     /// Counts messages, so that equally urgent ones leave in order.
@@ -81,6 +83,12 @@ impl Outbox {
             queue.credits.retain(|&(earlier, _)| earlier != channel);
             queue.credits.push((channel, taken));
         });
+    }
+
+    /// The most that the peer can have taken of a channel. Were it believed beyond that, the queue could grow
+    /// without bound.
+    pub fn departed(&self, channel: u16) -> u64 {
+        self.state.lock().queue.departed[usize::from(channel)]
     }
 
     /// Makes [`Self::run`] return once the kernel has everything, or at the deadline.
@@ -125,7 +133,9 @@ impl Outbox {
         let frames = (!state.is_full).then(|| state.queue.take());
         let flushed: io::Result<bool> = MutexGuard::unlocked(&mut state, || {
             match frames {
-                Some(frames) => wire.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?,
+                Some(frames) => {
+                    wire.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?
+                }
                 None => wait_for_any(&mut [PollFd::new(&**wire.socket(), PollFlags::OUT)], HALT_LATENCY)?,
             }
             wire.flush()
@@ -146,7 +156,7 @@ impl State {
 
 impl Queue {
     fn new(channels: usize) -> Self {
-        Self { channels: vec![VecDeque::new(); channels], ..Self::default() }
+        Self { channels: vec![VecDeque::new(); channels], departed: vec![0; channels], ..Self::default() }
     }
 
     fn push(&mut self, channel: u16, urgency: Urgency, frame: Vec<u8>) {
@@ -169,6 +179,7 @@ impl Queue {
             let messages = &mut self.channels[usize::from(channel)];
             let (_, frame) = messages.pop_front().expect("a channel with a head has a message");
             self.heads.extend(messages.front().map(|&(rank, _)| (rank, channel)));
+            self.departed[usize::from(channel)] += charge(frame.len() - Header::BYTES);
             bytes += frame.len();
             frames.push(frame);
         }

@@ -147,12 +147,13 @@ fn frames_that_would_take_unbounded_memory_or_make_no_sense_are_laid_at_the_send
         let count = WINDOW_BYTES / frame::charge(length) + 1;
         message(1, length).repeat(count as usize)
     };
-    let attacks: [Vec<u8>; 6] = [
+    let attacks: [Vec<u8>; 7] = [
         flood(MAX_MESSAGE_BYTES),
         flood(0),
         message(1, MAX_MESSAGE_BYTES + 1),
         message(2, 1),
         Header::Credit { channel: 2, taken: 0 }.encode().into(),
+        Header::Credit { channel: 1, taken: 1 }.encode().into(),
         vec![0xff; Header::BYTES],
     ];
     for frames in attacks {

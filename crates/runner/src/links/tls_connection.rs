@@ -73,10 +73,13 @@ impl TlsConnection {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
-        // Our traffic comes in bursts, which BBR would spread out. Where this is refused, it only costs time.
+        // CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
         #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_congestion(&*socket, &std::env::var("CC").unwrap_or("bbr".into()))
-            .ok();
+        if rustix::net::sockopt::set_tcp_congestion(&*socket, "bbr").is_err() {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING
+                .call_once(|| tracing::warn!("runs are slow on links that lose packets: `modprobe tcp_bbr`"));
+        }
         let mut wire = Self { socket, session, inbox: VecDeque::new() };
         // Our callers bound what they queue, by flushing after each message.
         wire.session.tls_mut().set_buffer_limit(None);
@@ -96,9 +99,7 @@ impl TlsConnection {
     /// reordered. Where this is refused, it only costs time.
     pub(super) fn keep_send_queue_short(&self) {
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&*self.socket)
-            .set_tcp_notsent_lowat(gridlock_circuit::knob("LOWAT", 128 << 10) as u32)
-            .ok();
+        socket2::SockRef::from(&*self.socket).set_tcp_notsent_lowat(32 << 10).ok();
     }
 
     /// Encrypts `pieces` as one run of records. Nothing is sent until [`Self::flush`].
