@@ -9,18 +9,19 @@ use gridlock_circuit::{Abort, Bits, Int, Leak, OneHot, Opener, Segments, Selecti
 
 use crate::{Graph, Oblivious, Sides, complete_permutation};
 
-/// A route's set-up takes as many layers as fifteen exchanges, so each route is used for several jumps.
-const JUMPS_A_ROUTE: usize = 4;
-
-/// For each payable on a cycle of links, the least of `values` on that cycle, and zero for any other.
+/// For each payable that is a link, its `values` joined with those of the links before it. Any other gets zeros.
 ///
-/// Accounts are ranked by `priority`, highest first. What this opens is independent of both arguments.
-pub fn cycle_minima(
+/// `join(earlier, later)` must be associative, and is given a stretch that goes at least once round the cycle.
+/// A path is closed to a cycle through other paths, and zeros follow the end of each.
+///
+/// Accounts are ranked by `priority`, highest first. What this opens is independent of all arguments.
+pub fn fold_links<const N: usize>(
     machine: &mut Oblivious,
     ports_a_firm: usize,
     priority: &Sides<Int>,
-    values: &Int,
-) -> Result<Int, Abort> {
+    values: &[Int; N],
+    join: impl Fn(&[Int; N], &[Int; N]) -> [Int; N],
+) -> Result<[Int; N], Abort> {
     let (opener, graph) = (&mut *machine.opener, machine.graph);
     let lanes = graph.firms.ranges();
     let ports = Segments::new(lanes.iter().map(|firms| vec![ports_a_firm; firms.len()]).collect());
@@ -43,13 +44,13 @@ pub fn cycle_minima(
     });
     let successors =
         at_ports(graph, Payable, &ranks, &links[Payable], &port.with_bits(&arrived[Payable][1..]));
-    let values = at_ports(graph, Payable, &ranks, &links[Payable], values);
-    opener.evaluate(&[values.bits(), successors.bits(), &is_linked.0].concat())?;
+    let values = values.each_ref().map(|values| at_ports(graph, Payable, &ranks, &links[Payable], values));
+    values.iter().for_each(|values| opener.schedule_early(values.bits()));
+    opener.evaluate(&[successors.bits(), &is_linked.0].concat())?;
 
-    // The ends of the paths are joined to beginnings. They have the value zero.
     let successors = complete_permutation(opener, &is_linked, &successors)?;
-    let least = jump(opener, successors, values)?;
-    Ok(at_accounts(graph, Payable, &ranks, &links[Payable], &least))
+    let joined = jump(opener, successors, values, join)?;
+    Ok(joined.map(|joined| at_accounts(graph, Payable, &ranks, &links[Payable], &joined)))
 }
 
 /// For each rank, marks the account of each segment that has it. Ties go to the earlier account.
@@ -80,33 +81,34 @@ fn at_accounts(graph: &Graph, side: Side, ranks: &[Selection], marks: &[Bits], p
     Int::select(marks.iter().zip(ranks.iter().map(of_rank)))
 }
 
-/// The least value on each position's cycle. Every route is a power of the permutation `successors`.
-fn jump(opener: &mut Opener, successors: Int, mut least: Int) -> Result<Int, Abort> {
-    let span = least.span().clone();
+/// Joins each position's values with those before it. Every route is a power of the permutation `successors`.
+///
+/// A route's set-up takes as many layers as fifteen exchanges, so each route makes the stretches four times as long.
+fn jump<const N: usize>(
+    opener: &mut Opener,
+    successors: Int,
+    mut joined: [Int; N],
+    join: impl Fn(&[Int; N], &[Int; N]) -> [Int; N],
+) -> Result<[Int; N], Abort> {
+    let span = joined[0].span().clone();
     let (mut destinations, mut covered) = (successors, 1);
-    // Each position knows the least of `covered` neighbours on its cycle, and a route leads that far.
+    // Each position has joined a stretch of `covered` positions that ends with it, and a route leads that far.
     while covered < span.len() {
         let route = opener.route(&destinations, &span, Leak::ShuffledPermutation)?;
-        let mut stretches = vec![least];
-        destinations = opener.send(&route, &Int::positions(&span))?;
-        for jump in 1..JUMPS_A_ROUTE {
-            stretches.push(opener.send(&route, &stretches[jump - 1])?);
-            destinations = opener.send(&route, &destinations)?;
+        let mut stretches = [(); 4].map(|()| joined.clone());
+        for earlier in (0..3).rev() {
+            let mut stretch = stretches[earlier + 1].clone();
+            for values in &mut stretch {
+                *values = opener.send(&route, values)?;
+            }
+            stretches[earlier] = stretch;
+            destinations = opener.send(&route.inverse(&span), &destinations)?;
         }
-        least = minimum(&stretches);
+        joined = join(&join(&stretches[0], &stretches[1]), &join(&stretches[2], &stretches[3]));
         drop(stretches);
-        opener.schedule_early(least.bits());
+        joined.iter().for_each(|values| opener.schedule_early(values.bits()));
         opener.forget(route)?;
-        covered *= JUMPS_A_ROUTE;
+        covered *= 4;
     }
-    Ok(least)
-}
-
-fn minimum(values: &[Int]) -> Int {
-    if let [only] = values {
-        return only.clone();
-    }
-    let (left, right) = values.split_at(values.len() / 2);
-    let (left, right) = (minimum(left), minimum(right));
-    Int::choose(&left.shallow_is_below(&right), &left, &right)
+    Ok(joined)
 }

@@ -13,7 +13,7 @@ mod permutation;
 mod sides;
 mod sort;
 
-pub use cycles::cycle_minima;
+pub use cycles::fold_links;
 pub use forest::Forest;
 pub use graph::Graph;
 pub use oblivious::Oblivious;

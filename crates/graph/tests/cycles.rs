@@ -2,11 +2,28 @@
 //! would refuse it.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Clear, Opener};
-use gridlock_graph::{Oblivious, Sides, cycle_minima};
+use gridlock_circuit::{Abort, Clear, Int, Opener};
+use gridlock_graph::{Oblivious, Sides, fold_links};
 
 mod common;
 use common::{graph, read, secret};
+
+fn cycle_minima(
+    machine: &mut Oblivious,
+    ports: usize,
+    priority: &Sides<Int>,
+    values: &Int,
+) -> Result<Int, Abort> {
+    let [least] =
+        fold_links(
+            machine,
+            ports,
+            priority,
+            std::array::from_ref(values),
+            |[one], [other]| [one.min(other)],
+        )?;
+    Ok(least)
+}
 
 #[test]
 fn any_priorities_give_a_circulation_within_the_values() {

@@ -16,6 +16,7 @@
 //! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::Begin`] on.
 
 mod attempts;
+mod bound;
 mod clustering;
 pub mod epochs;
 mod exact;
@@ -32,6 +33,7 @@ mod sweeps;
 #[path = "../../graph/tests/common/mod.rs"]
 mod test_graphs;
 
+pub use bound::BoundStage;
 pub use clustering::{ClusterSchedule, ClusterStage};
 pub use schedule::{Schedule, SolveSchedule, StepSizes, Sweep};
 pub use solve::SolveStage;

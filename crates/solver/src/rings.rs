@@ -4,7 +4,7 @@
 //! clip giant debts, and so can tell which of a ring is the smallest only once the ring has been cleared.
 
 use gridlock_circuit::{Abort, Bits, Int};
-use gridlock_graph::{Graph, Oblivious, cycle_minima};
+use gridlock_graph::{Graph, Oblivious, fold_links};
 
 /// How many of its largest payables and receivables a firm offers in the round before the attempts…
 pub const FIRST_PORTS: usize = 2;
@@ -27,11 +27,14 @@ pub fn clear(
 ) -> Result<Int, Abort> {
     let residual = (capacity - flow).assume_range(capacity.range());
     let priority = graph.copy_to_reverse_arcs(machine, &floating_point(&residual))?;
-    Ok((flow + cycle_minima(machine, ports, &priority, &residual)?).assume_range(capacity.range()))
+    let lesser =
+        |[one]: &[Int; 1], [other]: &[Int; 1]| [Int::choose(&one.shallow_is_below(other), one, other)];
+    let [least] = fold_links(machine, ports, &priority, &[residual], lesser)?;
+    Ok((flow + least).assume_range(capacity.range()))
 }
 
 /// A short number that rises with the value.
-fn floating_point(value: &Int) -> Int {
+pub fn floating_point(value: &Int) -> Int {
     let thermometer = value.prompt_thermometer();
     let has_length = thermometer.readings(&Bits::constant(value.span(), true));
     let mantissa = (0..MANTISSA_BITS).rev().map(|below_top| {

@@ -116,6 +116,8 @@ pub struct Schedule {
     pub further: SolveSchedule,
     /// How many of those there are, unless the run stops sooner.
     pub further_attempts: u32,
+    /// Iterations of the search for the prices that give the auditor's bound.
+    pub bound_iterations: usize,
     /// Passes that mend the levels of a certificate.
     pub certificate_passes: usize,
     /// The phases of each refinement, which only a run that goes on until it is optimal has.
@@ -157,6 +159,7 @@ impl Schedule {
             checks: Vec::new(),
             further: attempt(4, standard, 12),
             further_attempts: 0,
+            bound_iterations: if firms <= 1 << 16 { firms.min(160) } else { 48 },
             certificate_passes: (2 * firms).min(253),
             refinement_phases: 6,
             refinement_rounds: (firms / 2).clamp(4, 12),

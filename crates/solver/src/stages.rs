@@ -5,6 +5,7 @@ use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Vector
 use gridlock_graph::{Graph, Oblivious};
 use serde::{Deserialize, Serialize};
 
+use crate::bound::{Bound, BoundStage, UPPER_BOUND};
 use crate::clustering::ClusterStage;
 use crate::exact::Exact;
 use crate::labels::Direction;
@@ -196,10 +197,17 @@ impl Solver<'_, '_> {
         self.state.get_scalar(FELL_BACK, self.machine.lanes()).bit(0)
     }
 
-    /// A scalar that the total of no valid flow exceeds, once the schedule has ended.
-    pub fn upper_bound(&mut self) -> Result<Int, Abort> {
-        let exact = Exact::load(self.machine, self.state, self.graph);
-        exact.upper_bound(self.machine, self.graph, self.schedule.attempt(0).tightenings)
+    /// Does one stage towards [`Solver::upper_bound`], once the schedule has ended, and returns the next.
+    pub fn bound(&mut self, stage: BoundStage) -> Result<Option<BoundStage>, Abort> {
+        let (flow, price) = (self.flow(), Exact::load(self.machine, self.state, self.graph).price());
+        let iterations = self.schedule.bound_iterations;
+        Bound { machine: self.machine, state: self.state, graph: self.graph, iterations, flow, price }
+            .step(stage)
+    }
+
+    /// A scalar that the total of no valid flow exceeds.
+    pub fn upper_bound(&mut self) -> Int {
+        self.state.get_scalar(UPPER_BOUND, self.machine.lanes())
     }
 
     fn net_pairs(&mut self, attempts: u32) -> Result<SolverStage, Abort> {

@@ -3,6 +3,7 @@
 use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Key, Vector};
 use gridlock_graph::{Graph, Sides};
+use gridlock_solver::BoundStage;
 
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
 use crate::result;
@@ -18,7 +19,15 @@ impl StepContext<'_, '_> {
             self.grouping(side).distribute(&self.confirmed(side), graph.capacity(side), &flow[side])
         });
         self.state.put(self.machine, &Side::BOTH.map(|side| SETOFFS[side].with(&setoffs[side])))?;
-        Ok(Stage::Finish(ending))
+        Ok(match self.job.audited && ending.certified != Some(true) {
+            true => Stage::Bound(ending, BoundStage::Tighten),
+            false => Stage::Finish(ending),
+        })
+    }
+
+    pub(super) fn bound(&mut self, graph: &Graph, ending: Ending, stage: BoundStage) -> Result<Stage, Abort> {
+        let next = self.with_solver(graph, |solver| solver.bound(stage))?;
+        Ok(next.map_or(Stage::Finish(ending), |stage| Stage::Bound(ending, stage)))
     }
 
     pub(super) fn finish(&mut self, graph: Graph, ending: Ending) -> Result<Stage, Abort> {
@@ -31,7 +40,7 @@ impl StepContext<'_, '_> {
                 let best = self.with_solver(&graph, |solver| solver.flow());
                 self.machine.total(&best)?
             }
-            _ if self.job.audited => self.with_solver(&graph, |solver| solver.upper_bound())?,
+            _ if self.job.audited => self.with_solver(&graph, |solver| solver.upper_bound()),
             _ => self.machine.total(graph.capacity(Payable))?,
         };
         let fell_back = self.with_solver(&graph, |solver| solver.fell_back());

@@ -13,7 +13,6 @@ use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
 use crate::labels::Direction;
 use crate::pdhg::PRICE_FRACTION;
-use crate::presolve::tighten_bounds::tighten;
 
 /// The weight starts as 2 to this power…
 const FIRST_WEIGHT_LOG: usize = 5;
@@ -80,34 +79,19 @@ impl Exact {
         flow: &Int,
         passes: usize,
     ) -> Result<Bits, Abort> {
-        certificate::certify(machine, graph, flow, &self.levels(&self.solution.price), passes)
+        let levels = self.over_weight(&self.solution.price).saturate(LEVEL_BITS);
+        certificate::certify(machine, graph, flow, &levels, passes)
     }
 
-    /// No valid flow has a larger total.
-    ///
-    /// The fixed schedule's prices fit the capacities as it tightened them. Good prices differ by whole
-    /// levels and a little noise, so of two ways of rounding them, one is likely to remove the noise.
-    pub fn upper_bound(
-        &self,
-        machine: &mut Machine,
-        graph: &Graph,
-        tightenings: usize,
-    ) -> Result<Int, Abort> {
-        let capacity = tighten(machine, graph, graph.capacity(Payable), tightenings)?;
-        let (price, half) = (&self.solution.price, (&self.weight >> 1).fill(&graph.firms));
-        certificate::upper_bound(
-            machine,
-            graph,
-            &capacity,
-            &[self.levels(price), self.levels(&(price + half))],
-        )
+    /// Its prices, as PDHG would have them.
+    pub fn price(&self) -> Int {
+        self.over_weight(&(&self.solution.price << PRICE_FRACTION))
     }
 
-    /// Prices in whole units of the weight.
-    fn levels(&self, price: &Int) -> Int {
+    fn over_weight(&self, price: &Int) -> Int {
         let shifted = |(power, bit): (usize, &Bits)| (price >> power).when(&bit.fill(price.span()));
         let terms = self.weight.bits().iter().enumerate().skip(FIRST_WEIGHT_LOG).map(shifted);
-        terms.fold(Int::constant(price.span(), 0), |level, term| level.xor(&term)).saturate(LEVEL_BITS)
+        terms.fold(Int::constant(price.span(), 0), |level, term| level.xor(&term))
     }
 
     pub fn load(machine: &Machine, state: &mut SecretState, graph: &Graph) -> Self {

@@ -1,0 +1,162 @@
+//! The auditor's upper bound on the optimum, by linear programming duality.
+//!
+//! Give every firm a whole-number *level*. An account's *gain* is 1, less its debtor's level, plus its
+//! creditor's. Levels cancel around any balanced flow, so no result beats the sum of capacity times gain
+//! over the accounts that gain. That holds for any levels, and for any capacities that every valid flow keeps
+//! to. So only the tightening and the last step must be right. The [`prices`] only make the bound small.
+
+mod prices;
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Int, Key, Scalar, SecretState, Vector};
+use gridlock_graph::{Graph, Oblivious, fold_links};
+use serde::{Deserialize, Serialize};
+
+use self::prices::Prices;
+use crate::pdhg::PRICE_FRACTION;
+use crate::presolve::tighten_bounds::tighten;
+use crate::rings::floating_point;
+
+/// Passes of bound tightening, before and again after that along links.
+const TIGHTENINGS: usize = 5;
+const ITERATIONS_PER_STEP: usize = 8;
+/// Good prices differ by whole levels and a little noise. Of so many ways of rounding them, one is likely to
+/// remove the noise.
+const ROUNDINGS: i128 = 4;
+
+const CAPACITY: Key<Vector> = Key::new("bound: capacities");
+/// The result.
+pub const UPPER_BOUND: Key<Scalar> = Key::new("upper bound");
+
+/// The next step towards the bound.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum BoundStage {
+    /// Lowers the capacities to what could be used.
+    Tighten,
+    /// Does the same along chains and rings of any length.
+    FollowLinks,
+    /// Tightens again, and sets up the search for prices.
+    Start,
+    /// A few iterations of that search.
+    Iterate {
+        /// How many are left.
+        left: usize,
+    },
+    /// Rounds the prices, and adds up the bound.
+    Evaluate,
+}
+
+/// What a step towards the bound works with.
+pub struct Bound<'a, 'o, 'b> {
+    pub machine: &'a mut Oblivious<'o, 'b>,
+    pub state: &'a mut SecretState,
+    pub graph: &'a Graph,
+    pub iterations: usize,
+    /// A valid flow, and a guess at prices that fit it.
+    pub flow: Int,
+    pub price: Int,
+}
+
+impl Bound<'_, '_, '_> {
+    /// Does one stage and returns the next. After the last, the state holds the [`UPPER_BOUND`].
+    pub fn step(self, stage: BoundStage) -> Result<Option<BoundStage>, Abort> {
+        let Self { machine, state, graph, iterations, flow, price } = self;
+        let with_left = |left| if left > 0 { BoundStage::Iterate { left } } else { BoundStage::Evaluate };
+        Ok(Some(match stage {
+            BoundStage::Tighten => {
+                let capacity = tighten(machine, graph, graph.capacity(Payable), TIGHTENINGS)?;
+                state.put(machine, &[CAPACITY.with(&capacity)])?;
+                BoundStage::FollowLinks
+            }
+            BoundStage::FollowLinks => {
+                let capacity = tighten_along_links(machine, graph, &state.get(CAPACITY, flow.span()))?;
+                state.put(machine, &[CAPACITY.with(&capacity)])?;
+                BoundStage::Start
+            }
+            BoundStage::Start => {
+                let capacity = tighten(machine, graph, &state.get(CAPACITY, flow.span()), TIGHTENINGS)?;
+                state.put(machine, &[CAPACITY.with(&capacity)])?;
+                Prices::start(machine, state, graph, &capacity, &flow, &price)?;
+                with_left(iterations)
+            }
+            BoundStage::Iterate { left } => {
+                let count = left.min(ITERATIONS_PER_STEP);
+                Prices::advance(machine, state, graph, count)?;
+                with_left(left - count)
+            }
+            BoundStage::Evaluate => {
+                let (capacity, price) = (state.take(CAPACITY, flow.span()), Prices::finish(state, graph));
+                let bound = evaluate(machine, graph, &capacity, &price)?;
+                return state.put(machine, &[UPPER_BOUND.with(&bound)]).map(|()| None);
+            }
+        }))
+    }
+}
+
+/// Tightens each firm's largest payable by what its largest receivable has lost, along whole chains and rings.
+///
+/// A payable must lose its *excess* over all that its debtor is owed, and besides what the link before it
+/// loses. So it loses the largest sum of the excesses of a stretch of links that ends with it.
+fn tighten_along_links(machine: &mut Oblivious, graph: &Graph, capacity: &Int) -> Result<Int, Abort> {
+    let capacities = graph.copy_to_reverse_arcs(machine, capacity)?;
+    let owed = graph.accounts(Receivable).sum(&capacities[Receivable]);
+    let excess = capacity - graph.accounts(Payable).spread(&owed);
+    let priority = graph.copy_to_reverse_arcs(machine, &floating_point(capacity))?;
+
+    let link = [excess.positive_part(), excess, Int::constant(capacity.span(), 1)];
+    let join = |[loss, excess, is_whole]: &[Int; 3], [own_loss, own_excess, own_is_whole]: &[Int; 3]| {
+        let passed_on = loss.shallow_add(own_excess);
+        let counts = own_is_whole.bit(0) & own_loss.shallow_is_below(&passed_on);
+        [
+            Int::choose(&counts, &passed_on, own_loss).assume_range(own_loss.range()),
+            excess.shallow_add(own_excess),
+            is_whole.when(&own_is_whole.bit(0)),
+        ]
+    };
+    let [loss, ..] = fold_links(machine, 1, &priority, &link, join)?;
+    Ok((capacity - loss).assume_range(capacity.range()))
+}
+
+/// A scalar: the least of the bounds that the roundings give, and of the sum of all capacities.
+fn evaluate(machine: &mut Oblivious, graph: &Graph, capacity: &Int, price: &Int) -> Result<Int, Abort> {
+    let mut bounds = vec![capacity.clone()];
+    for rounding in 0..ROUNDINGS {
+        let level = &price.plus((rounding << PRICE_FRACTION) / ROUNDINGS) >> PRICE_FRACTION;
+        bounds.push(capacity.times(&(-&graph.difference(machine, &level)?).plus(1).positive_part()));
+    }
+    let bounds = machine.totals(&bounds)?;
+    Ok(bounds[1..].iter().fold(bounds[0].clone(), |least, bound| least.min(bound)))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_circuit::{Clear, Opener};
+
+    use super::*;
+    use crate::test_graphs::{graph, read};
+
+    /// What is tightened too far would make the bound false. The limit of plain passes is known to be true.
+    #[test]
+    fn links_tighten_no_further_than_plain_passes_and_as_far_on_a_ring() {
+        let mut random = fastrand::Rng::with_seed(4);
+        for case in 0..100 {
+            let firms = random.usize(2..20);
+            let mut debts =
+                Vec::from_iter((0..firms).map(|firm| (firm, (firm + 1) % firms, random.i64(20..60))));
+            let others =
+                (0..case % 10).map(|_| (random.usize(..firms), random.usize(..firms), random.i64(0..50)));
+            debts.extend(others);
+            debts.sort_unstable();
+            let mut backend = Clear::new(1 + case % 3);
+            let opener = &mut Opener::new(&mut backend).unwrap();
+            let graph = graph(opener, firms, &debts);
+            let capacity = graph.capacity(Payable);
+            let along_links =
+                tighten_along_links(&mut Oblivious::new(opener, &graph), &graph, capacity).unwrap();
+            let limit = tighten(opener, &graph, capacity, 2 * firms).unwrap();
+            let (along_links, limit) = (read(opener, &along_links), read(opener, &limit));
+            assert!(along_links.iter().zip(&limit).all(|(ours, limit)| ours >= limit));
+            assert!(case % 10 > 0 || along_links == limit);
+        }
+    }
+}
