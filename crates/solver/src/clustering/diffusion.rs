@@ -6,23 +6,40 @@
 //! the test of Spielman and Teng's Nibble (2004) and of SybilRank (Cao et al., 2012), with random seeds for
 //! trusted ones, and so with a limit on both sides.
 
-use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction};
 use gridlock_graph::{Graph, Sides};
 
 use super::weights::{OCTAVE, Weights, exceeds, logarithm, sum};
 
-const HOTTEST: i128 = (1 << 12) - 1;
+const HOTTEST: i128 = (1 << 14) - 1;
+/// The seeds are the largest piece of the largest cell, which makes the heat measurable, and so many at random.
+pub const RANDOM_SEEDS: usize = 3;
 
-/// A median heat under 8 is mostly rounding error.
-const MEASURABLE: i128 = 4 * OCTAVE;
+/// A median heat under 16 is mostly rounding error.
+const MEASURABLE: i128 = 5 * OCTAVE;
 /// The walk has *mixed* if half of the largest cell is within a factor of 1.2 of the median.
 const FLAT: i128 = OCTAVE / 4;
 /// Then the core is all firms, of any cell, within a factor of 1.4.
 const WIDTH_IF_MIXED: i128 = OCTAVE / 2;
 /// Otherwise it is the largest cell's firms within a factor of 8.
 const WIDTH_OTHERWISE: i128 = 3 * OCTAVE;
-/// In either case a firm must get an eighth as much heat along flows as along capacities.
-const FLOW_LAG: i128 = 3 * OCTAVE;
+/// In either case a firm must get a sixth as much heat along flows as along capacities.
+const FLOW_LAG: i128 = 5 * OCTAVE / 2;
+
+/// For each of the `scores`, marks the firms that have the same `label` as the `eligible` firm with the highest.
+pub fn with_highest(
+    machine: &mut Machine,
+    label: &Int,
+    eligible: &Bits,
+    scores: &[Int],
+) -> Result<Bits, Abort> {
+    let ranked =
+        |score: &Int| (Reduction::Max, Int::unsigned(&[label.bits(), score.bits()].concat()).when(eligible));
+    let best = machine.reduce(&Vec::from_iter(scores.iter().map(ranked)))?;
+    let is_same =
+        |best: &Int| !Bits::differ(label.bits(), &best.fill(label.span()).low_bits(label.bits().len()));
+    Ok(Bits::any(label.span(), &Vec::from_iter(best.iter().map(is_same))) & eligible)
+}
 
 /// The heat before the first pass.
 pub fn start(is_seed: &Bits) -> Int {

@@ -4,9 +4,10 @@
 //! large, the cell is *sealed* and moves no more. So anything long ends in pieces that are short enough to solve.
 
 use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::Sides;
 
-use super::survey::Survey;
-use super::weights::{OCTAVE, exceeds};
+use super::survey::{Cells, Survey};
+use super::weights::{OCTAVE, exceeds, logarithm};
 
 /// A cell follows its target, and its target's target, for so many hops at most.
 const HOPS: usize = 2;
@@ -17,31 +18,55 @@ const COHESIVE: i128 = 3 * OCTAVE / 2;
 const MUCH_LARGER: i128 = 3 * OCTAVE;
 /// …only if about 60% of its border leads there. A piece of a chain has half on each side.
 const MAJORITY: i128 = 3 * OCTAVE / 4;
-/// A cell does not join one whose firms have 8 times the volume of its own.
-const MUCH_DENSER: i128 = 3 * OCTAVE;
+/// A cell does not see one whose firms have over 6 times the volume of its own, on average. Otherwise a few firms
+/// with huge debts among themselves would draw their ordinary partners out of the market.
+const MUCH_DENSER: i128 = 11 * OCTAVE / 4;
 /// A link waits while the target has drawn one 16 times as heavy.
 const MUCH_HEAVIER: i128 = 4 * OCTAVE;
 /// A sealed cell takes in only those that have a quarter of their border with it.
 const WELCOME: i128 = 2 * OCTAVE;
 
-/// Returns the new labels. `seal` is the logarithm of the ratio of volume to border that seals a cell.
-pub fn merge(machine: &mut Machine, survey: &Survey, label: &Int, seal: i128) -> Result<Int, Abort> {
-    let mut is_placed = !wants_to_move(machine, survey, seal)?;
-    let mut label = label.clone();
+/// Returns the new labels, and the logarithm of each old cell's size.
+///
+/// `seal` is the logarithm of the ratio of volume to border that seals a cell.
+pub fn merge(
+    machine: &mut Machine,
+    cells: &Cells,
+    priority: &Sides<Int>,
+    seal: i128,
+) -> Result<[Int; 2], Abort> {
+    let [size, volume] = cells.size_and_volume(machine)?.each_ref().map(logarithm);
+    let density = (&volume - &size).positive_part();
+    let (own, limit) = (&density >> 1, &density.plus(MUCH_DENSER) >> 1);
+    let far_end = cells.graph.neighbours(machine, own.bits())?;
+    let is_seen = Sides::from_fn(|side| {
+        own.with_bits(&far_end[side]).is_below(&cells.graph.accounts(side).spread(&limit))
+    });
+    let survey = Survey::take(machine, cells, priority, &is_seen)?;
+
+    let mut is_placed = !wants_to_move(machine, &survey, &size, &volume, seal)?;
+    let mut label = cells.label.clone();
     for _ in 0..HOPS {
         let [target_is_placed, target_label] = survey.of_target(machine, [&Int::from(&is_placed), &label])?;
         let moves = target_is_placed.bit(0) & !&is_placed;
         label = Int::choose(&moves, &target_label, &label);
         is_placed = is_placed ^ moves;
     }
-    Ok(label)
+    Ok([label, size])
 }
 
-fn wants_to_move(machine: &mut Machine, survey: &Survey, seal: i128) -> Result<Bits, Abort> {
-    let Survey { size, volume, border, shared, priority, .. } = survey;
-    let is_sealed = exceeds(volume, border, seal);
-    let [target_is_sealed, target_priority, target_size, target_volume, target_shared] =
-        survey.of_target(machine, [&Int::from(&is_sealed), priority, size, volume, shared])?;
+fn wants_to_move(
+    machine: &mut Machine,
+    survey: &Survey,
+    size: &Int,
+    volume: &Int,
+    seal: i128,
+) -> Result<Bits, Abort> {
+    let (border, shared, priority) =
+        (&logarithm(&survey.border), &logarithm(&survey.shared), &survey.priority);
+    let is_sealed = border.is_nonzero() & exceeds(volume, border, seal);
+    let [target_is_sealed, target_priority, target_size, target_shared] =
+        survey.of_target(machine, [&Int::from(&is_sealed), priority, size, shared])?;
     let target_is_sealed = target_is_sealed.bit(0);
 
     // Priorities never fall along the draws. Of two cells that drew each other, the smaller moves.
@@ -55,10 +80,9 @@ fn wants_to_move(machine: &mut Machine, survey: &Survey, seal: i128) -> Result<B
     let is_piece_of_chain = exceeds(volume, border, COHESIVE)
         & exceeds(&target_size, size, MUCH_LARGER)
         & exceeds(border, shared, MAJORITY);
-    let is_other_scale = exceeds(&(target_volume - target_size), &(volume - size), MUCH_DENSER);
     let is_welcome = target_is_sealed.choose(
         &exceeds(shared, border, -WELCOME),
         &(is_junior & !exceeds(&target_shared, shared, MUCH_HEAVIER)),
     );
-    Ok(is_welcome & !is_sealed & !is_piece_of_chain & !is_other_scale)
+    Ok(is_welcome & !is_sealed & !is_piece_of_chain & border.is_nonzero())
 }

@@ -2,22 +2,24 @@
 //!
 //! 1. Cells [`merge`] until they are sealed, which cuts whatever is long into short pieces.
 //! 2. A random walk ([`diffusion`]) finds the *core*, an expander that is one cell however large it is.
-//! 3. Firms at a border move to the cell with which they trade most (label propagation: Raghavan et al., 2007).
+//! 3. Firms at a border move to the cell with which they trade most ([`borders`]).
 //! 4. Firms that trade mostly with the core become its *leaves*, and give up their accounts with each other.
 //!
 //! Every partition is safe. Only the value that is cleared depends on it. `docs/clustering.md` has the bounds.
 
+mod borders;
 mod diffusion;
 mod merge;
 mod survey;
 mod weights;
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Machine, Reduction, SecretState, Span, Vector};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Partition, Sides};
 use serde::{Deserialize, Serialize};
 
-use self::survey::Survey;
+use self::borders::{attach_leaves, with_core};
+use self::survey::Cells;
 use self::weights::{Measure, OCTAVE, Weights, logarithm};
 
 /// The result: a stored [`Partition`].
@@ -30,7 +32,9 @@ const LABEL: Key<Vector> = Key::new("clustering: labels");
 const BLEND: Key<Vector> = Key::new("clustering: blended weights");
 /// The logarithm of each cell's size, before the last level.
 const SIZE: Key<Vector> = Key::new("clustering: sizes");
-const IS_SEED: Key<Vector> = Key::new("clustering: seeds");
+/// The labels and sizes at the [`SEED_LEVEL`].
+const PIECE: Key<Vector> = Key::new("clustering: pieces");
+const PIECE_SIZE: Key<Vector> = Key::new("clustering: pieces' sizes");
 /// The largest cell, and after the diffusion the core.
 const IS_CORE: Key<Vector> = Key::new("clustering: core");
 const HEAT: Key<Vector> = Key::new("clustering: heat");
@@ -39,10 +43,10 @@ const HEAT: Key<Vector> = Key::new("clustering: heat");
 const FLOW_BONUS: i128 = 2 * OCTAVE;
 /// An account that the last partition cut weighs 8 times as much, so that the next cuts elsewhere.
 const CUT_BONUS: i128 = 3 * OCTAVE;
-/// The cells at the start of this level are the pieces from which the seeds are drawn…
-const SEED_LEVEL: usize = 3;
-/// …each if this many coins show tails.
-const SEED_COINS: usize = 5;
+/// The cells at the start of this level are the *pieces* from which the seeds are drawn.
+const SEED_LEVEL: usize = 2;
+/// The bits of the uniform number by which firms compete for a seed.
+const SEED_COINS: usize = 16;
 /// A firm sits a round of label propagation out if this many coins show tails, so that two do not swap for ever.
 const REST_COINS: usize = 3;
 /// The bits of the uniform number behind a priority.
@@ -54,7 +58,7 @@ const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
 /// The counts for one partition.
 #[derive(Clone, Copy)]
 pub struct ClusterSchedule {
-    /// Levels of merging. Each makes cells about three times as large.
+    /// Levels of merging. There must be at least three. Each makes cells about three times as large.
     pub levels: usize,
     /// A cell is sealed once its volume is `2^(seal / 8)` times its border.
     pub seal: i128,
@@ -147,9 +151,8 @@ impl Clustering<'_, '_, '_> {
         let blend = (&flow + bonus(FLOW_BONUS, &flow.is_nonzero())).max(&capacity)
             + bonus(CUT_BONUS, &(capacity.is_nonzero() & &guide.was_cut));
         let label = Int::positions(&self.graph.firms);
-        let is_seed = Int::constant(&self.graph.firms, 0);
         self.machine.schedule_early(&[flow.bits(), capacity.bits()].concat());
-        self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label), IS_SEED.with(&is_seed)])?;
+        self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label)])?;
         for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity, flow]) {
             let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
             weights.store(self.machine, self.state, measure)?;
@@ -176,19 +179,16 @@ impl Clustering<'_, '_, '_> {
 
     fn merge(&mut self, level: usize) -> Result<ClusterStage, Abort> {
         let Self { graph, schedule, .. } = *self;
-        let (label, priority) = (self.firms(LABEL), self.priority("merge", level));
+        let (label, priority) = (self.firms(LABEL), self.priority("merge", level)?);
         let weights = Weights::load(self.state, graph, Measure::Blend);
         let load = || Partition::load(self.machine, self.state, CELLS, &graph.firms);
-        let cells = (level > 0).then(load).transpose()?;
-        if let Some(cells) = cells.as_ref().filter(|_| level == SEED_LEVEL) {
-            // The XOR of its firms' coins is as good a coin for the cell.
-            let coins = self.draw("seeds", 0, &graph.firms, SEED_COINS);
-            let is_seed = !cells.xor(self.machine, &coins)?.is_nonzero();
-            self.state.put(self.machine, &[IS_SEED.with(&Int::from(&is_seed))])?;
+        let partition = (level > 0).then(load).transpose()?;
+        let cells = Cells { graph, weights: &weights, label: &label, partition: partition.as_ref() };
+        let [merged, size] = merge::merge(self.machine, &cells, &priority, schedule.seal)?;
+        self.state.put(self.machine, &[LABEL.with(&merged), SIZE.with(&size)])?;
+        if level == SEED_LEVEL {
+            self.state.put(self.machine, &[PIECE.with(&label), PIECE_SIZE.with(&size)])?;
         }
-        let survey = Survey::take(self.machine, graph, &weights, &label, cells.as_ref(), &priority)?;
-        let label = merge::merge(self.machine, &survey, &label, schedule.seal)?;
-        self.state.put(self.machine, &[LABEL.with(&label), SIZE.with(&survey.size)])?;
         Partition::remove(self.machine, self.state, CELLS);
         Ok(if level + 1 < schedule.levels {
             ClusterStage::Sort { level: level + 1 }
@@ -199,15 +199,20 @@ impl Clustering<'_, '_, '_> {
 
     fn seed(&mut self) -> Result<ClusterStage, Abort> {
         let firms = &self.graph.firms;
-        let (label, size) = (self.firms(LABEL), self.state.take(SIZE, firms));
-        let by_size = Int::unsigned(&[label.bits(), size.bits()].concat());
-        let largest = self.machine.reduce(&[(Reduction::Max, by_size)])?.remove(0).fill(firms);
-        let is_in_largest = !Bits::differ(label.bits(), &largest.low_bits(label.bits().len()));
-        let heat = diffusion::start(&(self.state.take(IS_SEED, firms).bit(0) & &is_in_largest));
+        let [size, piece, piece_size] = [SIZE, PIECE, PIECE_SIZE].map(|key| self.state.take(key, firms));
+        let label = self.firms(LABEL);
+        let is_in_largest =
+            diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
+        if self.schedule.passes == 0 {
+            return self.set_core(&is_in_largest);
+        }
+        let lots = (0..diffusion::RANDOM_SEEDS).map(|seed| self.draw("seeds", seed, firms, SEED_COINS));
+        let scores = Vec::from_iter(lots.chain([piece_size]));
+        let heat = diffusion::start(&diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?);
         let is_in_largest = Int::from(&is_in_largest);
         let [first, second] = WALKS.map(|measure| HEAT.numbered(measure as usize).with(&heat));
         self.state.put(self.machine, &[IS_CORE.with(&is_in_largest), first, second])?;
-        Ok(self.before_pass(0))
+        Ok(ClusterStage::Diffuse { pass: 0 })
     }
 
     fn diffuse(&mut self, first: usize) -> Result<ClusterStage, Abort> {
@@ -221,33 +226,35 @@ impl Clustering<'_, '_, '_> {
             }
         }
         self.state.put(self.machine, &[keys[0].with(&heats[0]), keys[1].with(&heats[1])])?;
-        Ok(self.before_pass(end))
-    }
-
-    fn before_pass(&self, pass: usize) -> ClusterStage {
-        if pass < self.schedule.passes { ClusterStage::Diffuse { pass } } else { ClusterStage::FindCore }
+        Ok(if end < self.schedule.passes {
+            ClusterStage::Diffuse { pass: end }
+        } else {
+            ClusterStage::FindCore
+        })
     }
 
     fn find_core(&mut self) -> Result<ClusterStage, Abort> {
         let heats = WALKS.map(|measure| self.state.take(HEAT.numbered(measure as usize), &self.graph.firms));
         let is_in_largest = self.firms(IS_CORE).bit(0);
         let is_core = diffusion::core(self.machine, &is_in_largest, heats)?;
-        let label = with_core(&self.firms(LABEL), &is_core);
-        self.state.put(self.machine, &[IS_CORE.with(&Int::from(&is_core)), LABEL.with(&label)])?;
+        self.set_core(&is_core)
+    }
+
+    fn set_core(&mut self, is_core: &Bits) -> Result<ClusterStage, Abort> {
+        let label = with_core(&self.firms(LABEL), is_core);
+        self.state.put(self.machine, &[IS_CORE.with(&Int::from(is_core)), LABEL.with(&label)])?;
         Ok(self.before_round(0))
     }
 
-    /// The core takes no part: a chain could enter it here.
     fn propagate(&mut self, round: usize) -> Result<ClusterStage, Abort> {
         let graph = self.graph;
-        let (label, priority) = (self.firms(LABEL), self.priority("propagation", round));
-        let is_core = self.firms(IS_CORE);
+        let ([label, is_core], priority) =
+            ([LABEL, IS_CORE].map(|key| self.firms(key)), self.priority("propagation", round)?);
         let weights = Weights::load(self.state, graph, Measure::Blend);
-        let survey = Survey::take(self.machine, graph, &weights, &label, None, &priority)?;
-        let [target_is_core, target] = survey.of_target(self.machine, [&is_core, &label])?;
-        let takes_part = self.draw("rests", round, &graph.firms, REST_COINS).is_nonzero() & !is_core.bit(0);
-        let moves = survey.inside.is_below(&survey.shared) & takes_part & !target_is_core.bit(0);
-        self.state.put(self.machine, &[LABEL.with(&Int::choose(&moves, &target, &label))])?;
+        let firms = Cells { graph, weights: &weights, label: &label, partition: None };
+        let may_move = self.draw("rests", round, &graph.firms, REST_COINS).is_nonzero();
+        let label = borders::propagate(self.machine, &firms, &priority, &is_core.bit(0), &may_move)?;
+        self.state.put(self.machine, &[LABEL.with(&label)])?;
         Ok(self.before_round(round + 1))
     }
 
@@ -271,14 +278,14 @@ impl Clustering<'_, '_, '_> {
         Partition::by_label(self.machine, label)?.store(self.machine, self.state, CELLS)
     }
 
-    /// For each payable, the logarithm of its weight over the root of a uniform number, or zero without weight
+    /// For each account, the logarithm of its weight over the root of a uniform number, or zero without weight
     /// (priority sampling: Duffield, Lund and Thorup, 2007).
-    fn priority(&mut self, purpose: &str, round: usize) -> Int {
+    fn priority(&mut self, purpose: &str, round: usize) -> Result<Sides<Int>, Abort> {
         let payables = self.graph.accounts(Payable).inner();
         let uniform = logarithm(&self.draw(purpose, round, payables, PRIORITY_COINS));
         let luck = Int::constant(payables, *uniform.range().end()) - uniform;
         let blend = self.state.get(BLEND, payables);
-        &blend + (&luck >> 1).when(&blend.is_nonzero())
+        self.graph.copy_to_reverse_arcs(self.machine, &(&blend + (&luck >> 1).when(&blend.is_nonzero())))
     }
 
     fn draw(&self, purpose: &str, round: usize, span: &Span, width: usize) -> Int {
@@ -288,33 +295,4 @@ impl Clustering<'_, '_, '_> {
     fn firms(&mut self, key: Key<Vector>) -> Int {
         self.state.get(key, &self.graph.firms)
     }
-}
-
-/// Gives the core a label of its own, which is the number of firms.
-fn with_core(label: &Int, is_core: &Bits) -> Int {
-    Int::choose(is_core, &Int::constant(label.span(), label.span().len() as i128), label)
-}
-
-/// Returns the payables that stay inside, and the final labels.
-///
-/// A leaf keeps only its accounts with the core proper, so leaves add one hop to it, whatever they owe each other.
-fn attach_leaves(
-    machine: &mut Machine,
-    graph: &Graph,
-    weights: &Weights,
-    label: &Int,
-    is_core: &Bits,
-) -> Result<(Bits, Int), Abort> {
-    let payables = graph.accounts(Payable);
-    let is_cut = Bits::differ(payables.spread(label).bits(), graph.of_creditors(machine, label)?.bits());
-    let stays = graph.copy_to_reverse_arcs(machine, &Int::from(&!is_cut))?;
-    let stays = Sides::from_fn(|side| stays[side].bit(0));
-    let to_core = graph.neighbours(machine, std::slice::from_ref(is_core))?;
-    let to_core = Sides::from_fn(|side| to_core[side][0].clone());
-    let is_leaf = weights.of_marked(graph, &stays).is_below(&weights.of_marked(graph, &to_core));
-
-    let from_leaf = payables.spread_bits(&is_leaf);
-    let to_leaf = graph.of_creditors(machine, &Int::from(&is_leaf))?.bit(0);
-    let from_other = to_leaf.choose(&payables.spread_bits(is_core), &stays[Payable]);
-    Ok((from_leaf.choose(&to_core[Payable], &from_other), with_core(label, &is_leaf)))
 }

@@ -1,32 +1,56 @@
-//! Each cell measures itself and draws a neighbouring cell, its *target*.
+//! Each cell measures its border and draws a neighbouring cell, its *target*.
 
-use gridlock_book::Side::{Payable, Receivable};
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot, Reduction};
 use gridlock_graph::{Graph, Partition, Sides};
 
-use super::weights::{Weights, logarithm};
+use super::weights::Weights;
 
 /// Cells are told apart by so many bits of their labels. A collision hides one border, which costs value at most.
 const FINGERPRINT_BITS: usize = 11;
 
-/// What each firm knows of its cell. Counts and weights are [logarithms](logarithm).
+/// The cells, and how their accounts are weighed.
+pub struct Cells<'a> {
+    pub graph: &'a Graph,
+    pub weights: &'a Weights,
+    pub label: &'a Int,
+    /// The partition by `label`. Without it, each firm reports on its own accounts alone.
+    pub partition: Option<&'a Partition>,
+}
+
+impl Cells<'_> {
+    /// Each cell's number of firms and its volume, which is the weight of all their accounts.
+    pub fn size_and_volume(&self, machine: &mut Machine) -> Result<[Int; 2], Abort> {
+        let parts = [Int::constant(&self.graph.firms, 1), self.weights.in_common_unit(&self.weights.volume)];
+        self.reduce(machine, parts.map(|part| (Reduction::Sum, part)))
+    }
+
+    fn weight_of(&self, marks: &Sides<Bits>) -> (Reduction, Int) {
+        (Reduction::Sum, self.weights.in_common_unit(&self.weights.of_marked(self.graph, marks)))
+    }
+
+    fn reduce<const N: usize>(
+        &self,
+        machine: &mut Machine,
+        vectors: [(Reduction, Int); N],
+    ) -> Result<[Int; N], Abort> {
+        let Some(partition) = self.partition else { return Ok(vectors.map(|(_, values)| values)) };
+        let reduced = partition.reduce(machine, &vectors)?;
+        Ok(std::array::from_fn(|i| reduced[i].clone()))
+    }
+}
+
+/// What each firm knows of its cell.
 pub struct Survey<'a> {
-    /// Its firms.
-    pub size: Int,
-    /// All its firms' accounts.
-    pub volume: Int,
-    /// Those that stay inside.
-    pub inside: Int,
-    /// Those that leave it.
+    /// The weight of the accounts that leave it.
     pub border: Int,
-    /// Those that lead to the target.
+    /// The weight of those that lead to the target.
     pub shared: Int,
     /// The highest priority on its border, which is that of an account to the target. Zero without a border.
     pub priority: Int,
     pub fingerprint: Int,
     pub target_fingerprint: Int,
-    graph: &'a Graph,
-    cells: Option<&'a Partition>,
+    cells: &'a Cells<'a>,
     /// Each firm's own account of the highest priority.
     drawn: Sides<OneHot>,
     /// Whether that is the cell's.
@@ -34,62 +58,36 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// `cells` is the partition by `label`. Without it, each firm reports on its own accounts alone.
-    /// `priority` is on the payables.
+    /// The accounts that are not seen count as if they stayed inside.
     pub fn take(
         machine: &mut Machine,
-        graph: &'a Graph,
-        weights: &Weights,
-        label: &Int,
-        cells: Option<&'a Partition>,
-        priority: &Int,
+        cells: &'a Cells,
+        priority: &Sides<Int>,
+        is_seen: &Sides<Bits>,
     ) -> Result<Self, Abort> {
+        let Cells { graph, label, .. } = *cells;
         let fingerprint = Int::unsigned(&label.low_bits(FINGERPRINT_BITS.min(label.bits().len())));
         let far_end = graph.neighbours(machine, fingerprint.bits())?;
-        let far_end = Sides::from_fn(|side| Int::unsigned(&far_end[side]));
-        let leads_to = |cell: &Int| {
-            Sides::from_fn(|side| {
-                !Bits::differ(far_end[side].bits(), graph.accounts(side).spread(cell).bits())
-            })
+        let misses = |cell: &Int| {
+            Sides::from_fn(|side| Bits::differ(&far_end[side], graph.accounts(side).spread(cell).bits()))
         };
-        let stays = leads_to(&fingerprint);
-        let inside = weights.of_marked(graph, &stays);
+        let leaves = misses(&fingerprint);
+        let is_border = Sides::from_fn(|side| &leaves[side] & &is_seen[side]);
 
-        let priority = graph.copy_to_reverse_arcs(machine, priority)?;
-        let (highest, drawn) = highest(graph, &priority, Sides::from_fn(|side| !&stays[side]));
-        let proposal = Int::unsigned(&[graph.read(&drawn, &far_end).bits(), highest.bits()].concat());
-        let [best, size, volume, inside] = reduce(
-            machine,
-            cells,
-            [
-                (Reduction::Max, proposal.clone()),
-                (Reduction::Sum, Int::constant(&graph.firms, 1)),
-                (Reduction::Sum, weights.in_common_unit(&weights.volume)),
-                (Reduction::Sum, weights.in_common_unit(&inside)),
-            ],
-        )?;
-        let border = (&volume - &inside).assume_range(volume.range());
-        let [size, volume, inside, border] = [size, volume, inside, border].each_ref().map(logarithm);
-        [&size, &volume, &border].iter().for_each(|value| machine.schedule_early(value.bits()));
+        let (highest, drawn) = highest(graph, priority, is_border.clone());
+        let drawn_cell = graph.read(&drawn, &Sides::from_fn(|side| Int::unsigned(&far_end[side])));
+        let proposal = Int::unsigned(&[drawn_cell.bits(), highest.bits()].concat());
+        let [best, border] =
+            cells.reduce(machine, [(Reduction::Max, proposal.clone()), cells.weight_of(&is_border)])?;
+        machine.schedule_early(border.bits());
 
         let target_fingerprint = best.assume_range(fingerprint.range());
         let priority = &best >> fingerprint.bits().len();
-        let shared = weights.in_common_unit(&weights.of_marked(graph, &leads_to(&target_fingerprint)));
-        let [shared] = reduce(machine, cells, [(Reduction::Sum, shared)])?;
-        Ok(Self {
-            size,
-            volume,
-            inside,
-            border,
-            shared: logarithm(&shared),
-            has_drawn: priority.is_nonzero() & !Bits::differ(proposal.bits(), best.bits()),
-            priority,
-            fingerprint,
-            target_fingerprint,
-            graph,
-            cells,
-            drawn,
-        })
+        let misses_target = misses(&target_fingerprint);
+        let [shared] =
+            cells.reduce(machine, [cells.weight_of(&Sides::from_fn(|side| !&misses_target[side]))])?;
+        let has_drawn = priority.is_nonzero() & !Bits::differ(proposal.bits(), best.bits());
+        Ok(Self { border, shared, priority, fingerprint, target_fingerprint, cells, drawn, has_drawn })
     }
 
     /// The target's numbers, on which all its firms must agree. A cell without a target reads zeros.
@@ -98,10 +96,10 @@ impl<'a> Survey<'a> {
         machine: &mut Machine,
         values: [&Int; N],
     ) -> Result<[Int; N], Abort> {
-        let far_end = self.graph.neighbours(machine, &values.map(Int::bits).concat())?;
-        let far_end = Sides([Payable, Receivable].map(|side| Int::unsigned(&far_end[side])));
-        let read = self.graph.read(&self.drawn, &far_end).when(&self.has_drawn);
-        let [read] = reduce(machine, self.cells, [(Reduction::Union, read)])?;
+        let graph = self.cells.graph;
+        let far_end = graph.neighbours(machine, &values.map(Int::bits).concat())?;
+        let read = graph.read(&self.drawn, &Sides::from_fn(|side| Int::unsigned(&far_end[side])));
+        let [read] = self.cells.reduce(machine, [(Reduction::Union, read.when(&self.has_drawn))])?;
         let mut bits = read.bits().iter().cloned();
         Ok(values.map(|value| value.with_bits(&Vec::from_iter(bits.by_ref().take(value.bits().len())))))
     }
@@ -120,14 +118,4 @@ fn highest(graph: &Graph, priority: &Sides<Int>, mut candidates: Sides<Bits>) ->
         });
     }
     (Int::unsigned(&bits), graph.first(&candidates))
-}
-
-fn reduce<const N: usize>(
-    machine: &mut Machine,
-    cells: Option<&Partition>,
-    vectors: [(Reduction, Int); N],
-) -> Result<[Int; N], Abort> {
-    let Some(cells) = cells else { return Ok(vectors.map(|(_, values)| values)) };
-    let reduced = cells.reduce(machine, &vectors)?;
-    Ok(std::array::from_fn(|i| reduced[i].clone()))
 }

@@ -1,0 +1,54 @@
+//! Moves single firms across borders, after the cells have taken shape.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::{Graph, Sides};
+
+use super::survey::{Cells, Survey};
+use super::weights::Weights;
+
+/// One round of label propagation (Raghavan, Albert and Kumara, 2007): a firm that `may_move` draws a neighbouring
+/// cell, and joins it if it has more weight there than in its own. The core takes no part, or a chain could enter it.
+pub fn propagate(
+    machine: &mut Machine,
+    firms: &Cells,
+    priority: &Sides<Int>,
+    is_core: &Bits,
+    may_move: &Bits,
+) -> Result<Int, Abort> {
+    let all = Sides::from_fn(|side| Bits::constant(priority[side].span(), true));
+    let survey = Survey::take(machine, firms, priority, &all)?;
+    let [target_is_core, target] = survey.of_target(machine, [&Int::from(is_core), firms.label])?;
+    let [_, volume] = firms.size_and_volume(machine)?;
+    let gains = (volume - &survey.border).is_below(&survey.shared) & survey.priority.is_nonzero();
+    Ok(Int::choose(&(gains & may_move & !is_core & !target_is_core.bit(0)), &target, firms.label))
+}
+
+/// Gives the core a label of its own, which is the number of firms.
+pub fn with_core(label: &Int, is_core: &Bits) -> Int {
+    Int::choose(is_core, &Int::constant(label.span(), label.span().len() as i128), label)
+}
+
+/// Returns the payables that stay inside, and the final labels.
+///
+/// A leaf keeps only its accounts with the core proper, so leaves add one hop to it, whatever they owe each other.
+pub fn attach_leaves(
+    machine: &mut Machine,
+    graph: &Graph,
+    weights: &Weights,
+    label: &Int,
+    is_core: &Bits,
+) -> Result<(Bits, Int), Abort> {
+    let payables = graph.accounts(Payable);
+    let is_cut = Bits::differ(payables.spread(label).bits(), graph.of_creditors(machine, label)?.bits());
+    let stays = graph.copy_to_reverse_arcs(machine, &Int::from(&!is_cut))?;
+    let stays = Sides::from_fn(|side| stays[side].bit(0));
+    let to_core = graph.neighbours(machine, std::slice::from_ref(is_core))?;
+    let to_core = Sides::from_fn(|side| to_core[side][0].clone());
+    let is_leaf = weights.of_marked(graph, &stays).is_below(&weights.of_marked(graph, &to_core));
+
+    let from_leaf = payables.spread_bits(&is_leaf);
+    let to_leaf = graph.of_creditors(machine, &Int::from(&is_leaf))?.bit(0);
+    let from_other = to_leaf.choose(&payables.spread_bits(is_core), &stays[Payable]);
+    Ok((from_leaf.choose(&to_core[Payable], &from_other), with_core(label, &is_leaf)))
+}
