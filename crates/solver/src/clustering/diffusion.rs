@@ -23,7 +23,7 @@ const FLAT: i128 = OCTAVE / 4;
 const WIDTH_IF_MIXED: i128 = OCTAVE / 2;
 /// Otherwise it is the largest cell's firms within a factor of 8.
 const WIDTH_OTHERWISE: i128 = 3 * OCTAVE;
-/// In either case a firm must get a sixth as much heat along flows as along capacities.
+/// In either case a firm must be a sixth as warm along flows as along capacities, each relative to its median.
 const FLOW_LAG: i128 = 5 * OCTAVE / 2;
 
 /// For each of the `scores`, marks the firms that have the same `label` as the `eligible` firm with the highest.
@@ -64,24 +64,36 @@ pub fn pass(machine: &mut Machine, graph: &Graph, weights: &Weights, heat: &Int)
 ///
 /// Capacities show an honest market as it is, however colluders divert its flow. Flows are a circulation, so
 /// debts that can never be set off do not tie anybody to the core.
-pub fn core(machine: &mut Machine, is_in_largest: &Bits, heats: [Int; 2]) -> Result<Bits, Abort> {
-    let firms = is_in_largest.span();
+pub fn core(
+    machine: &mut Machine,
+    is_in_largest: &Bits,
+    has_flow: &Bits,
+    heats: [Int; 2],
+) -> Result<Bits, Abort> {
     let [heat, flow_heat] = heats.each_ref().map(logarithm);
-    let thresholds =
-        heat.one_hot(is_in_largest).into_iter().rev().scan(Bits::constant(firms, false), |seen, is| {
-            *seen = &*seen ^ is;
-            Some(Int::from(&*seen))
-        });
-    let mut at_least = machine.totals(&Vec::from_iter(thresholds))?;
-    let size = at_least.pop().expect("all are at least zero");
-    let is_half = |count: &Int| !(count << 1).is_below(&size);
-    let median = Int::reading(&Vec::from_iter(at_least.iter().rev().map(is_half))).fill(firms);
+    let (flow_median, _) = median(machine, &flow_heat, &(is_in_largest & has_flow))?;
+    machine.schedule_early(flow_median.bits());
+    let (median, size) = median(machine, &heat, is_in_largest)?;
 
-    let distance = (&heat - &median).abs();
+    let excess = &heat - &median;
+    let distance = excess.abs();
     let is_within = |width: i128| distance.plus(-width - 1).is_negative();
-    let is_flat = is_within(FLAT) & is_in_largest;
-    let is_mixed = is_half(&machine.total(&Int::from(&is_flat))?).fill(firms);
+    let flat = machine.total(&Int::from(&(is_within(FLAT) & is_in_largest)))?;
+    let is_mixed = is_half(&flat, &size).fill(heat.span());
     let is_near = is_mixed.choose(&is_within(WIDTH_IF_MIXED), &(is_within(WIDTH_OTHERWISE) & is_in_largest));
-    let is_core = is_near & exceeds(&flow_heat, &heat.min(&median), -FLOW_LAG);
-    Ok(median.plus(-MEASURABLE).is_negative().choose(is_in_largest, &is_core))
+    let is_fed = exceeds(&(flow_heat - flow_median), &excess.when(&excess.is_negative()), -FLOW_LAG);
+    Ok(median.plus(-MEASURABLE).is_negative().choose(is_in_largest, &(is_near & is_fed)))
+}
+
+/// The median of the members' values, for every firm, and the number of members as a scalar.
+fn median(machine: &mut Machine, values: &Int, is_member: &Bits) -> Result<(Int, Int), Abort> {
+    let mut is_at_least = values.one_hot(is_member);
+    (1..is_at_least.len()).rev().for_each(|i| is_at_least[i - 1] = &is_at_least[i - 1] ^ &is_at_least[i]);
+    let counts = machine.totals(&Vec::from_iter(is_at_least.iter().map(Int::from)))?;
+    let thermometer = Vec::from_iter(counts[1..].iter().map(|count| is_half(count, &counts[0])));
+    Ok((Int::reading(&thermometer).fill(values.span()), counts[0].clone()))
+}
+
+fn is_half(part: &Int, whole: &Int) -> Bits {
+    !(part << 1).is_below(whole)
 }

@@ -236,7 +236,8 @@ impl Clustering<'_, '_, '_> {
     fn find_core(&mut self) -> Result<ClusterStage, Abort> {
         let heats = WALKS.map(|measure| self.state.take(HEAT.numbered(measure as usize), &self.graph.firms));
         let is_in_largest = self.firms(IS_CORE).bit(0);
-        let is_core = diffusion::core(self.machine, &is_in_largest, heats)?;
+        let has_flow = Weights::load(self.state, self.graph, Measure::Flow).volume.is_nonzero();
+        let is_core = diffusion::core(self.machine, &is_in_largest, &has_flow, heats)?;
         self.set_core(&is_core)
     }
 
