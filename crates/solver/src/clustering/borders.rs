@@ -31,13 +31,15 @@ pub fn with_core(label: &Int, is_core: &Bits) -> Int {
 
 /// Returns the payables that stay inside, and the final labels.
 ///
-/// A leaf keeps only its accounts with the core proper, so leaves add one hop to it, whatever they owe each other.
+/// A leaf keeps its accounts with the core, and its debts to leaves of a higher `rank`. With few ranks, drawn at
+/// random, every path among leaves is short, whatever they owe each other.
 pub fn attach_leaves(
     machine: &mut Machine,
     graph: &Graph,
     weights: &Weights,
     label: &Int,
     is_core: &Bits,
+    rank: &Int,
 ) -> Result<(Bits, Int), Abort> {
     let payables = graph.accounts(Payable);
     let is_cut = Bits::differ(payables.spread(label).bits(), graph.of_creditors(machine, label)?.bits());
@@ -47,8 +49,10 @@ pub fn attach_leaves(
     let to_core = Sides::from_fn(|side| to_core[side][0].clone());
     let is_leaf = weights.of_marked(graph, &stays).is_below(&weights.of_marked(graph, &to_core));
 
-    let from_leaf = payables.spread_bits(&is_leaf);
+    let [from_leaf, from_core] = [&is_leaf, is_core].map(|firms| payables.spread_bits(firms));
     let to_leaf = graph.of_creditors(machine, &Int::from(&is_leaf))?.bit(0);
-    let from_other = to_leaf.choose(&payables.spread_bits(is_core), &stays[Payable]);
-    Ok((from_leaf.choose(&to_core[Payable], &from_other), with_core(label, &is_leaf)))
+    let rises = graph.difference(machine, rank)?.is_negative();
+    let is_inside = to_leaf
+        .choose(&from_leaf.choose(&rises, &from_core), &from_leaf.choose(&to_core[Payable], &stays[Payable]));
+    Ok((is_inside, with_core(label, &is_leaf)))
 }

@@ -46,6 +46,18 @@ pub fn start(is_seed: &Bits) -> Int {
     Int::constant(is_seed.span(), HOTTEST).when(is_seed)
 }
 
+/// The seeds whose heaviest flow is above the median. Only they start hot along flows: a light firm may have joined
+/// its piece through a debt that carries nothing, and would heat what it is really tied to.
+pub fn heavy(
+    machine: &mut Machine,
+    is_seed: &Bits,
+    is_in_largest: &Bits,
+    flows: &Weights,
+) -> Result<Bits, Abort> {
+    let (median, _) = median(machine, &flows.exponent, &(is_in_largest & flows.exponent.is_nonzero()))?;
+    Ok(is_seed & median.is_below(&flows.exponent))
+}
+
 /// One step of a lazy random walk. Each weight must be a power of two.
 pub fn pass(machine: &mut Machine, graph: &Graph, weights: &Weights, heat: &Int) -> Result<Int, Abort> {
     let far_end = graph.neighbours(machine, heat.bits())?;

@@ -3,7 +3,7 @@
 //! 1. Cells [`merge`] until they are sealed, which cuts whatever is long into short pieces.
 //! 2. A random walk ([`diffusion`]) finds the *core*, an expander that is one cell however large it is.
 //! 3. Firms at a border move to the cell with which they trade most ([`borders`]).
-//! 4. Firms that trade mostly with the core become its *leaves*, and give up their accounts with each other.
+//! 4. Firms that trade mostly with the core become its *leaves*, among which no long path survives.
 //!
 //! Every partition is safe. Only the value that is cleared depends on it. `docs/clustering.md` has the bounds.
 
@@ -51,6 +51,8 @@ const SEED_COINS: usize = 16;
 const REST_COINS: usize = 3;
 /// The bits of the uniform number behind a priority.
 const PRIORITY_COINS: usize = 12;
+/// The bits of a leaf's rank.
+const RANK_COINS: usize = 3;
 const PASSES_PER_STEP: usize = 4;
 /// The measures along which heat spreads.
 const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
@@ -208,10 +210,12 @@ impl Clustering<'_, '_, '_> {
         }
         let lots = (0..diffusion::RANDOM_SEEDS).map(|seed| self.draw("seeds", seed, firms, SEED_COINS));
         let scores = Vec::from_iter(lots.chain([piece_size]));
-        let heat = diffusion::start(&diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?);
-        let is_in_largest = Int::from(&is_in_largest);
-        let [first, second] = WALKS.map(|measure| HEAT.numbered(measure as usize).with(&heat));
-        self.state.put(self.machine, &[IS_CORE.with(&is_in_largest), first, second])?;
+        let is_seed = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
+        let flows = Weights::load(self.state, self.graph, Measure::Flow);
+        let is_heavy_seed = diffusion::heavy(self.machine, &is_seed, &is_in_largest, &flows)?;
+        let heats = [is_seed, is_heavy_seed].each_ref().map(diffusion::start);
+        let [first, second] = [0, 1].map(|walk| HEAT.numbered(WALKS[walk] as usize).with(&heats[walk]));
+        self.state.put(self.machine, &[IS_CORE.with(&Int::from(&is_in_largest)), first, second])?;
         Ok(ClusterStage::Diffuse { pass: 0 })
     }
 
@@ -267,7 +271,9 @@ impl Clustering<'_, '_, '_> {
         let graph = self.graph;
         let [label, is_core] = [LABEL, IS_CORE].map(|key| self.state.take(key, &graph.firms));
         let weights = Weights::load(self.state, graph, Measure::Capacity);
-        let (is_inside, label) = attach_leaves(self.machine, graph, &weights, &label, &is_core.bit(0))?;
+        let rank = self.draw("ranks", 0, &graph.firms, RANK_COINS);
+        let (is_inside, label) =
+            attach_leaves(self.machine, graph, &weights, &label, &is_core.bit(0), &rank)?;
         self.machine.schedule_early(label.bits());
         self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&is_inside))])?;
         Weights::retire(self.state);

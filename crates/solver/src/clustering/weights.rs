@@ -62,7 +62,7 @@ pub struct Weights {
     /// The sum of each firm's.
     pub volume: Int,
     /// The bit length of each firm's heaviest account.
-    exponent: Int,
+    pub exponent: Int,
 }
 
 impl Weights {
