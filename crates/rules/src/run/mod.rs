@@ -72,7 +72,7 @@ const SPARE_TIMEOUTS: u32 = 6;
 const STRICT_SPARE_TIMEOUTS: u32 = 2;
 /// Two crashes end two attempts. From this one on, somebody may be spoiling committee after committee.
 const FIRST_STRICT_ATTEMPT: u32 = 3;
-/// After a night that sent less, a step is too short to be timed strictly on a machine that has other work.
+/// In a night that sends less, a step is too short to be timed strictly on a machine that has other work.
 const BYTES_FOR_STRICTNESS: u64 = 1_000_000_000;
 
 /// The run in progress, and the published runs that are still kept.
@@ -109,7 +109,7 @@ pub struct ActiveRun {
     committees: Committees,
     /// What its work has taken so far.
     night: Night,
-    /// Whether the night before has shown what steps take.
+    /// Whether an earlier night has shown what steps take.
     can_be_strict: bool,
     /// The committee that fixed the result.
     finishers: Servers,
@@ -140,7 +140,7 @@ impl RunState {
             setbacks: Setbacks::default(),
             committees: Committees::new(run, suspicions.clone(), turns.clone()),
             night: Night::default(),
-            can_be_strict: nights.latest.as_ref().is_some_and(|it| it.estimate.bytes >= BYTES_FOR_STRICTNESS),
+            can_be_strict: nights.have_reached(BYTES_FOR_STRICTNESS),
             finishers: Servers::default(),
             refills_in_vain: 0,
         });
@@ -162,11 +162,14 @@ impl RunState {
 
     /// Keeps the evidence of the run in progress, and its times if it was finished.
     fn end_run(&mut self) {
-        let Some(ActiveRun { run, committees, night, finishers, .. }) = self.active.take() else { return };
+        let Some(ActiveRun { run, attempt_number, committees, night, finishers, .. }) = self.active.take()
+        else {
+            return;
+        };
         let (experience, mut suspicions) =
             (Arc::make_mut(&mut self.experience), committees.evidence.suspicions);
         if !finishers.is_empty() {
-            experience.nights.learn(night, suspicions.is_timetable_refuted);
+            experience.nights.learn(night, suspicions.is_timetable_refuted, attempt_number > 0);
             suspicions.forget_lateness(finishers, run);
             *experience.turns.entry(finishers).or_default() += 1;
         }

@@ -40,7 +40,8 @@ pub(super) struct Section {
 pub(super) struct Nights {
     /// The best for each size and speed of links. They do not expire, or liars could add a margin each time that one did.
     best: Vec<Night>,
-    pub latest: Option<Night>,
+    /// The latest that shows what to expect without faults.
+    latest: Option<Night>,
 }
 
 pub(super) fn section_at(progress_ppm: u32) -> usize {
@@ -103,7 +104,7 @@ impl Night {
 impl Nights {
     /// Keeps `night` if it is the best of its size. If `is_refuted`, no five servers could keep tonight's timetable,
     /// and the nights from which it came are forgotten.
-    pub fn learn(&mut self, night: Night, is_refuted: bool) {
+    pub fn learn(&mut self, night: Night, is_refuted: bool, had_setbacks: bool) {
         if night.total().is_empty() {
             return;
         }
@@ -116,7 +117,14 @@ impl Nights {
             self.best.truncate(BEST_NIGHTS_KEPT - 1);
             self.best.push(night.clone());
         }
-        self.latest = Some(night);
+        if !had_setbacks || is_refuted {
+            self.latest = Some(night);
+        }
+    }
+
+    /// Whether some night was estimated at so many bytes or more.
+    pub fn have_reached(&self, bytes: u64) -> bool {
+        self.best.iter().any(|night| night.estimate.bytes >= bytes)
     }
 
     /// The best nights that are comparable with one of this work.

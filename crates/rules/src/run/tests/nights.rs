@@ -140,10 +140,14 @@ fn when_no_five_can_keep_the_timetable_it_is_learned_again() {
 }
 
 #[test]
-fn the_forecast_follows_the_latest_night_and_the_size_and_the_links() {
+fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_links() {
     let (mut log, double) = (Log::new(), Work { bytes: 2 * NIGHT.bytes, ..NIGHT });
     let far_s = Log::new().healthy_night(FAR).seconds;
     let near_s = log.healthy_night(NEAR).seconds - CHANGE_S;
+    let honest = servers(&[3, 4, 5, 6, 7]);
+    log.night(NEAR, |committee, interval, scheduled_s| {
+        (interval < 90 || committee == honest).then_some(scheduled_s)
+    });
     let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8).as_secs_f64();
     assert!((forecast_s(NIGHT, NEAR) - near_s).abs() < 1.0);
     assert!((1.5..2.0).contains(&(forecast_s(double, NEAR) / near_s)));
