@@ -32,14 +32,7 @@ impl Job {
     }
 
     pub(crate) fn schedule(&self) -> Schedule {
-        let firms = self.firms.len();
-        match self.mode {
-            Mode::Fixed => Schedule::fixed(firms),
-            Mode::UntilBalanced { max_blocks } => Schedule::until_balanced(firms, max_blocks),
-            Mode::UntilOptimal { max_blocks } => {
-                Schedule::until_balanced(firms, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
-            }
-        }
+        self.mode.schedule(self.firms.len())
     }
 
     pub(crate) fn is_valid(&self) -> bool {
@@ -74,6 +67,16 @@ impl Mode {
     /// [`Mode::UntilOptimal`] with a cap that only a very long chain reaches, for testing the solver. A
     /// cooperative's cap is in its charter.
     pub const UNTIL_OPTIMAL: Self = Self::UntilOptimal { max_blocks: 200 };
+
+    pub(crate) fn schedule(self, firms: usize) -> Schedule {
+        match self {
+            Self::Fixed => Schedule::fixed(firms),
+            Self::UntilBalanced { max_blocks } => Schedule::until_balanced(firms, max_blocks),
+            Self::UntilOptimal { max_blocks } => {
+                Schedule::until_balanced(firms, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
+            }
+        }
+    }
 }
 
 /// A firm in a run.

@@ -1,4 +1,4 @@
-//! What a run will cost, estimated from two sums over its books.
+//! What a run will cost, estimated from three sums over its books.
 
 use std::{iter::Sum, ops};
 
@@ -7,14 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Job, Mode};
 
-/// The join and the ending work on slots, and the solver on accounts. These are fitted to counted runs.
-const GATES_A_SLOT: u64 = 5300;
-const GATES_AN_ACCOUNT: u64 = 60_000;
-const LAYERS: u64 = 50_000;
+// These are fitted to counted runs of 12 to 60,000 firms, with up to an account for each slot.
+/// The join and the ending work on slots.
+const GATES_A_SLOT: u64 = 4500;
+/// The solver works on accounts, and a firm costs it as much as so many.
+const ACCOUNTS_A_FIRM: u64 = 6;
+/// The gates for each account, and the layers at a million slots.
+const AN_ITERATION: Estimate = Estimate { and_gates: 118, layers: 89 };
+const A_SWEEP: Estimate = Estimate { and_gates: 530, layers: 820 };
+const A_CLUSTERING: Estimate = Estimate { and_gates: 8800, layers: 3700 };
+const THE_REST: Estimate = Estimate { and_gates: 2500, layers: 5000 };
 
 /// The sums over a run's books that decide its cost. Unlike a [`Job`], it can be kept up to date as books arrive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
+    /// Those that have a book.
+    pub firms: u64,
     /// Padding included.
     pub slots: u64,
     /// Of both sides.
@@ -31,10 +39,27 @@ pub struct Estimate {
 }
 
 impl Outline {
-    /// If `mode` stops when it is done, this is for an ordinary economy.
-    pub fn estimate(self, _mode: Mode) -> Estimate {
-        let layers = if self.slots == 0 { 0 } else { LAYERS };
-        Estimate { and_gates: GATES_A_SLOT * self.slots + GATES_AN_ACCOUNT * self.accounts, layers }
+    /// If `mode` stops when it is done, this is for a night that balances at the first check and is not refined.
+    pub fn estimate(self, mode: Mode) -> Estimate {
+        let schedule = mode.schedule(self.firms as usize);
+        let attempts =
+            &schedule.attempts[..if schedule.checks.is_empty() { schedule.attempts.len() } else { 1 }];
+        let sweeps = || attempts.iter().map(|attempt| attempt.sweeps.len()).sum();
+        let parts = [
+            (AN_ITERATION, attempts.iter().map(|attempt| attempt.iterations()).sum()),
+            (A_SWEEP, schedule.checks.first().copied().unwrap_or_else(sweeps)),
+            (A_CLUSTERING, attempts.len() - 1),
+            (THE_REST, 1),
+        ];
+        let sum = |figure: fn(Estimate) -> u64| {
+            parts.iter().map(|&(part, count)| figure(part) * count as u64).sum::<u64>()
+        };
+        let accounts = self.accounts + ACCOUNTS_A_FIRM * self.firms;
+        Estimate {
+            and_gates: GATES_A_SLOT * self.slots + sum(|it| it.and_gates) * accounts,
+            // Scans and sums deepen with the logarithm of their length.
+            layers: sum(|it| it.layers) * (20 + u64::from(self.slots.max(1).ilog2())) / 40,
+        }
     }
 }
 
@@ -48,7 +73,7 @@ impl Job {
 impl From<Shape> for Outline {
     fn from(shape: Shape) -> Self {
         let accounts = Side::BOTH.iter().map(|&side| shape.accounts_on(side) as u64).sum();
-        Self { slots: shape.slots() as u64, accounts }
+        Self { firms: 1, slots: shape.slots() as u64, accounts }
     }
 }
 
@@ -56,7 +81,11 @@ impl ops::Add for Outline {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { slots: self.slots + other.slots, accounts: self.accounts + other.accounts }
+        Self {
+            firms: self.firms + other.firms,
+            slots: self.slots + other.slots,
+            accounts: self.accounts + other.accounts,
+        }
     }
 }
 
@@ -65,6 +94,7 @@ impl ops::Sub for Outline {
 
     fn sub(self, part: Self) -> Self {
         Self {
+            firms: self.firms.saturating_sub(part.firms),
             slots: self.slots.saturating_sub(part.slots),
             accounts: self.accounts.saturating_sub(part.accounts),
         }

@@ -15,7 +15,7 @@ const SECONDS_BESIDES_A_SLOT: f64 = 0.8e-6;
 const USUAL_KILOBYTES_A_SECOND: u32 = 125_000;
 
 /// A member's peak memory. The buffers of its lanes grow with the job until it has all of them.
-const BYTES_OF_AN_IDLE_SERVER: u64 = 150 << 20;
+const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
 const BYTES_A_SLOT: u64 = 370;
 const LANE_BYTES_A_SLOT: u64 = 1000;
 const MOST_LANE_BYTES: u64 = 2 << 30;

@@ -1,6 +1,7 @@
 //! The clearing circuit, evaluated in the clear. The tests are one program, so that all can run side by side.
 
 mod common;
+mod estimates;
 mod fingerprints;
 mod nights;
 mod oblivious;

@@ -86,7 +86,6 @@ impl State {
         let horizon = self.horizon();
         let firm = self.firms.get_mut(&tag)?;
         self.kept_bytes = self.kept_bytes - firm.bytes_replaced_in(run) + book.bytes();
-        self.books_in_open += u64::from(run == self.open && firm.book_in(run).is_none());
         self.slots_in_open -= firm.slots_at_most(horizon, &self.abandoned);
         let outline_of_others = self.outline_of_open - firm.outline_in(self.open);
         firm.admit(book, run, charter.limits().book_expiry_runs);

@@ -67,9 +67,7 @@ pub struct State {
     calendar: Calendar,
     /// The run that closes next. Between its cutoff and its close, books are taken for the one after it.
     open: RunId,
-    /// How many firms have a book for it.
-    books_in_open: u64,
-    /// The sums over those books.
+    /// The sums over the books for it.
     outline_of_open: Outline,
     /// No fewer slots than their books bring into it, or into the next.
     slots_in_open: u64,
@@ -97,7 +95,6 @@ impl Default for State {
             firms: BTreeMap::new(),
             calendar: Calendar::default(),
             open: RunId::FIRST,
-            books_in_open: 0,
             outline_of_open: Outline::default(),
             slots_in_open: 0,
             kept_bytes: 0,
@@ -206,7 +203,7 @@ impl State {
 
     /// How many books would be in it if it closed now.
     pub fn books_in_open_run(&self) -> u64 {
-        self.books_in_open
+        self.outline_of_open.firms
     }
 
     /// The latest published run.
@@ -272,8 +269,6 @@ impl State {
     }
 
     fn count_open_run(&mut self) {
-        self.books_in_open =
-            self.firms.values().filter(|firm| firm.book_in(self.open).is_some()).count() as u64;
         self.outline_of_open = self.firms.values().map(|firm| firm.outline_in(self.open)).sum();
         let horizon = self.horizon();
         self.slots_in_open =
