@@ -3,6 +3,7 @@
 
     tools/quality.py --suite thin attacks --firms 10000 --seeds 1 2 3 --jobs 4
     tools/quality.py --economies market plane:3+any-size nightly/tube --mode until-balanced
+    tools/quality.py --economies regions:60 --nights 30
     tools/quality.py --files my-economy.csv --mode until-optimal --max-blocks 20
 
 An economy is a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
@@ -22,6 +23,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 
 from attacks import ATTACKS, write_attacked
@@ -75,9 +77,31 @@ def rehearse(options, path, seed, invoices):
         return checked_setoffs(invoices, out), json.loads(report.read_text())
 
 
-def measure(options, economy, firms, seed):
-    """The share of the optimum, and a row of the table."""
+def measure_nights(options, economy, firms, seed):
+    """With --nights, half of the invoices are outstanding at first, and each day adds a 30th of the others.
+
+    A night starts from what the one before left, less one invoice in 45 that is paid in between.
+    """
     path = economy if isinstance(economy, Path) else generate(options, economy, firms, seed)
+    if options.nights is None:
+        return [measure(options, path, seed)[1:]]
+    table, random, results = pd.read_csv(path), np.random.default_rng(seed), []
+    day = len(table) // 60
+    outstanding, later = table[: 30 * day], table[30 * day :]
+    for night in range(options.nights):
+        with tempfile.TemporaryDirectory() as scratch:
+            tonight = Path(scratch, f"{path.stem}-night-{night + 1}.csv")
+            outstanding.to_csv(tonight, index=False)
+            setoffs, *result = measure(options, tonight, seed + night)
+        results.append(result)
+        left = outstanding.assign(amount_cents=outstanding.amount_cents - setoffs)
+        stays = (left.amount_cents > 0) & (random.random(len(left)) >= 1 / 45)
+        outstanding = pd.concat([left[stays], later[night * day : (night + 1) * day]])
+    return results
+
+
+def measure(options, path, seed):
+    """The setoffs, their share of the optimum, and a row of the table."""
     invoices = read_economy(path)
     setoffs, report = rehearse(options, path, seed, invoices)
     marks = pd.read_csv(path, usecols=lambda column: column == "honest")
@@ -86,7 +110,7 @@ def measure(options, economy, firms, seed):
     share = total / best if best else 1
     notes = ["fell back"] * report["fell_back"] + ["not certified"] * (report["certified"] is False)
     notes += [f"{report['blocks']} more blocks"] * (report["blocks"] > 0)
-    return share, [
+    return setoffs, share, [
         path.stem,
         f"{report['invoices']:,}",
         f"{share:.5%}",
@@ -110,6 +134,7 @@ def parse_options(scratch):
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2])
     parser.add_argument("--mode", default="fixed", choices=["fixed", "until-balanced", "until-optimal"])
     parser.add_argument("--max-blocks", type=int, help="the cap of the last two modes")
+    parser.add_argument("--nights", type=int, choices=range(1, 31), metavar="1..30", help="so many in a row")
     parser.add_argument("--floor", type=float, default=0, help="fail if any share is under this")
     parser.add_argument("--jobs", type=int, default=1, help="cases to measure at once")
     parser.add_argument("--cache", type=Path, default=scratch, help="keep economies and optima here")
@@ -133,7 +158,8 @@ def main(scratch):
     print_row(["---"] * len(COLUMNS))
     shares = []
     with ProcessPoolExecutor(options.jobs) as pool:
-        for share, row in pool.map(measure, itertools.repeat(options), *zip(*cases)):
+        results = pool.map(measure_nights, itertools.repeat(options), *zip(*cases))
+        for share, row in itertools.chain.from_iterable(results):
             shares.append(share)
             print_row(row)
     under = (f"{sum(share < limit for share in shares)} under {limit:.1%}" for limit in (0.999, 0.95, 0.5))
