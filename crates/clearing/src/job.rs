@@ -2,7 +2,7 @@
 
 use gridlock_book::{FirmTag, Shape};
 use gridlock_circuit::Coins;
-use gridlock_solver::Schedule;
+use gridlock_solver::{Census, Schedule};
 use serde::{Deserialize, Serialize};
 
 /// The most further attempts of a run that has the exact method still to come.
@@ -32,7 +32,7 @@ impl Job {
     }
 
     pub(crate) fn schedule(&self) -> Schedule {
-        self.mode.schedule(self.firms.len())
+        self.mode.schedule(self.outline().census())
     }
 
     pub(crate) fn is_valid(&self) -> bool {
@@ -68,12 +68,12 @@ impl Mode {
     /// cooperative's cap is in its charter.
     pub const UNTIL_OPTIMAL: Self = Self::UntilOptimal { max_blocks: 200 };
 
-    pub(crate) fn schedule(self, firms: usize) -> Schedule {
+    pub(crate) fn schedule(self, census: Census) -> Schedule {
         match self {
-            Self::Fixed => Schedule::fixed(firms),
-            Self::UntilBalanced { max_blocks } => Schedule::until_balanced(firms, max_blocks),
+            Self::Fixed => Schedule::fixed(census),
+            Self::UntilBalanced { max_blocks } => Schedule::until_balanced(census, max_blocks),
             Self::UntilOptimal { max_blocks } => {
-                Schedule::until_balanced(firms, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
+                Schedule::until_balanced(census, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
             }
         }
     }

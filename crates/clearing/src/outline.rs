@@ -1,8 +1,9 @@
-//! What a run will cost, estimated from three sums over its books.
+//! What a run will cost, estimated from a few sums over its books.
 
 use std::{iter::Sum, ops};
 
 use gridlock_book::{Shape, Side};
+use gridlock_solver::Census;
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Mode};
@@ -23,6 +24,8 @@ const THE_REST: Estimate = Estimate { and_gates: 2500, layers: 5000 };
 pub struct Outline {
     /// Those that have a book.
     pub firms: u64,
+    /// Those whose book has at most [`Census::SMALL_BOOK_SLOTS`].
+    pub small_books: u64,
     /// Padding included.
     pub slots: u64,
     /// Of both sides.
@@ -39,9 +42,15 @@ pub struct Estimate {
 }
 
 impl Outline {
+    pub(crate) fn census(self) -> Census {
+        let [firms, small_books, accounts] =
+            [self.firms, self.small_books, self.accounts / 2].map(|sum| sum as usize);
+        Census { firms, small_books, accounts }
+    }
+
     /// If `mode` stops when it is done, this is for a night that balances at the first check and is not refined.
     pub fn estimate(self, mode: Mode) -> Estimate {
-        let schedule = mode.schedule(self.firms as usize);
+        let schedule = mode.schedule(self.census());
         let attempts =
             &schedule.attempts[..if schedule.checks.is_empty() { schedule.attempts.len() } else { 1 }];
         let sweeps = || attempts.iter().map(|attempt| attempt.sweeps.len()).sum();
@@ -66,14 +75,19 @@ impl Outline {
 impl Job {
     /// See [`Outline::estimate`].
     pub fn estimate(&self) -> Estimate {
-        self.firms.iter().map(|firm| Outline::from(firm.shape)).sum::<Outline>().estimate(self.mode)
+        self.outline().estimate(self.mode)
+    }
+
+    pub(crate) fn outline(&self) -> Outline {
+        self.firms.iter().map(|firm| Outline::from(firm.shape)).sum()
     }
 }
 
 impl From<Shape> for Outline {
     fn from(shape: Shape) -> Self {
         let accounts = Side::BOTH.iter().map(|&side| shape.accounts_on(side) as u64).sum();
-        Self { firms: 1, slots: shape.slots() as u64, accounts }
+        let small_books = u64::from(shape.slots() <= Census::SMALL_BOOK_SLOTS);
+        Self { firms: 1, small_books, slots: shape.slots() as u64, accounts }
     }
 }
 
@@ -83,6 +97,7 @@ impl ops::Add for Outline {
     fn add(self, other: Self) -> Self {
         Self {
             firms: self.firms + other.firms,
+            small_books: self.small_books + other.small_books,
             slots: self.slots + other.slots,
             accounts: self.accounts + other.accounts,
         }
@@ -95,6 +110,7 @@ impl ops::Sub for Outline {
     fn sub(self, part: Self) -> Self {
         Self {
             firms: self.firms.saturating_sub(part.firms),
+            small_books: self.small_books.saturating_sub(part.small_books),
             slots: self.slots.saturating_sub(part.slots),
             accounts: self.accounts.saturating_sub(part.accounts),
         }

@@ -1,4 +1,4 @@
-//! The step sizes of [PDHG](crate::pdhg), as tables of three lengths.
+//! The step sizes of PDHG, as tables of three lengths.
 
 use std::ops::Range;
 
@@ -16,6 +16,9 @@ pub struct Epoch {
     pub stride_bits: usize,
     /// The longest step is at least the largest account over 2 to this power.
     pub fall: i128,
+    /// Whether residual capacities are rounded up to whole units, so that the smallest accounts take part. In
+    /// the early epochs a unit may be far above them, and millions of them would outweigh the large ones.
+    pub rounds_up: bool,
     /// Iterations are numbered across all epochs.
     pub iterations: Range<usize>,
     /// The constants of its iterations.
@@ -55,19 +58,19 @@ type EpochRow = ([i8; 3], &'static [[i8; 7]]);
 /// Found by an evolution strategy (`journal/adaptive-steps.md`).
 #[rustfmt::skip]
 const STANDARD: &[EpochRow] = &[
-    ([-5, 1, 1], &[[9, 5, 4, 1, 2, 3, 2], [8, 4, 4, 1, 1, 3, 3], [8, 3, 3, 1, 1, 3, 2], [7, 3, 3, 1, 0, 3, 3],
+    ([-5, 1, 0], &[[9, 5, 4, 1, 2, 3, 2], [8, 4, 4, 1, 1, 3, 3], [8, 3, 3, 1, 1, 3, 2], [7, 3, 3, 1, 0, 3, 3],
         [6, 2, 2, 1, 0, 3, 2], [6, 1, 1, 1, 0, 3, 2], [5, 1, 1, 1, 0, 3, 2]]),
-    ([-7, 1, 4], &[[7, 0, 0, 2, 0, 3, 2], [6, 0, 0, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 1],
+    ([-7, 1, 2], &[[7, 0, 0, 2, 0, 3, 2], [6, 0, 0, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 1],
         [5, 0, -1, 3, 0, 3, 2], [5, 0, -1, 3, 0, 3, 1], [5, 0, -1, 3, 0, 3, 1]]),
-    ([-8, 1, 7], &[[6, 0, -1, 3, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1],
+    ([-9, 1, 4], &[[6, 0, -1, 3, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1],
         [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 4, 0, 3, 1], [5, 0, -1, 5, 0, 3, 1]]),
-    ([-9, 1, 10], &[[6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 6, 0, 3, 1],
+    ([-11, 1, 7], &[[6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 5, 0, 3, 1], [6, 0, -1, 6, 0, 3, 1],
         [5, 0, -1, 6, 0, 3, 1], [5, 0, -1, 6, 0, 3, 1], [5, 0, -1, 6, 0, 3, 1]]),
-    ([-12, 1, 13], &[[7, 0, -1, 6, 0, 3, 1], [7, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1],
+    ([-13, 1, 10], &[[7, 0, -1, 6, 0, 3, 1], [7, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1], [6, 0, -1, 6, 0, 4, 1],
         [5, 0, -1, 6, 0, 4, 1], [4, 0, -1, 6, 1, 5, 1], [3, 0, -1, 6, 1, 5, 1]]),
-    ([-14, 0, 16], &[[5, 0, -1, 6, 1, 5, 1], [4, 0, -1, 6, 2, 5, 1], [4, 0, -1, 7, 2, 5, 1], [4, 1, -1, 7, 2, 6, 1],
+    ([-15, 0, 14], &[[5, 0, -1, 6, 1, 5, 1], [4, 0, -1, 6, 2, 5, 1], [4, 0, -1, 7, 2, 5, 1], [4, 1, -1, 7, 2, 6, 1],
         [4, 1, -1, 7, 3, 6, 1], [3, 2, -1, 7, 3, 6, 1], [3, 3, -1, 7, 3, 6, 1]]),
-    ([-16, 0, 19], &[[5, 3, -1, 7, 4, 6, 1], [4, 4, -1, 7, 4, 6, 1], [3, 4, 0, 7, 4, 6, 1], [2, 5, 0, 7, 5, 6, 1],
+    ([-17, 0, 18], &[[5, 3, -1, 7, 4, 6, 1], [4, 4, -1, 7, 4, 6, 1], [3, 4, 0, 7, 4, 6, 1], [2, 5, 0, 7, 5, 6, 1],
         [1, 5, 0, 7, 5, 6, 1], [0, 6, 1, 7, 5, 6, 1], [0, 6, 1, 7, 6, 6, 1]]),
 ];
 
@@ -76,33 +79,32 @@ const STANDARD: &[EpochRow] = &[
 const SHORT: &[EpochRow] = &[
     ([-7, 2, 0], &[[8, 4, 6, 4, 0, 4, 1], [8, 4, 6, 4, 0, 4, 1], [7, 3, 5, 4, 0, 4, 1], [7, 3, 4, 4, 0, 4, 1]]),
     ([-9, 1, 2], &[[8, 2, 3, 3, 0, 4, 1], [7, 2, 2, 3, 0, 4, 1], [6, 2, 2, 3, 0, 4, 1], [5, 1, 1, 3, 0, 4, 1]]),
-    ([-11, 1, 5], &[[7, 1, 0, 3, 0, 4, 1], [6, 1, 0, 3, 0, 4, 1], [5, 1, 0, 3, 0, 4, 1], [3, 1, 0, 3, 0, 4, 1]]),
-    ([-13, 0, 8], &[[7, 1, 0, 4, 0, 4, 1], [6, 1, 0, 4, 0, 4, 1], [5, 2, -1, 4, 0, 4, 1], [4, 2, -1, 4, 0, 4, 1]]),
-    ([-13, 1, 14], &[[6, 2, -1, 4, 0, 4, 1], [5, 2, -1, 4, 1, 5, 1], [5, 3, -1, 5, 2, 6, 1], [4, 3, 0, 5, 3, 6, 1]]),
-    ([-14, 2, 20], &[[4, 3, 0, 5, 4, 7, 1], [4, 4, 0, 5, 4, 7, 1], [4, 4, 0, 5, 5, 7, 1], [4, 4, 0, 5, 6, 7, 1]]),
+    ([-12, 1, 6], &[[7, 1, 0, 3, 0, 4, 1], [6, 1, 0, 3, 0, 4, 1], [5, 1, 0, 3, 0, 4, 1], [3, 1, 0, 3, 0, 4, 1]]),
+    ([-13, 1, 12], &[[6, 2, -1, 4, 0, 4, 1], [5, 2, -1, 4, 1, 5, 1], [5, 3, -1, 5, 2, 6, 1], [4, 3, 0, 5, 3, 6, 1]]),
+    ([-14, 2, 18], &[[4, 3, 0, 5, 4, 7, 1], [4, 4, 0, 5, 4, 7, 1], [4, 4, 0, 5, 5, 7, 1], [4, 4, 0, 5, 6, 7, 1]]),
 ];
 
-/// 72 iterations, which lose about 1e-3.
-pub fn short() -> Vec<Epoch> {
-    epochs(SHORT, 4)
+/// Five epochs of so many periods. With four, they lose about 1e-3.
+pub fn short(periods: usize) -> Vec<Epoch> {
+    epochs(SHORT, periods, 0)
 }
 
-/// 147 iterations, which lose a few millionths on a market.
-pub fn standard() -> Vec<Epoch> {
-    epochs(STANDARD, 7)
+/// Seven epochs of so many periods. With seven, they lose a few millionths on a market.
+pub fn standard(periods: usize) -> Vec<Epoch> {
+    epochs(STANDARD, periods, 4)
 }
 
-/// 297 iterations. The standard epochs are longer, and two more before the last two make those finer.
+/// The standard epochs and two more, so that the last are finer. They have 11 periods each.
 pub fn long() -> Vec<Epoch> {
     let finer = |row: usize, bits: i8| {
         let ([least, stride_bits, fall], periods) = STANDARD[row];
         ([least - bits, stride_bits, fall + bits], periods)
     };
-    epochs(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), 11)
+    epochs(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), 11, 6)
 }
 
-/// Stretches every row to so many periods.
-fn epochs(rows: &[EpochRow], length: usize) -> Vec<Epoch> {
+/// Stretches every row to `length` periods. The first few epochs round down.
+fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> {
     let period = |&[floor, doubles, keeps, extrapolation, pull, lag, halvings]: &[i8; 7]| Period {
         floor: floor as usize,
         doubles: doubles as usize,
@@ -120,6 +122,7 @@ fn epochs(rows: &[EpochRow], length: usize) -> Vec<Epoch> {
             lowered: epochs.last().map_or(0, |last| (last.least - least) as usize),
             stride_bits: stride_bits as usize,
             fall: fall.into(),
+            rounds_up: epochs.len() >= rounding_down,
             iterations: start..start + PERIOD * length,
             periods: (0..length)
                 .map(|i| period(&periods[(2 * i + 1) * periods.len() / (2 * length)]))

@@ -35,6 +35,6 @@ mod test_graphs;
 
 pub use bound::BoundStage;
 pub use clustering::{ClusterSchedule, ClusterStage};
-pub use schedule::{Schedule, SolveSchedule, StepSizes, Sweep};
+pub use schedule::{Census, Schedule, SolveSchedule, StepSizes, Sweep};
 pub use solve::SolveStage;
 pub use stages::{Next, Solver, SolverStage};

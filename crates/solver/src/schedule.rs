@@ -1,4 +1,4 @@
-//! How long each stage runs. It depends on the number of firms and on nothing else.
+//! How long each stage runs. It depends on the books' public shapes and on nothing else.
 
 use crate::clustering::ClusterSchedule;
 use crate::epochs::{Epoch, long, short, standard};
@@ -104,6 +104,27 @@ impl SolveSchedule {
     }
 }
 
+/// All that a schedule depends on.
+#[derive(Clone, Copy)]
+pub struct Census {
+    /// The number of firms.
+    pub firms: usize,
+    /// The number of books with at most [`Self::SMALL_BOOK_SLOTS`].
+    pub small_books: usize,
+    /// The most accounts that all books can have, each counted once.
+    pub accounts: usize,
+}
+
+impl Census {
+    /// Payables and receivables together, padding included.
+    pub const SMALL_BOOK_SLOTS: usize = 16;
+
+    /// Whether most firms have only a few invoices. Paths are then long and narrow, and take longer to settle.
+    fn is_thin(self) -> bool {
+        2 * self.small_books > self.firms
+    }
+}
+
 /// The counts for one run. `journal/sweeps.md` says how they were found.
 pub struct Schedule {
     /// The attempts of the fixed schedule. The first is on the whole economy, and the others are in cells.
@@ -126,38 +147,53 @@ pub struct Schedule {
     pub refinement_rounds: usize,
 }
 
+/// The first attempt sees nearly all of a real economy's largest debts. If colluders abuse that to coarsen its
+/// scale, the attempts in cells make up for it.
+const FIRST_CLIP_BITS: usize = 20;
+/// Up to so many firms, a run takes minutes at most, and every attempt is a long one.
+const SMALL: usize = 8192;
+/// Up to so many accounts, gates take less time than layers, and the first attempt is a long one.
+const FEW_ACCOUNTS: usize = 1_000_000;
+/// Beyond so many, it is shortened. Firms then have many partners, and PDHG converges sooner.
+const MANY_ACCOUNTS: usize = 10_000_000;
+
 /// A run that may stop early has this many times the sweeps on the whole economy.
 const SPARE_SWEEPS_FACTOR: usize = 2;
 /// It checks first after so many sweeps, which balance an ordinary night…
-const FIRST_CHECK: usize = 8;
+const FIRST_CHECK: usize = 6;
 /// …and then at this interval.
 const CHECK_INTERVAL: usize = 4;
 
 impl Schedule {
-    /// The schedule of every run with so many firms that opens nothing.
-    pub fn fixed(firms: usize) -> Self {
-        let attempt = |tightenings, epochs: fn() -> Vec<Epoch>, sweeps| {
-            SolveSchedule::new(tightenings, epochs(), Sweep::series(sweeps, &WEIGHTS, 2, firms))
-        };
-        let attempts = match firms {
-            0..=16 => vec![attempt(4, standard, 6)],
-            17..=63 => vec![attempt(8, standard, 10)],
-            64..=8192 => vec![
-                SolveSchedule { clusters_in_epoch: Some(5), clip_bits: 20, ..attempt(16, long, 14) },
-                SolveSchedule { clusters_in_epoch: Some(0), ..attempt(4, standard, 10) },
-                attempt(4, standard, 10),
-            ],
-            _ => vec![
-                SolveSchedule { clusters_in_epoch: Some(3), ..attempt(10, standard, 14) },
-                SolveSchedule { clusters_in_epoch: Some(0), ..attempt(4, short, 8) },
-                attempt(4, short, 8),
-            ],
+    /// The schedule of a run that opens nothing.
+    pub fn fixed(census: Census) -> Self {
+        let firms = census.firms;
+        let cut = ClusterSchedule::for_firms(firms);
+        let (attempts, clusterings) = match firms {
+            0..=16 => (vec![attempt(firms, 4, standard(7), 6)], vec![cut]),
+            17..=63 => (vec![attempt(firms, 8, standard(7), 10)], vec![cut]),
+            64..=SMALL => {
+                let first = attempt(firms, 16, long(), 14);
+                (series(first, 5, attempt(firms, 4, standard(7), 10)), vec![cut])
+            }
+            _ if census.is_thin() || census.accounts <= FEW_ACCOUNTS => {
+                let first = attempt(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
+                let seal = if census.is_thin() { cut.seal } else { 25 };
+                (series(first, 5, in_cells(firms, 4, short(6), 10)), vec![ClusterSchedule { seal, ..cut }])
+            }
+            // Here every gate counts. Small cells make up for short attempts, and only the first cut seeks the core.
+            _ => {
+                let first = lean_first_attempt(census);
+                let first_cut = ClusterSchedule { seal: 22, ..cut };
+                let second_cut = ClusterSchedule { levels: 6, passes: 0, rounds: 0, ..first_cut };
+                (series(first, 3, in_cells(firms, 1, short(4), 8)), vec![first_cut, second_cut])
+            }
         };
         Self {
             attempts,
-            clusterings: vec![ClusterSchedule::for_firms(firms)],
+            clusterings,
             checks: Vec::new(),
-            further: attempt(4, standard, 12),
+            further: attempt(firms, 4, standard(7), 12),
             further_attempts: 0,
             bound_iterations: if firms <= 1 << 16 { firms.min(160) } else { 48 },
             certificate_passes: (2 * firms).min(253),
@@ -166,10 +202,17 @@ impl Schedule {
         }
     }
 
-    /// The schedule of a run that stops once it is balanced. It is the fixed one with more sweeps, and with
-    /// so many further attempts.
-    pub fn until_balanced(firms: usize, further_attempts: u32) -> Self {
-        let mut schedule = Self::fixed(firms);
+    /// The schedule of a run that stops once it is balanced. An easy night is to be cheap and a hard one may
+    /// take long, so the first attempt has spare sweeps, and the others are longer than on the fixed schedule.
+    pub fn until_balanced(census: Census, further_attempts: u32) -> Self {
+        let mut schedule = Self::fixed(census);
+        if census.firms > SMALL {
+            schedule.clusterings = vec![ClusterSchedule::for_firms(census.firms)];
+            schedule.attempts[1..].fill(schedule.further.clone());
+            if !census.is_thin() {
+                schedule.attempts[0] = lean_first_attempt(census);
+            }
+        }
         let sweeps = &mut schedule.attempts[0].sweeps;
         let last = sweeps.last().expect("an attempt has sweeps").clone();
         sweeps.resize(SPARE_SWEEPS_FACTOR * sweeps.len(), last);
@@ -204,4 +247,32 @@ impl Schedule {
     pub fn attempt(&self, number: u32) -> &SolveSchedule {
         self.attempts.get(number as usize).unwrap_or(&self.further)
     }
+}
+
+fn attempt(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
+    SolveSchedule::new(tightenings, epochs, Sweep::series(sweeps, &WEIGHTS, 2, firms))
+}
+
+fn lean_first_attempt(census: Census) -> SolveSchedule {
+    let is_dense = census.accounts > MANY_ACCOUNTS.max(24 * census.firms);
+    let first = attempt(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
+    SolveSchedule { clip_bits: FIRST_CLIP_BITS, ..first }
+}
+
+/// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.
+fn in_cells(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
+    let mut sweeps = Sweep::series(sweeps, &[4], 1, firms);
+    for sweep in &mut sweeps {
+        (sweep.passes, sweep.looks) = (44, 3);
+    }
+    SolveSchedule::new(tightenings, epochs, sweeps)
+}
+
+/// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.
+fn series(first: SolveSchedule, epoch: usize, later: SolveSchedule) -> Vec<SolveSchedule> {
+    vec![
+        SolveSchedule { clusters_in_epoch: Some(epoch), clip_bits: FIRST_CLIP_BITS, ..first },
+        SolveSchedule { clusters_in_epoch: Some(0), ..later.clone() },
+        later,
+    ]
 }

@@ -1,7 +1,7 @@
 //! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
-use gridlock_solver::{SolveStage, SolverStage, StepSizes, Sweep};
+use gridlock_solver::{Census, Schedule, SolveStage, SolverStage, StepSizes, Sweep};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -91,7 +91,8 @@ impl Trace {
 
     /// The steps that began with a further batch, within an epoch, and within a flood.
     fn boundaries(&self) -> [usize; 3] {
-        let schedule = Schedule::fixed(FIRMS as usize).attempts.remove(0);
+        let census = Census { firms: FIRMS as usize, small_books: 0, accounts: 0 };
+        let schedule = Schedule::fixed(census).attempts.remove(0);
         let is_first =
             |iteration: usize| schedule.epochs.iter().any(|epoch| epoch.iterations.start == iteration);
         let count =

@@ -41,9 +41,15 @@ impl Window {
         let Pdhg { capacity, flow, inflow, unit, .. } = pdhg;
         let (range, account_unit) = (0..=(1 << WIDTH) - 1, graph.accounts(Payable).spread(unit));
         let position = flow.shifted_right(&account_unit, WIDTH - 1).assume_range(range.clone());
-        // This rounds the residual capacity above up, so that an account smaller than a unit can still
-        // take part.
-        let top = (&position - (flow - capacity).shifted_right(&account_unit, WIDTH)).assume_range(range);
+        let top = match epoch.rounds_up {
+            true => &position - (flow - capacity).shifted_right(&account_unit, WIDTH),
+            // No flow exceeds its capacity before an epoch has rounded up.
+            false => {
+                let above = (capacity - flow).assume_range(capacity.range());
+                &position + above.shifted_right(&account_unit, WIDTH - 1)
+            }
+        };
+        let top = top.assume_range(range);
 
         let steps = Steps::begin(machine, graph, &top, epoch, last_class)?;
         let sum = net(graph, &graph.copy_to_reverse_arcs(machine, &position)?);
