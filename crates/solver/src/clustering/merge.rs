@@ -12,19 +12,22 @@ use super::weights::{OCTAVE, exceeds, logarithm};
 /// A cell follows its target, and its target's target, for so many hops at most.
 const HOPS: usize = 2;
 
-/// From this ratio of volume to border on, 3, a cell is more than a handful of an expander.
-const COHESIVE: i128 = 3 * OCTAVE / 2;
-/// Such a cell joins a target that is 8 times its size…
-const MUCH_LARGER: i128 = 3 * OCTAVE;
-/// …only if about 60% of its border leads there. A piece of a chain has half on each side.
+/// A piece of a chain has half of its border on each side. So that no cell eats a chain piece by piece, some cells
+/// move only if about 60% of their border leads to the target:
 const MAJORITY: i128 = 3 * OCTAVE / 4;
+/// Those whose volume is 3 times their border…
+const COHESIVE: i128 = 3 * OCTAVE / 2;
+/// …if the target is 8 times their size;
+const MUCH_LARGER: i128 = 3 * OCTAVE;
+/// and those of 256 firms that are halfway to being sealed, since one level can multiply a size by ten.
+const LARGE: i128 = 9 * OCTAVE;
 /// A cell does not see one whose firms have over 6 times the volume of its own, on average. Otherwise a few firms
 /// with huge debts among themselves would draw their ordinary partners out of the market.
 const MUCH_DENSER: i128 = 11 * OCTAVE / 4;
 /// A link waits while the target has drawn one 16 times as heavy.
 const MUCH_HEAVIER: i128 = 4 * OCTAVE;
-/// A sealed cell takes in only those that have a quarter of their border with it.
-const WELCOME: i128 = 2 * OCTAVE;
+/// A sealed cell takes in only those that have a third of their border with it.
+const WELCOME: i128 = 3 * OCTAVE / 2;
 
 /// Returns the new labels, and the logarithm of each old cell's size.
 ///
@@ -77,12 +80,12 @@ fn wants_to_move(
         &target_priority,
     ]));
 
-    let is_piece_of_chain = exceeds(volume, border, COHESIVE)
-        & exceeds(&target_size, size, MUCH_LARGER)
-        & exceeds(border, shared, MAJORITY);
+    let is_eaten = exceeds(volume, border, COHESIVE) & exceeds(&target_size, size, MUCH_LARGER);
+    let is_nearly_sealed = exceeds(volume, border, seal - OCTAVE) & !size.plus(-LARGE).is_negative();
+    let lacks_majority = (is_eaten | is_nearly_sealed) & exceeds(border, shared, MAJORITY);
     let is_welcome = target_is_sealed.choose(
         &exceeds(shared, border, -WELCOME),
         &(is_junior & !exceeds(&target_shared, shared, MUCH_HEAVIER)),
     );
-    Ok(is_welcome & !is_sealed & !is_piece_of_chain & border.is_nonzero())
+    Ok(is_welcome & !is_sealed & !lacks_majority & border.is_nonzero())
 }
