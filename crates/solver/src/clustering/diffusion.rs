@@ -12,8 +12,9 @@ use gridlock_graph::{Graph, Sides};
 use super::weights::{OCTAVE, Weights, exceeds, logarithm, sum};
 
 const HOTTEST: i128 = (1 << 14) - 1;
-/// The seeds are the largest piece of the largest cell, which makes the heat measurable, and so many at random.
-pub const RANDOM_SEEDS: usize = 3;
+/// The seeds are so many random pieces of the largest cell, and to make the heat measurable its largest piece and its
+/// heaviest. Colluders could make the largest piece a light one.
+pub const RANDOM_SEEDS: usize = 2;
 
 /// A median heat under 16 is mostly rounding error.
 const MEASURABLE: i128 = 5 * OCTAVE;

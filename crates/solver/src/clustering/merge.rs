@@ -29,7 +29,7 @@ const MUCH_HEAVIER: i128 = 4 * OCTAVE;
 /// A sealed cell takes in only those that have a third of their border with it.
 const WELCOME: i128 = 3 * OCTAVE / 2;
 
-/// Returns the new labels, and the logarithm of each old cell's size.
+/// Returns the new labels, and the logarithms of each old cell's size and volume.
 ///
 /// `seal` is the logarithm of the ratio of volume to border that seals a cell.
 pub fn merge(
@@ -37,7 +37,7 @@ pub fn merge(
     cells: &Cells,
     priority: &Sides<Int>,
     seal: i128,
-) -> Result<[Int; 2], Abort> {
+) -> Result<[Int; 3], Abort> {
     let [size, volume] = cells.size_and_volume(machine)?.each_ref().map(logarithm);
     let density = (&volume - &size).positive_part();
     let (own, limit) = (&density >> 1, &density.plus(MUCH_DENSER) >> 1);
@@ -55,7 +55,7 @@ pub fn merge(
         label = Int::choose(&moves, &target_label, &label);
         is_placed = is_placed ^ moves;
     }
-    Ok([label, size])
+    Ok([label, size, volume])
 }
 
 fn wants_to_move(

@@ -32,8 +32,9 @@ const LABEL: Key<Vector> = Key::new("clustering: labels");
 const BLEND: Key<Vector> = Key::new("clustering: blended weights");
 /// The logarithm of each cell's size, before the last level.
 const SIZE: Key<Vector> = Key::new("clustering: sizes");
-/// The labels and sizes at the [`SEED_LEVEL`].
+/// The labels, sizes and volumes at the [`seed_level`].
 const PIECE: Key<Vector> = Key::new("clustering: pieces");
+const PIECE_VOLUME: Key<Vector> = Key::new("clustering: pieces' volumes");
 const PIECE_SIZE: Key<Vector> = Key::new("clustering: pieces' sizes");
 /// The largest cell, and after the diffusion the core.
 const IS_CORE: Key<Vector> = Key::new("clustering: core");
@@ -43,8 +44,6 @@ const HEAT: Key<Vector> = Key::new("clustering: heat");
 const FLOW_BONUS: i128 = 2 * OCTAVE;
 /// An account that the last partition cut weighs 8 times as much, so that the next cuts elsewhere.
 const CUT_BONUS: i128 = 3 * OCTAVE;
-/// The cells at the start of this level are the *pieces* from which the seeds are drawn.
-const SEED_LEVEL: usize = 2;
 /// The bits of the uniform number by which firms compete for a seed.
 const SEED_COINS: usize = 16;
 /// A firm sits a round of label propagation out if this many coins show tails, so that two do not swap for ever.
@@ -60,7 +59,7 @@ const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
 /// The counts for one partition.
 #[derive(Clone, Copy)]
 pub struct ClusterSchedule {
-    /// Levels of merging. There must be at least three. Each makes cells about three times as large.
+    /// Levels of merging. There must be at least one. Each makes cells about three times as large.
     pub levels: usize,
     /// A cell is sealed once its volume is `2^(seal / 8)` times its border.
     pub seal: i128,
@@ -186,10 +185,13 @@ impl Clustering<'_, '_, '_> {
         let load = || Partition::load(self.machine, self.state, CELLS, &graph.firms);
         let partition = (level > 0).then(load).transpose()?;
         let cells = Cells { graph, weights: &weights, label: &label, partition: partition.as_ref() };
-        let [merged, size] = merge::merge(self.machine, &cells, &priority, schedule.seal)?;
+        let [merged, size, volume] = merge::merge(self.machine, &cells, &priority, schedule.seal)?;
         self.state.put(self.machine, &[LABEL.with(&merged), SIZE.with(&size)])?;
-        if level == SEED_LEVEL {
-            self.state.put(self.machine, &[PIECE.with(&label), PIECE_SIZE.with(&size)])?;
+        if level == seed_level(graph.firms.len()).min(schedule.levels - 1) {
+            self.state.put(
+                self.machine,
+                &[PIECE.with(&label), PIECE_SIZE.with(&size), PIECE_VOLUME.with(&volume)],
+            )?;
         }
         Partition::remove(self.machine, self.state, CELLS);
         Ok(if level + 1 < schedule.levels {
@@ -201,7 +203,8 @@ impl Clustering<'_, '_, '_> {
 
     fn seed(&mut self) -> Result<ClusterStage, Abort> {
         let firms = &self.graph.firms;
-        let [size, piece, piece_size] = [SIZE, PIECE, PIECE_SIZE].map(|key| self.state.take(key, firms));
+        let [size, piece, piece_size, piece_volume] =
+            [SIZE, PIECE, PIECE_SIZE, PIECE_VOLUME].map(|key| self.state.take(key, firms));
         let label = self.firms(LABEL);
         let is_in_largest =
             diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
@@ -209,7 +212,7 @@ impl Clustering<'_, '_, '_> {
             return self.set_core(&is_in_largest);
         }
         let lots = (0..diffusion::RANDOM_SEEDS).map(|seed| self.draw("seeds", seed, firms, SEED_COINS));
-        let scores = Vec::from_iter(lots.chain([piece_size]));
+        let scores = Vec::from_iter(lots.chain([piece_size, piece_volume]));
         let is_seed = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
         let flows = Weights::load(self.state, self.graph, Measure::Flow);
         let is_heavy_seed = diffusion::heavy(self.machine, &is_seed, &is_in_largest, &flows)?;
@@ -301,5 +304,15 @@ impl Clustering<'_, '_, '_> {
 
     fn firms(&mut self, key: Key<Vector>) -> Int {
         self.state.get(key, &self.graph.firms)
+    }
+}
+
+/// The cells at the start of this level are the *pieces* from which the seeds are drawn. In a market the seeds then
+/// have a few hundredths of the volume: enough to be measured, and too little to warm what is barely tied to it.
+fn seed_level(firms: usize) -> usize {
+    match firms {
+        0..=30_000 => 2,
+        30_001..=300_000 => 3,
+        _ => 4,
     }
 }
