@@ -112,7 +112,9 @@ impl<'a, 'b> Solver<'a, 'b> {
             1 => Bits::constant(flow.span(), false),
             _ => !self.payables(clustering::IS_INSIDE).bit(0),
         };
-        let stage = self.clustering(attempt).begin(&Guide { flow, capacity, was_cut })?;
+        let guide = Guide { flow, capacity, was_cut };
+        let (stage, beside) =
+            self.with_iterations(attempt, beside, 3, |clustering| clustering.begin(&guide))?;
         Ok(SolverStage::Cluster { attempt, stage, beside })
     }
 
@@ -122,27 +124,41 @@ impl<'a, 'b> Solver<'a, 'b> {
         stage: ClusterStage,
         beside: Option<SolveStage>,
     ) -> Result<SolverStage, Abort> {
-        let (graph, before) = (self.graph, self.schedule.attempt(attempt - 1));
         let (next, beside) = match beside {
             Some(window @ SolveStage::Window { .. }) => {
                 let partition = self.partition(attempt - 1)?;
                 (Some(stage), self.solve(attempt - 1, &partition).step(window)?)
             }
-            Some(SolveStage::Pdhg { iteration }) => {
-                let (iterated, beside) = self.machine.defer(|machine| {
-                    solve::iterate(machine, self.state, graph, before, iteration, iterations_beside(stage))
-                })?;
-                let next = self.clustering(attempt).step(stage)?;
-                iterated.store(self.machine, self.state)?;
-                (next, Some(beside))
-            }
-            _ => (self.clustering(attempt).step(stage)?, beside),
+            _ => self.with_iterations(attempt, beside, iterations_beside(stage), |clustering| {
+                clustering.step(stage)
+            })?,
         };
         Ok(match (next, beside) {
             (Some(stage), _) => SolverStage::Cluster { attempt, stage, beside },
             (None, Some(stage)) => SolverStage::Attempt { attempt: attempt - 1, stage },
             (None, None) => SolverStage::BeginInCells { attempt },
         })
+    }
+
+    /// Does some work of an attempt's clustering, and in its layers up to `most` iterations of the attempt before.
+    /// Also returns where that then stands.
+    fn with_iterations<T>(
+        &mut self,
+        attempt: u32,
+        beside: Option<SolveStage>,
+        most: usize,
+        work: impl FnOnce(&mut Clustering) -> Result<T, Abort>,
+    ) -> Result<(T, Option<SolveStage>), Abort> {
+        let Some(SolveStage::Pdhg { iteration }) = beside else {
+            return Ok((work(&mut self.clustering(attempt))?, beside));
+        };
+        let (graph, schedule) = (self.graph, self.schedule.attempt(attempt - 1));
+        let (iterated, beside) = self
+            .machine
+            .defer(|machine| solve::iterate(machine, self.state, graph, schedule, iteration, most))?;
+        let result = work(&mut self.clustering(attempt))?;
+        iterated.store(self.machine, self.state)?;
+        Ok((result, Some(beside)))
     }
 
     /// Takes all that the attempts leave out of the state, and returns PDHG's flow and prices on the whole economy.
@@ -176,7 +192,7 @@ impl<'a, 'b> Solver<'a, 'b> {
 /// The iterations of PDHG that fit in the layers of a step of the clustering. A sort is mostly openings.
 fn iterations_beside(stage: ClusterStage) -> usize {
     match stage {
-        ClusterStage::Merge { .. } => 5,
+        ClusterStage::Merge { .. } => 6,
         ClusterStage::Sort { .. } => 1,
         _ => 3,
     }

@@ -15,7 +15,7 @@ pub struct StepSizes {
 
 impl StepSizes {
     /// What every run uses.
-    pub const USUAL: Self = Self { step_work: 32_000_000, flood_passes: 48 };
+    pub const USUAL: Self = Self { step_work: 44_000_000, flood_passes: 48 };
 }
 
 /// The most that a loss of one cent a cent adds to an arc's length.

@@ -149,8 +149,8 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
                 }
             }
             SolveStage::Pdhg { iteration } => {
-                let (iterated, next) =
-                    iterate(self.machine, self.state, graph, schedule, iteration, usize::MAX)?;
+                let most = (schedule.sizes.step_work / graph.accounts(Payable).inner().len()).max(1);
+                let (iterated, next) = iterate(self.machine, self.state, graph, schedule, iteration, most)?;
                 iterated.store(self.machine, self.state)?;
                 next
             }
@@ -265,7 +265,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
     }
 }
 
-/// Records a step's worth of PDHG's iterations from `first` on, but no more than `most`. Also returns the stage
+/// Records PDHG's iterations from `first` to the end of its epoch, but no more than `most`. Also returns the stage
 /// that follows them.
 pub fn iterate(
     machine: &mut Machine,
@@ -277,7 +277,6 @@ pub fn iterate(
 ) -> Result<(Iterated, SolveStage), Abort> {
     let epoch = schedule.epoch_of(first).expect("the last iteration is followed by a window");
     let left = epoch.iterations.end - first;
-    let most = most.min(schedule.sizes.step_work / graph.accounts(Payable).inner().len()).max(1);
     let iteration = first + left.min(most);
     let next = if left > most { SolveStage::Pdhg { iteration } } else { SolveStage::Window { iteration } };
     Ok((Pdhg::iterate(machine, state, graph, epoch, first..iteration)?, next))
