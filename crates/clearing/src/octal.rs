@@ -1,0 +1,51 @@
+//! Comparing keys three bits at a time. A sum of products is one gate, so that takes two gates and one layer.
+
+use gridlock_circuit::Bits;
+
+/// The columns of one digit: whether it is at least 1, at least 2, and so on to 7.
+const DIGIT_COLUMNS: usize = 7;
+
+/// The columns of a key of so many bits.
+pub const fn columns(bits: usize) -> usize {
+    DIGIT_COLUMNS * bits.div_ceil(3)
+}
+
+/// A key's digits, lowest first.
+pub fn digits(key: &[Bits]) -> Vec<Bits> {
+    let digit = |bits: &[Bits]| {
+        let [one, two, four] =
+            [0, 1, 2].map(|i| bits.get(i).cloned().unwrap_or(Bits::constant(key[0].span(), false)));
+        let both = &one & &two;
+        let low = [one ^ &two ^ &both, two, both];
+        let high = low.clone().map(|low| low & &four);
+        let either = [0, 1, 2].map(|i| &low[i] ^ &high[i] ^ &four);
+        [&either[..], &[four], &high].concat()
+    };
+    key.chunks(3).flat_map(digit).collect()
+}
+
+/// Undoes [`digits`], for free.
+pub fn bits(digits: &[Bits]) -> Vec<Bits> {
+    digits.chunks(DIGIT_COLUMNS).flat_map(|digit| gridlock_circuit::Int::reading(digit).low_bits(3)).collect()
+}
+
+/// Whether each row is below its pivot. A tree takes fewer layers and more gates.
+pub fn is_below(rows: &[Bits], pivots: &[Bits], by_tree: bool) -> Bits {
+    let span = rows[0].span();
+    let one_hot = |digit: &[Bits]| {
+        let at_least = [&[Bits::constant(span, true)], digit, &[Bits::constant(span, false)]].concat();
+        Vec::from_iter(at_least.windows(2).map(|pair| &pair[0] ^ &pair[1]))
+    };
+    let dot =
+        |left: &[Bits], right: &[Bits]| Bits::parity_of(span, left.iter().zip(right).map(|(l, r)| l & r));
+    let compare =
+        |(row, pivot): (&[Bits], &[Bits])| (dot(&one_hot(row), pivot), dot(&one_hot(row), &one_hot(pivot)));
+    let then =
+        |(low, low_same): (Bits, Bits), (high, same): (Bits, Bits)| (high ^ (&same & low), same & low_same);
+    let mut digits =
+        Vec::from_iter(rows.chunks(DIGIT_COLUMNS).zip(pivots.chunks(DIGIT_COLUMNS)).map(compare));
+    while by_tree && digits.len() > 1 {
+        digits = digits.chunks(2).filter_map(|pair| pair.iter().cloned().reduce(then)).collect();
+    }
+    digits.into_iter().reduce(then).expect("a key has digits").0
+}
