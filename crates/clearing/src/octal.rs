@@ -1,6 +1,6 @@
 //! Comparing keys three bits at a time. A sum of products is one gate, so that takes two gates and one layer.
 
-use gridlock_circuit::Bits;
+use gridlock_circuit::{Bits, Int};
 
 /// The columns of one digit: whether it is at least 1, at least 2, and so on to 7.
 const DIGIT_COLUMNS: usize = 7;
@@ -26,7 +26,7 @@ pub fn digits(key: &[Bits]) -> Vec<Bits> {
 
 /// Undoes [`digits`], for free.
 pub fn bits(digits: &[Bits]) -> Vec<Bits> {
-    digits.chunks(DIGIT_COLUMNS).flat_map(|digit| gridlock_circuit::Int::reading(digit).low_bits(3)).collect()
+    digits.chunks(DIGIT_COLUMNS).flat_map(|digit| Int::reading(digit).low_bits(3)).collect()
 }
 
 /// Whether each row is below its pivot. A tree takes fewer layers and more gates.
@@ -48,4 +48,26 @@ pub fn is_below(rows: &[Bits], pivots: &[Bits], by_tree: bool) -> Bits {
         digits = digits.chunks(2).filter_map(|pair| pair.iter().cloned().reduce(then)).collect();
     }
     digits.into_iter().reduce(then).expect("a key has digits").0
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_circuit::{Clear, Leak, Opener, Span};
+
+    use super::*;
+
+    #[test]
+    fn all_pairs_of_seven_bit_keys_compare_as_numbers() {
+        let (mut backend, span) = (Clear::new(1), Span::even(1, 1 << 14));
+        let mut opener = Opener::new(&mut backend).unwrap();
+        let pairs = Int::positions(&span);
+        let (row, pivot) = pairs.bits().split_at(7);
+        let expected = Vec::from_iter((0..1 << 14).map(|pair| pair % 128 < pair / 128));
+        for by_tree in [false, true] {
+            let below = is_below(&digits(row), &digits(pivot), by_tree);
+            assert_eq!(opener.open(&below, Leak::OrderOfShuffledKeys).unwrap(), expected);
+        }
+        let is_changed = Bits::differ(&bits(&digits(row))[..7], row);
+        assert!(!opener.open(&is_changed, Leak::OrderOfShuffledKeys).unwrap().contains(&true));
+    }
 }

@@ -122,7 +122,7 @@ impl SortJoin {
         state: &mut SecretState,
         span: &Span,
     ) -> Result<Matches, Abort> {
-        // A row is its group, party, key, check, payload and position.
+        // A row is its group, party, key, check, payload and position. The table has party and key in octal.
         let party = self.group_bits;
         let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
         let order = self.sort.sorted().expect("the sort has ended");
