@@ -63,6 +63,11 @@ enum Command {
     Verify,
     /// Fetch the book and the statements again, after `init` in a new folder.
     Recover,
+    /// Take a fresh copy of the charter from the operators, after most of a year without contact.
+    RenewCharter {
+        /// The copy.
+        file: PathBuf,
+    },
     /// Say which firm id belongs to a name in your accounts, or list what is remembered.
     Contact(setup::Contact),
     /// Say which columns hold what, for a CSV file that is not recognised.
@@ -102,6 +107,7 @@ async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
         Command::Receipts => records::receipts(&session()?, out),
         Command::Verify => records::verify(&session()?, out),
         Command::Recover => records::recover(&session()?, out).await,
+        Command::RenewCharter { file } => setup::renew_charter(&dir, &file, out),
         Command::Contact(args) => setup::contact(&session()?, args, out),
         Command::Columns(args) => setup::columns(&session()?, args, out),
         Command::Meaning(args) => setup::meaning(&session()?, args, out),

@@ -55,6 +55,16 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
     out.print(json!({"id": id, "key": key, "modes": modes}), text)
 }
 
+pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {
+    let charter = crate::load_charter(file)?;
+    Firm::open(dir)?
+        .renew_charter(&charter)
+        .context("cannot take that charter: is it this cooperative's?")?;
+    let text =
+        format!("Took the charter {}. Compare that with what the operators publish.", charter.digest());
+    out.print(json!({"digest": charter.digest(), "amendments": charter.amendments()}), text)
+}
+
 #[derive(clap::Args)]
 #[command(
     group = clap::ArgGroup::new("answer").requires("name"),

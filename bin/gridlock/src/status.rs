@@ -23,9 +23,12 @@ pub struct Args {
 type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
-    let charter = gridlock_firm::load_charter(&charter)?;
-    let client = Client::new(charter.clone());
-    let answers = crate::runtime::until_interrupted(async { Ok(client.statuses(TIMEOUT).await) })?;
+    let client = Client::new(gridlock_firm::load_charter(&charter)?);
+    let answers = crate::runtime::until_interrupted(async {
+        client.follow_amendments().await;
+        Ok(client.statuses(TIMEOUT).await)
+    })?;
+    let charter = client.charter();
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
     let serving = statuses().filter(|status| status.health.takes_part()).count();
     let mut summary = summarise(serving, statuses().collect());
@@ -52,7 +55,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
         );
     } else {
         println!("{}\n", charter.terms().name);
-        print_table(&charter, &answers);
+        print_table(charter, &answers);
         println!();
         summary.iter().for_each(|line| println!("{}", printable(line)));
     }
@@ -124,6 +127,18 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     if let Some(run) = status.abandoned.filter(|&run| Some(run) > status.published) {
         lines.push(format!("Run {run} was abandoned by the operators. Its books stay for the next."));
     }
+    if !status.unaware_of_replacement.is_empty() {
+        let servers: Vec<_> = status.unaware_of_replacement.iter().map(ServerId::to_string).collect();
+        lines.push(format!(
+            "An operator was replaced, and these servers may not know it yet: {}.",
+            servers.join(", ")
+        ));
+    }
+    if status.unaware_of_replacement.len() > 1 {
+        lines.push(
+            "Until all but one of them serve, the former operator counts as one of the two faulty.".into(),
+        );
+    }
     if let Some(open) = status.open_run {
         let closes =
             status.next_cutoff.map_or("when five operators ask".into(), |cutoff| format!("at {}", cutoff.at));
@@ -138,7 +153,14 @@ fn agree(one: &Status, other: &Status) -> bool {
         let run = status.run.as_ref().map(|run| {
             (run.run, &run.committee, &run.strikes, [&run.suspects, &run.slow_suspects], run.segments_redone)
         });
-        (status.open_run, status.next_cutoff, status.published, status.abandoned, run)
+        (
+            status.open_run,
+            status.next_cutoff,
+            status.published,
+            status.abandoned,
+            &status.unaware_of_replacement,
+            run,
+        )
     }
     decided(one) == decided(other)
 }

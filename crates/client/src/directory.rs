@@ -1,7 +1,8 @@
 //! A firm's files. Each is replaced whole and synced, and on Unix only its owner can read it.
 //!
 //! ```text
-//! charter.toml               the cooperative
+//! charter.toml               the cooperative, with its amendments
+//! confirmed.json             when that was last known to be the charter in force
 //! firm.key                   the key: the one file that cannot be fetched again
 //! firm.json                  the id, and the padding
 //! invoices.json              the list, as last edited
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Error, Listed, SealedBook};
 
 const CHARTER: &str = "charter.toml";
+const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
@@ -74,7 +76,13 @@ fn damaged(problem: impl std::error::Error + Send + Sync + 'static) -> io::Error
 
 impl Directory {
     /// Sets up a firm's files. It never overwrites a key, nor another firm's profile.
-    pub fn create(&self, charter: &Charter, profile: &Profile, key: &SecretKey) -> Result<(), Error> {
+    pub fn create(
+        &self,
+        charter: &Charter,
+        now_s: u64,
+        profile: &Profile,
+        key: &SecretKey,
+    ) -> Result<(), Error> {
         if self.0.join(PROFILE).exists() {
             return at(
                 &self.0,
@@ -87,7 +95,8 @@ impl Directory {
         if !self.key().is_ok_and(|present| present.public() == key.public()) {
             at(&self.0.join(KEY), key.save(&self.0.join(KEY)))?;
         }
-        self.write(CHARTER, charter.to_toml().as_bytes())?;
+        self.write_charter(charter)?;
+        self.write_confirmed_at_s(now_s)?;
         self.write_profile(profile)
     }
 
@@ -105,6 +114,19 @@ impl Directory {
     pub fn charter(&self) -> Result<Charter, Error> {
         let path = self.0.join(CHARTER);
         Charter::load(&path).map_err(|problem| Error::Charter { path, problem: problem.into() })
+    }
+
+    pub fn write_charter(&self, charter: &Charter) -> Result<(), Error> {
+        self.write(CHARTER, charter.to_toml().as_bytes())
+    }
+
+    /// In seconds since 1970.
+    pub fn confirmed_at_s(&self) -> Result<Option<u64>, Error> {
+        self.0.join(CONFIRMED).exists().then(|| self.read_json(CONFIRMED)).transpose()
+    }
+
+    pub fn write_confirmed_at_s(&self, time_s: u64) -> Result<(), Error> {
+        self.write_json(CONFIRMED, &time_s)
     }
 
     pub fn key(&self) -> Result<SecretKey, Error> {

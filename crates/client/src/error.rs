@@ -70,6 +70,12 @@ pub enum Error {
         /// Why.
         problem: Box<CharterError>,
     },
+    /// See [`gridlock_protocol::Amendment::TRUSTING_PERIOD`].
+    #[error(
+        "the servers have not confirmed your charter for 300 days, and its operators may have changed: get a \
+         fresh copy from the cooperative, and give it to the command `renew-charter`"
+    )]
+    CharterTooOld,
     /// Another program is changing the firm's directory.
     #[error("another program is using {}: wait until it is done", .0.display())]
     InUse(PathBuf),
@@ -94,6 +100,7 @@ impl Error {
             Self::StatementsLost { .. } => "statements_lost",
             Self::File { .. } => "file",
             Self::Charter { .. } => "bad_charter",
+            Self::CharterTooOld => "charter_too_old",
             Self::InUse(_) => "in_use",
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridlock_book::{Book, BookError, Entry, FirmTag, Line, Padding, Shape, Side, read_book, read_statement};
 use gridlock_protocol::{
-    BookBody, BookHeader, BookId, CharterId, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
+    BookBody, BookHeader, BookId, Charter, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
     SignedHeader, StatementBundle,
 };
 use gridlock_sharing::{Label, Pair, Seed, Seeds};
@@ -70,20 +70,31 @@ impl SealedBook {
     ///
     /// The seeds come from a keyed hash of the whole draft. So the same draft always gives the same
     /// book, which makes a retry harmless, and two different drafts never share a mask, whatever the
-    /// caller does with sequence numbers.
-    pub fn seal(charter: CharterId, owner: &Owner, draft: Draft) -> Self {
+    /// caller does with sequence numbers. Once an operator is replaced, the same draft gets new seeds.
+    pub fn seal(charter: &Charter, owner: &Owner, draft: Draft) -> Self {
+        let (charter, epoch) = (charter.id(), charter.epoch());
         let Draft { sequence, accounts_for, shape, slots, backup } = draft;
         let (firm, backup_bytes) = (owner.tag, backup.len() as u64);
         let contents = (Digest::of_bytes(&slots), Digest::of_bytes(&backup));
         let draft =
-            Digest::of("gridlock v1 draft", &(charter, firm, sequence, accounts_for, shape, contents));
+            Digest::of("gridlock v1 draft", &(charter, epoch, firm, sequence, accounts_for, shape, contents));
         let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
 
         let seeds = owner.seeds(salt);
         let body = BookBody::seal(firm, salt, &seeds, slots, backup);
         let [commitments, blob, backup] = body.digests();
-        let header =
-            BookHeader { firm, sequence, accounts_for, shape, backup_bytes, salt, commitments, blob, backup };
+        let header = BookHeader {
+            firm,
+            sequence,
+            epoch,
+            accounts_for,
+            shape,
+            backup_bytes,
+            salt,
+            commitments,
+            blob,
+            backup,
+        };
         let signature = owner.key.sign(charter, &header);
         Self { signed: SignedHeader { header, signature }, body: Arc::new(body), seeds }
     }
@@ -141,11 +152,18 @@ impl SealedBook {
 #[cfg(test)]
 mod tests {
     use gridlock_book::ReferenceTag;
-    use gridlock_protocol::{Endorsed, MerkleTree, Publication, Slice};
+    use gridlock_protocol::{Endorsed, MerkleTree, Operator, Publication, Slice, Terms};
 
     use super::*;
 
-    const CHARTER: CharterId = CharterId([0; 32]);
+    fn charter() -> Charter {
+        let operator = |server: ServerId| {
+            let [address, peer_address, run_address] = ["nowhere:1"; 3].map(String::from);
+            let key = SecretKey::from_bytes(&[server.get(); 32]).public();
+            Operator { name: String::new(), key, address, peer_address, run_address }
+        };
+        Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap()
+    }
 
     /// A payable and a receivable of this amount, and their slots.
     fn book(sequence: u64, amount_cents: u64) -> (SealedBook, Vec<u32>) {
@@ -155,7 +173,7 @@ mod tests {
             Book::lay_out(&[Side::Payable, Side::Receivable].map(entry), Padding::default()).unwrap();
         let owner = Owner { tag: FirmTag(1), key: SecretKey::from_bytes(&[1; 32]) };
         let draft = Draft { sequence, accounts_for: None, shape, slots: bytes, backup: Vec::new() };
-        (SealedBook::seal(CHARTER, &owner, draft), slot_of)
+        (SealedBook::seal(&charter(), &owner, draft), slot_of)
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use gridlock_protocol::CharterId;
+
 use crate::store::StoreError;
 use crate::watched::Watched;
 
@@ -20,6 +22,22 @@ pub enum Halted {
     /// A peer has seen this server further on than it is.
     #[error("this server has been rolled back to an earlier state; start it again, and it will catch up")]
     RolledBack,
+    /// Three peers, and so an honest one, serve another cooperative.
+    #[error(
+        "its charter has the id {ours}, and its peers' has {theirs}; get a copy of theirs, and do not edit it"
+    )]
+    OtherCharter {
+        /// This server's.
+        ours: CharterId,
+        /// The peers'.
+        theirs: CharterId,
+    },
+    /// A final block does not follow from those that this server has applied.
+    #[error(
+        "the log has forked from what this server had. If it was down while an operator was replaced, use `gridlock \
+         server recover`; otherwise more than two servers are faulty"
+    )]
+    Forked,
     /// A task that must run for ever ended, which is a bug.
     #[error("the {0} task ended unexpectedly")]
     TaskEnded(&'static str),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_net::Rate;
-use gridlock_protocol::{BookId, SERVERS, ServerId, decode, encode, list_len};
+use gridlock_protocol::{BookId, Enactment, Endorsed, SERVERS, ServerId, decode, encode, list_len};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,13 @@ pub enum Query {
         /// Whether to send the contents, or only the seeds that both servers may hold.
         contents: bool,
     },
+    /// What follows the asker's charter.
+    Amendments {
+        /// How often that has been amended.
+        known: u32,
+        /// Its last enactment, for a peer that lacks it and would not know where to ask.
+        newest: Option<Box<Endorsed<Enactment>>>,
+    },
 }
 
 impl Query {
@@ -66,7 +73,7 @@ impl Query {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
             Self::Log(log::Query::Blocks { .. }) => list_len(answer)? <= log::BLOCKS_AN_ANSWER,
-            Self::Log(_) => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
+            Self::Log(_) | Self::Amendments { .. } => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
     }
@@ -117,7 +124,7 @@ impl Peers {
     /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
     /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
-        if matches!(Query::about_the_log(query), None | Some(log::Query::Report)) {
+        if matches!(Query::about_the_log(query), None | Some(log::Query::Report | log::Query::Epoch)) {
             return Duration::ZERO;
         }
         self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))

@@ -6,9 +6,9 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Endorsed, Enrolment, Invalid, Member,
-    Night, PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature,
-    StatementBundle, Status, VERSION, decode,
+    Amendment, AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Enactment, Endorsed,
+    Enrolment, Invalid, Member, Night, PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey,
+    Signable, Signature, StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -32,6 +32,11 @@ pub enum Request {
     Reschedule(Endorsed<Rescheduling>),
     /// Anyone. Answered by [`Response::Nights`].
     Nights,
+    /// Five operators amend the charter. Answered by [`Response::Enactments`], with the one that this became.
+    Amend(Box<Endorsed<Amendment>>),
+    /// Anyone who knows so many amendments. Answered by [`Response::Enactments`]. A server that is
+    /// catching up gives those that it has, but does not say that there are none.
+    Enactments(u32),
 }
 
 impl Request {
@@ -84,6 +89,8 @@ pub enum Response {
     Rescheduled,
     /// See [`Request::Nights`]. The oldest is first.
     Nights(Vec<Night>),
+    /// Certified enactments, in order. See [`Request::Enactments`] and [`Request::Amend`].
+    Enactments(Vec<Endorsed<Enactment>>),
 }
 
 impl Response {
@@ -205,6 +212,8 @@ impl SignedQuestion {
 /// Where a firm stands, by one server's word.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
+    /// How often the charter has been amended.
+    pub amendments: u32,
     /// How often its key or quota has been replaced.
     pub generation: u32,
     /// Its quota.
@@ -307,6 +316,17 @@ pub enum Refusal {
         "that run is not open, its cutoff was set since, or the time is not a cutoff: make a new proposal"
     )]
     CannotReschedule,
+    /// The amendment is not one of the charter in force.
+    #[error(
+        "the charter in force is not the one that this amends, or does not allow it: make a new proposal"
+    )]
+    CannotAmend,
+    /// The amendment would replace a third operator too soon.
+    #[error("two operators have been replaced within a year, and firms' charters can bear no more than that")]
+    TooManyReplaced,
+    /// The book was sealed for servers of which one has been replaced.
+    #[error("an operator has been replaced since this book was sealed: send it again")]
+    OldEpoch,
 }
 
 impl Refusal {

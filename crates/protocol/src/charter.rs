@@ -5,11 +5,14 @@ use std::{fs, io, path::Path};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, encoding::fixed_bytes};
+use crate::{
+    Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, decode, encode,
+    encoding::fixed_bytes,
+};
 
 fixed_bytes! {
-    /// Names a cooperative: the hash of its terms, leaving out where the servers are to be found, so
-    /// that an operator can move without a new founding.
+    /// Names a cooperative: the hash of its founding terms, leaving out operators' names and addresses.
+    /// Amendments do not change it.
     CharterId
 }
 
@@ -52,6 +55,10 @@ pub struct Operator {
 }
 
 impl Operator {
+    pub(crate) fn addresses(&self) -> [&String; 3] {
+        [&self.address, &self.peer_address, &self.run_address]
+    }
+
     /// The entry as a file of its own, which an operator hands to whoever assembles the charter.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("an operator is a plain table")
@@ -135,7 +142,19 @@ impl Terms {
         }
     }
 
-    fn check(&self) -> Result<(), CharterError> {
+    /// Reads the terms of a charter's file that may have been edited, and leaves its history unchecked.
+    pub fn load(path: &Path) -> Result<Self, CharterError> {
+        Ok(parse(&fs::read_to_string(path)?)?.0)
+    }
+
+    /// Covers all but operators' names and addresses, which each holder of a charter may correct for itself.
+    fn digest(&self) -> Digest {
+        let Self { version, name, currency, auditor, schedule, limits, operators } = self;
+        let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
+        Digest::of("gridlock v1 charter", &(version, name, currency, auditor, schedule, limits, keys))
+    }
+
+    pub(crate) fn check(&self) -> Result<(), CharterError> {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
         let Self { version, currency, schedule, limits, operators, .. } = self;
         require(*version == VERSION, CharterError::Version(*version))?;
@@ -147,7 +166,7 @@ impl Terms {
         for (i, operator) in operators.iter().enumerate() {
             let is_new = operators[..i].iter().all(|earlier| earlier.key != operator.key);
             require(is_new && operator.key.is_usable(), CharterError::Key(operator.name.clone()))?;
-            for address in [&operator.address, &operator.peer_address, &operator.run_address] {
+            for address in operator.addresses() {
                 let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
                 require(has_port, CharterError::Address(address.clone()))?;
             }
@@ -165,27 +184,57 @@ impl Terms {
     }
 }
 
-/// Terms that have been checked.
+/// How an amended charter came to its terms. The parts are encoded, so that editing the terms leaves them alone.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct History {
+    founding: String,
+    enactments: Vec<String>,
+}
+
+fn parse(text: &str) -> Result<(Terms, Option<History>), CharterError> {
+    let mut table: toml::Table = toml::from_str(text)?;
+    Ok(match table.remove("history") {
+        Some(history) => (table.try_into()?, Some(history.try_into()?)),
+        // From the text, an error names its line.
+        None => (toml::from_str(text)?, None),
+    })
+}
+
+fn from_hex<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, CharterError> {
+    hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok()).ok_or(CharterError::History)
+}
+
+/// Terms that have been checked, and the amendments that led to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Charter {
-    id: CharterId,
-    terms: Terms,
+    pub(crate) id: CharterId,
+    pub(crate) founding: Terms,
+    pub(crate) enactments: Vec<Endorsed<Enactment>>,
+    pub(crate) terms: Terms,
 }
 
 impl Charter {
-    /// Checks the terms.
+    /// Checks the terms, as those of a new cooperative.
     pub fn new(terms: Terms) -> Result<Self, CharterError> {
         terms.check()?;
-        let Terms { version, name, currency, auditor, schedule, limits, operators } = &terms;
-        let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
-        let id =
-            Digest::of("gridlock v1 charter", &(version, name, currency, auditor, schedule, limits, keys));
-        Ok(Self { id: CharterId(id.0), terms })
+        Ok(Self { id: CharterId(terms.digest().0), founding: terms.clone(), enactments: Vec::new(), terms })
     }
 
     /// Reads a charter's text.
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
-        Self::new(toml::from_str(text)?)
+        let (terms, history) = parse(text)?;
+        let Some(History { founding, enactments }) = history else { return Self::new(terms) };
+        let mut charter = Self::new(from_hex(&founding)?)?;
+        for enactment in enactments {
+            charter = charter.follow(&from_hex(&enactment)?).map_err(|_| CharterError::History)?;
+        }
+        terms.check()?;
+        if terms.digest() == charter.terms.digest() {
+            Ok(Self { terms, ..charter })
+        } else {
+            Err(CharterError::Edited)
+        }
     }
 
     /// Reads a charter's file.
@@ -195,7 +244,18 @@ impl Charter {
 
     /// The text of its file.
     pub fn to_toml(&self) -> String {
-        toml::to_string(&self.terms).expect("terms are plain tables")
+        let terms = toml::to_string(&self.terms).expect("terms are plain tables");
+        if self.enactments.is_empty() {
+            return terms;
+        }
+        let history = History {
+            founding: hex::encode(encode(&self.founding)),
+            enactments: self.enactments.iter().map(|enactment| hex::encode(encode(enactment))).collect(),
+        };
+        let history = toml::to_string_pretty(&history).expect("a history is a plain table");
+        format!(
+            "{terms}\n# The founding terms and the servers' certificates of each amendment. Do not edit.\n[history]\n{history}"
+        )
     }
 
     /// What every signature in this cooperative is bound to.
@@ -203,7 +263,7 @@ impl Charter {
         self.id
     }
 
-    /// What it says.
+    /// What it says now.
     pub fn terms(&self) -> &Terms {
         &self.terms
     }
@@ -257,4 +317,21 @@ pub enum CharterError {
     /// A limit would forbid everything.
     #[error("no limit may be zero")]
     ZeroLimit,
+    /// Its history cannot be read, or is not certified.
+    #[error("the charter's history is damaged or forged")]
+    History,
+    /// Its terms are not those of its last amendment.
+    #[error(
+        "the charter was edited since its last amendment: only `gridlock charter amend` changes its terms"
+    )]
+    Edited,
+    /// An amendment would change what the saved books' amounts mean.
+    #[error("no amendment can change the currency")]
+    OtherCurrency,
+    /// An amendment changes several keys.
+    #[error("an amendment replaces one operator at most, and the others keep their places")]
+    SeveralReplaced,
+    /// An amendment brings back a key.
+    #[error("the key of {0} has held a seat before: is this a copy of an old charter?")]
+    FormerKey(String),
 }

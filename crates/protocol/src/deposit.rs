@@ -20,6 +20,8 @@ pub struct BookHeader {
     pub firm: FirmTag,
     /// Higher than that of the firm's every earlier book, so that none of those can be replayed.
     pub sequence: u64,
+    /// The [epoch](crate::Charter::epoch) of the servers that are given its seeds.
+    pub epoch: u32,
     /// The amounts show all setoffs up to this published run, and none from later ones.
     pub accounts_for: Option<RunId>,
     /// The padded size.

@@ -8,7 +8,7 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{Charter, CharterId, Digest, Invalid, encoding::fixed_bytes};
+use crate::{Charter, CharterId, Digest, Invalid, Terms, encoding::fixed_bytes};
 
 /// A message that somebody signs.
 pub trait Signable: Serialize {
@@ -170,11 +170,21 @@ impl<T: Signable> Endorsed<T> {
 
     /// Checks that at least `needed` different operators signed, and that no signature is bad.
     pub fn verify(&self, charter: &Charter, needed: usize) -> Result<&T, Invalid> {
+        self.verify_under(charter.id(), charter.terms(), needed)
+    }
+
+    /// The same, for the operators of terms that may have been amended since.
+    pub(crate) fn verify_under(
+        &self,
+        charter: CharterId,
+        terms: &Terms,
+        needed: usize,
+    ) -> Result<&T, Invalid> {
         for (i, (server, signature)) in self.signatures.iter().enumerate() {
             if self.signatures[..i].iter().any(|(earlier, _)| earlier == server) {
                 return Err(Invalid::RepeatedSigner);
             }
-            charter.operator(*server).key.verify(charter.id(), &self.message, signature)?;
+            terms.operators[server.index()].key.verify(charter, &self.message, signature)?;
         }
         match self.signatures.len() {
             got if got < needed => Err(Invalid::TooFewSignatures { got, needed }),

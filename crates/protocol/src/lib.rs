@@ -8,6 +8,7 @@
 //! After the run the servers sign a [`Publication`], and each firm fetches its [`StatementBundle`].
 //! All of it travels as [`Request`] and [`Response`]. Nothing here touches the network.
 
+mod amendment;
 mod api;
 mod charter;
 mod deposit;
@@ -24,6 +25,7 @@ pub use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    amendment::{Amendment, Enactment},
     api::{
         Abandonment, Account, EarlyClose, Lookup, Question, Refusal, Request, Response, Session,
         SignedQuestion,

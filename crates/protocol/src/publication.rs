@@ -42,7 +42,7 @@ impl Signable for Publication {
 impl Publication {
     /// The date of every setoff of the run: that of its cutoff, in the charter's time zone.
     pub fn date(&self, charter: &Charter) -> Date {
-        self.cutoff.to_zoned(charter.terms().schedule.zone().unwrap_or(TimeZone::UTC)).date()
+        self.cutoff.to_zoned(charter.terms_of(self.run).schedule.zone().unwrap_or(TimeZone::UTC)).date()
     }
 
     /// The owner and object to which a release seed is committed: see [`Seeds::commit`].
@@ -85,6 +85,13 @@ impl Publication {
 /// A publication with five servers' signatures.
 pub type Certificate = Endorsed<Publication>;
 
+impl Certificate {
+    /// Checks that five signed who held their seats when the run was published.
+    pub fn check(&self, charter: &Charter) -> Result<&Publication, Invalid> {
+        self.verify_under(charter.id(), charter.signers_of(self.message.run), QUORUM)
+    }
+}
+
 /// One firm's statement, under two masks.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
@@ -125,7 +132,7 @@ impl StatementBundle {
 
     /// Checks all of it against the charter, offline. It takes no secret.
     pub fn verify(&self, charter: &Charter) -> Result<(), Invalid> {
-        self.certificate.verify(charter, QUORUM)?;
+        self.certificate.check(charter)?;
         self.check_against_certificate()
     }
 
@@ -185,7 +192,7 @@ pub struct AuditShare {
 impl AuditShare {
     /// Checks all of it against the charter.
     pub fn verify(&self, charter: &Charter) -> Result<(), Invalid> {
-        let publication = self.certificate.verify(charter, QUORUM)?;
+        let publication = self.certificate.check(charter)?;
         if self.audit.digest() != publication.audit {
             return Err(Invalid::Contents);
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BookId, Charter, CharterId, Digest, Invalid, MerklePath, MerkleTree, QUORUM, RunId, SecretKey, Signable,
-    Signature,
+    Signature, Terms,
 };
 
 /// What a receipt says: the log admitted this book, and it is in this run unless its firm replaces it
@@ -69,9 +69,13 @@ impl Receipt {
         ReceiptRoot(self.path.root_from(self.admission.leaf()))
     }
 
-    /// Checks that the server signed it.
+    /// Checks that the server's present operator signed it.
     pub fn verify(&self, charter: &Charter) -> Result<(), Invalid> {
-        charter.operator(self.server).key.verify(charter.id(), &self.root(), &self.signature)
+        self.verify_under(charter.id(), charter.terms())
+    }
+
+    fn verify_under(&self, charter: CharterId, terms: &Terms) -> Result<(), Invalid> {
+        terms.operators[self.server.index()].key.verify(charter, &self.root(), &self.signature)
     }
 }
 
@@ -85,8 +89,14 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// Checks the proof, offline.
+    /// Checks the proof, offline. It holds still when an operator who signed has been replaced.
     pub fn verify(&self, charter: &Charter) -> Result<(), Invalid> {
+        let signers = charter.signers_of_receipts(self.admission.run);
+        let verdicts = signers.map(|terms| self.verify_under(charter.id(), terms));
+        verdicts.reduce(Result::or).unwrap_or(Err(Invalid::Signature))
+    }
+
+    fn verify_under(&self, charter: CharterId, terms: &Terms) -> Result<(), Invalid> {
         for (i, receipt) in self.receipts.iter().enumerate() {
             if self.receipts[..i].iter().any(|earlier| earlier.server == receipt.server) {
                 return Err(Invalid::RepeatedSigner);
@@ -94,7 +104,7 @@ impl Saved {
             if receipt.admission != self.admission {
                 return Err(Invalid::Mismatch);
             }
-            receipt.verify(charter)?;
+            receipt.verify_under(charter, terms)?;
         }
         match self.receipts.len() {
             got if got < QUORUM => Err(Invalid::TooFewSignatures { got, needed: QUORUM }),

@@ -30,6 +30,8 @@ pub struct Status {
     pub next_cutoff: Option<Cutoff>,
     /// See [`Rescheduling::revision`](crate::Rescheduling::revision).
     pub calendar_revision: u64,
+    /// The servers that have yet to start again since an operator was replaced.
+    pub unaware_of_replacement: Vec<ServerId>,
     /// The latest run whose statements it hands out.
     pub published: Option<RunId>,
     /// The latest run that the operators gave up.

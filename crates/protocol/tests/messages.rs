@@ -40,6 +40,7 @@ fn deposit(server: ServerId) -> Deposit {
     let body = BookBody::seal(FIRM, salt, &seeds(1), bytes, b"annex".into());
     let [commitments, blob, backup] = body.digests();
     let header = BookHeader {
+        epoch: 0,
         firm: FIRM,
         sequence: 1,
         accounts_for: None,
@@ -285,4 +286,63 @@ fn a_books_seeds_and_the_release_seeds_never_serve_twice_under_one_label() {
         Publication::release_label(&first, FirmTag(8)),
     ];
     assert!((0..labels.len()).all(|i| !labels[..i].contains(&labels[i])));
+}
+
+/// `charter` with operator 7's key replaced by `key(8)` while run 5 is open and run 3 in progress.
+fn replacement(charter: &Charter, signers: impl IntoIterator<Item = u8>) -> Endorsed<Enactment> {
+    let mut terms = charter.terms().clone();
+    terms.operators[6].key = key(8).public();
+    let amendment = Amendment { replaces: charter.digest(), terms };
+    let block = (1, Digest([0; 32]));
+    endorsed(Enactment { amendment, open_run: RunId(5), first_unpublished: RunId(3), block }, signers)
+}
+
+#[test]
+fn it_takes_five_servers_of_the_charter_in_force_to_amend_it() {
+    let amended = charter().follow(&replacement(&charter(), 3..=7)).unwrap();
+    assert_eq!((amended.id(), amended.epoch()), (charter().id(), 1));
+    assert!(charter().follow(&replacement(&charter(), 4..=7)).is_err());
+    assert!(amended.follow(&replacement(&charter(), 1..=5)).is_err(), "a replay");
+    assert_eq!(amended.follow(&replacement(&amended, 3..=7)), Err(Invalid::Signature), "a former operator");
+
+    // Operators' signatures on a proposal, which the log may never have taken, certify nothing.
+    let mut proposed = replacement(&charter(), []);
+    proposed.signatures = endorsed(proposed.message.amendment.clone(), 1..=7).signatures;
+    assert_eq!(charter().follow(&proposed), Err(Invalid::Signature));
+
+    let refusal = |edit: fn(&mut Terms)| {
+        let mut terms = amended.terms().clone();
+        edit(&mut terms);
+        amended.check_successor(&terms).unwrap_err().to_string()
+    };
+    assert!(refusal(|terms| terms.operators[0].key = key(7).public()).contains("held a seat"));
+    assert!(refusal(|terms| terms.operators.swap(0, 1)).contains("one operator at most"));
+    assert!(refusal(|terms| terms.currency = "USD".into()).contains("currency"));
+    assert!(refusal(|terms| terms.limits.enrolment_signatures = 2).contains("from 3 to 7"));
+}
+
+#[test]
+fn an_amended_charter_survives_writing_and_a_move_but_no_other_edit() {
+    let amended = charter().follow(&replacement(&charter(), 1..=5)).unwrap();
+    let [euro, dollar] = ["EUR", "USD"].map(hex::encode);
+    let edited = |from, to| Charter::from_toml(&amended.to_toml().replacen(from, to, 1));
+    assert_eq!(edited("", "").unwrap(), amended);
+    assert_eq!(edited("one.example", "elsewhere.example").unwrap().digest(), amended.digest());
+    assert!(matches!(edited("22:00", "23:00"), Err(CharterError::Edited)));
+    assert!(matches!(edited(&euro, &dollar), Err(CharterError::History)));
+}
+
+#[test]
+fn a_former_operator_vouches_only_for_the_runs_of_its_time() {
+    let amended = charter().follow(&replacement(&charter(), 1..=5)).unwrap();
+    let certificate =
+        |run| endorsed(Publication { run: RunId(run), ..result().0.certificate.message }, 3..=7);
+    assert!(certificate(2).check(&amended).is_ok() && certificate(3).check(&amended).is_err());
+
+    let saved = |run| {
+        let receipts: Vec<_> = ServerId::ALL[2..].iter().map(|&server| receipt(server, run)).collect();
+        Saved { admission: receipts[0].admission, receipts }
+    };
+    assert!(saved(6).verify(&amended).is_ok() && saved(7).verify(&amended).is_err());
+    assert!(receipt(ServerId::ALL[6], 6).verify(&amended).is_err());
 }

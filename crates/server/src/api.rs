@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    Abandonment, Account, AuditShare, Digest, EarlyClose, Endorsed, Enrolment, Forecast, Health, Member,
-    Night, QUORUM, Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus, SERVERS, Session,
-    Signable, SignedQuestion, StatementBundle, Status,
+    Abandonment, Account, Amendment, AuditShare, Charter, Digest, EarlyClose, Endorsed, Enrolment, Forecast,
+    Health, Member, Night, QUORUM, Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus,
+    SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
 };
 use gridlock_runner::ARCHIVE_PART_BYTES;
 
@@ -63,7 +63,8 @@ impl Api {
             | Refusal::Unauthorised
             | Refusal::NotPublished
             | Refusal::CannotAbandon
-            | Refusal::CannotReschedule,
+            | Refusal::CannotReschedule
+            | Refusal::CannotAmend,
         ) = answer
         {
             // The caller may have heard from other servers what we are about to apply.
@@ -77,7 +78,9 @@ impl Api {
         match request {
             Request::Status => Ok(Response::Status(Box::new(self.status()))),
             Request::Nights => Ok(Response::Nights(self.runs.nights())),
-            _ if !self.node.books.is_ready() => Err(Refusal::Unavailable("it is catching up".into())),
+            Request::Enactments(known) => self.enactments_after(*known),
+            Request::Amend(request) => self.amend(request).await,
+            _ if !self.node.books.is_ready() => Err(catching_up()),
             Request::Save(deposit) => Ok(Response::Receipt(Box::new(self.node.books.save(deposit).await?))),
             Request::Ask(question) => self.ask(session, question).await,
             Request::Enrol(batch) => self.enrol(batch).await,
@@ -86,7 +89,7 @@ impl Api {
             Request::Reschedule(request) => self.reschedule(request).await,
             Request::Member(lookup) => {
                 let core = &self.node.core;
-                let firm = lookup.verify(&core.charter, 1).map_err(|_| Refusal::Unauthorised)?.firm;
+                let firm = lookup.verify(&core.enacted(), 1).map_err(|_| Refusal::Unauthorised)?.firm;
                 Ok(Response::Member(Box::new(core.replica.state.read().firm(firm)?.member.clone())))
             }
         }
@@ -97,7 +100,7 @@ impl Api {
         let state = || core.replica.state.read();
         let asker = match signed.question.firm() {
             Some(firm) => state().firm(firm)?.member.key,
-            None => core.charter.terms().auditor.ok_or(Refusal::Unauthorised)?,
+            None => core.enacted().terms().auditor.ok_or(Refusal::Unauthorised)?,
         };
         // A firm beyond its rate limit is not worth checking a signature for.
         core.rate_limits.take(Spending::Requests(signed.question.firm()), 0)?;
@@ -130,6 +133,8 @@ impl Api {
             }
             Question::Audit(run) => {
                 check_published(&state(), run)?;
+                // Its firms were told that nobody would learn its total.
+                core.enacted().terms_of(run).auditor.ok_or(Refusal::NotKept)?;
                 let _turn = turn_to_read(Request::MAX_PLAIN_BYTES as u64).await?;
                 Ok(Response::Audit(Box::new(self.runs.audit(run).await?)))
             }
@@ -142,8 +147,9 @@ impl Api {
             let state = core.replica.state.read();
             let firm = state.firm(tag)?;
             let account = Account {
+                amendments: state.enactments().len() as u32,
                 generation: firm.generation,
-                max_slots: firm.quota(core.charter.limits()),
+                max_slots: firm.quota(core.enacted().limits()),
                 is_suspended: firm.member.is_suspended,
                 sequence: firm.sequence,
                 book: None,
@@ -162,7 +168,7 @@ impl Api {
 
     async fn enrol(&self, batch: &Endorsed<Enrolment>) -> Result<Response, Refusal> {
         let core = &self.node.core;
-        let members = batch.check(&core.charter)?;
+        let members = batch.check(&core.enacted())?;
         let settled =
             || core.replica.state.when(|state| !members.iter().any(|member| state.would_enrol(member)));
         // Operators send a batch to all seven, and the log needs it once. So the servers take turns.
@@ -214,7 +220,7 @@ impl Api {
     async fn reschedule(&self, request: &Endorsed<Rescheduling>) -> Result<Response, Refusal> {
         let (core, state) = (&self.node.core, &self.node.core.replica.state);
         let wish = *request.verify(&core.charter, QUORUM)?;
-        core.charter.terms().schedule.cutoff_at(wish.cutoff).ok_or(Refusal::CannotReschedule)?;
+        core.enacted().terms().schedule.cutoff_at(wish.cutoff).ok_or(Refusal::CannotReschedule)?;
         let is_due =
             |state: &State| (state.open_run(), state.calendar().revision()) == (wish.run, wish.revision);
         if is_due(&state.read()) {
@@ -224,6 +230,39 @@ impl Api {
         }
         let is_granted = state.read().calendar().last_rescheduling() == Some(wish);
         if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
+    }
+
+    /// Firms send seeds on the word that there are none, so only a server that is up to date gives it.
+    fn enactments_after(&self, known: u32) -> Result<Response, Refusal> {
+        let enactments = self.node.amendments.certified.read().enactments_after(known);
+        let is_sure = self.node.books.is_ready() && self.node.core.enacted().amendments() <= known;
+        if is_sure || !enactments.is_empty() {
+            Ok(Response::Enactments(enactments))
+        } else {
+            Err(catching_up())
+        }
+    }
+
+    /// A certified amendment is confirmed even while catching up, as every server is just after a replacement.
+    async fn amend(&self, request: &Endorsed<Amendment>) -> Result<Response, Refusal> {
+        let (core, certified, wish) = (&self.node.core, &self.node.amendments.certified, &request.message);
+        let successor = |charter: &Arc<Charter>| {
+            charter.enactments().iter().find(|it| it.message.amendment.replaces == wish.replaces).cloned()
+        };
+        if successor(&certified.read()).is_none() && successor(&core.enacted()).is_none() {
+            if !self.node.books.is_ready() {
+                return Err(catching_up());
+            }
+            core.replica.state.read().check_amendment(&core.enacted(), request)?;
+            self.submit_once(wish.digest(core.charter.id()), || Command::Amend(request.clone().into()))?;
+        }
+        let enactment =
+            core.platform.within(LOG_TIMEOUT, certified.until(successor)).await.ok_or(Refusal::NotYet)?;
+        if enactment.message.amendment == *wish {
+            Ok(Response::Enactments(vec![enactment]))
+        } else {
+            Err(Refusal::CannotAmend)
+        }
     }
 
     /// Anybody who has seen a message of the operators can repeat it. The log needs it once.
@@ -266,6 +305,7 @@ impl Api {
             open_run: Some(state.open_run()),
             next_cutoff: state.calendar().next(),
             calendar_revision: state.calendar().revision(),
+            unaware_of_replacement: state.unaware_of_replacement().iter().copied().collect(),
             published: state.published(),
             abandoned: state.abandoned().last().copied(),
             run,
@@ -273,6 +313,10 @@ impl Api {
             forecast,
         }
     }
+}
+
+fn catching_up() -> Refusal {
+    Refusal::Unavailable("it is catching up".into())
 }
 
 fn check_published(state: &State, run: RunId) -> Result<(), Refusal> {

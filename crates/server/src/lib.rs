@@ -6,6 +6,7 @@
 //! traits. [`run`] gives it real ones and a runner for the computation. `testing/simulator` gives it seeded,
 //! faulty ones.
 
+pub mod amendments;
 pub mod api;
 pub mod books;
 pub mod node;

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
+use crate::amendments::Amendments;
 use crate::books::Books;
 use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
@@ -43,7 +44,7 @@ pub struct Parts {
 
 /// What all parts of a server share.
 pub struct Core {
-    /// The cooperative.
+    /// The charter at this start, for its id, keys and addresses. For other terms see [`Self::enacted`].
     pub charter: Arc<Charter>,
     /// Which of the seven this is.
     pub me: ServerId,
@@ -64,6 +65,16 @@ pub struct Core {
 }
 
 impl Core {
+    /// The charter as the replicated state has amended it. The two match while the state's lock is held.
+    pub fn enacted(&self) -> Arc<Charter> {
+        self.replica.charter.read().clone()
+    }
+
+    /// Whether the state has replaced an operator whom this process still takes for a peer.
+    pub fn has_a_former_peer(&self) -> bool {
+        self.enacted().epoch() > self.charter.epoch()
+    }
+
     /// Puts a command into the log, sooner or later. See [`Log::submit`].
     pub fn submit(&self, command: &Command) -> Option<Ticket> {
         self.log.submit(encode(command).into())
@@ -72,11 +83,11 @@ impl Core {
     /// Tells the log when the cutoff has passed by this machine's clock, and takes that back if the clock does.
     /// The clock is read only as a block is applied, so no reading waits out a stall of the log.
     async fn keep_time(self: Arc<Self>) {
-        let schedule = &self.charter.terms().schedule;
         loop {
             self.log.next_block().await;
             let now_ms = self.platform.unix_ms();
-            let is_wanted = self.replica.state.read().calendar().wants(schedule, self.me, now_ms);
+            let is_wanted =
+                self.replica.state.read().calendar().wants(&self.enacted().terms().schedule, self.me, now_ms);
             if is_wanted && let Some(ticket) = self.submit(&Command::Clock(now_ms)) {
                 self.log.applied(ticket).await;
             }
@@ -102,6 +113,8 @@ pub struct Node {
     pub core: Arc<Core>,
     /// The books on its disk.
     pub books: Arc<Books>,
+    /// The certificates of the charter's amendments.
+    pub amendments: Arc<Amendments>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -121,7 +134,7 @@ impl Node {
             snapshot_every_bytes,
         } = parts;
         let peers = Arc::new(Peers::new(me, transport, platform.clone()));
-        let replica = Arc::new(Replica::new(charter.clone()));
+        let replica = Arc::new(Replica::new(&charter));
         let halt = Halt::default();
         let log = Log::open(log::Parts {
             charter: charter.clone(),
@@ -139,7 +152,7 @@ impl Node {
         let rate_limits = RateLimits::new(platform.clone());
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
         let books = Books::open(core.clone(), book_store.clone());
-        Ok(Self { core, books, log_store, book_store })
+        Ok(Self { amendments: Arc::new(Amendments::new(core.clone())), core, books, log_store, book_store })
     }
 
     /// Runs the server until it cannot go on.
@@ -152,6 +165,7 @@ impl Node {
         let mut tasks = self.core.log.tasks(engine);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
+        tasks.push(("amendments", self.amendments.clone().keep_up().boxed()));
         tasks
     }
 
@@ -180,7 +194,9 @@ impl Node {
     pub fn answer(&self, from: ServerId, query: &[u8]) -> Vec<u8> {
         match self.core.peers.read_query(from, query) {
             Some(Query::Log(query)) => self.core.log.answer(from, query),
+            Some(Query::Books { .. }) if self.core.has_a_former_peer() => Vec::new(),
             Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
+            Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
             None => Vec::new(),
         }
     }

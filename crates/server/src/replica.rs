@@ -8,6 +8,7 @@ use gridlock_protocol::{Charter, DecodeError, ServerId, decode, encode};
 use gridlock_rules::run::RunState;
 
 use gridlock_consensus::log::Machine;
+use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::watched::Watched;
 use gridlock_rules::state::{Changed, State};
 
@@ -22,7 +23,8 @@ pub struct Touched {
 
 /// The replicated state, and notice of what has changed in it.
 pub struct Replica {
-    charter: Arc<Charter>,
+    /// The charter as the state has amended it. It changes only under the state's lock, so take that first.
+    pub charter: Watched<Arc<Charter>>,
     /// The replicated state.
     pub state: Watched<State>,
     /// A copy of its runs, for those who need not wake at every book.
@@ -33,7 +35,8 @@ pub struct Replica {
 
 impl Replica {
     /// With an empty replicated state.
-    pub fn new(charter: Arc<Charter>) -> Self {
+    pub fn new(charter: &Charter) -> Self {
+        let charter = Watched::new(Arc::new(charter.as_enacted(&[])));
         Self { charter, state: Watched::default(), runs: Watched::default(), touched: Watched::default() }
     }
 
@@ -56,7 +59,7 @@ impl Replica {
 impl Machine for Replica {
     fn apply(&self, author: ServerId, payload: &[u8]) {
         if let Ok(command) = decode(payload) {
-            self.announce(self.state.update(|state| state.apply(&self.charter, author, command)));
+            self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
         }
     }
 
@@ -64,13 +67,30 @@ impl Machine for Replica {
         self.state.update(|state| state.readmit(server));
     }
 
+    fn end_block(&self, block: BlockId) {
+        if self.state.read().is_amendment_due() {
+            self.state.update(|state| {
+                let amended = state.enact(&self.charter.read(), (block.view, block.digest));
+                amended.into_iter().for_each(|amended| self.charter.update(|it| *it = Arc::new(amended)));
+            });
+            self.announce(Changed::Everything);
+        }
+    }
+
+    fn epoch(&self) -> u32 {
+        self.charter.read().epoch()
+    }
+
     fn snapshot(&self) -> Vec<u8> {
         encode(&*self.state.read())
     }
 
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError> {
-        let restored = decode(snapshot)?;
-        self.state.update(|state| *state = restored);
+        let restored: State = decode(snapshot)?;
+        self.state.update(|state| {
+            self.charter.update(|charter| *charter = Arc::new(charter.as_enacted(restored.enactments())));
+            *state = restored;
+        });
         self.announce(Changed::Everything);
         Ok(())
     }

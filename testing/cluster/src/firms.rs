@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlock_book::{Book, BookError};
 use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_backup_bytes};
-use gridlock_protocol::{Charter, CharterId, FirmId, Invalid, Member, Publication, RunId, Saved, SecretKey};
+use gridlock_protocol::{Charter, FirmId, Invalid, Member, Publication, RunId, Saved, SecretKey};
 use rayon::prelude::*;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -127,7 +127,7 @@ impl<'a> SimulatedFirms<'a> {
         on_outcome: impl FnMut(FirmOutcome<Saved>),
     ) -> Result<(), BookError> {
         let send = |client: Client, actor: Actor, book: Book| async move {
-            client.save(&actor.seal(client.charter().id(), &actor.owner(), &book)).await
+            client.save(&actor.seal(client.charter(), &actor.owner(), &book)).await
         };
         self.play(client, send, on_outcome).await
     }
@@ -143,7 +143,7 @@ impl<'a> SimulatedFirms<'a> {
             let owner = actor.owner();
             let Some(bundle) = client.statement(&owner, run).await? else { return Ok(None) };
             // Sealing is deterministic, so the book need not be kept.
-            let mut sealed = actor.seal(client.charter().id(), &owner, &book);
+            let mut sealed = actor.seal(client.charter(), &owner, &book);
             if sealed.id() != bundle.slice.book {
                 sealed = client.book(&owner, bundle.slice.book).await?;
                 if sealed.unseal().slots != book.bytes {
@@ -226,7 +226,7 @@ impl Actor {
         Owner { tag: self.tag, key: SecretKey::from_bytes(&self.secret) }
     }
 
-    fn seal(&self, charter: CharterId, owner: &Owner, book: &Book) -> SealedBook {
+    fn seal(&self, charter: &Charter, owner: &Owner, book: &Book) -> SealedBook {
         let BookVersion { sequence, accounts_for, with_backup } = self.version;
         let backup = vec![0; if with_backup { usual_backup_bytes(book.shape) } else { 0 }];
         let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use gridlock_book::FirmTag;
 use gridlock_clearing::{History, Mode};
 use gridlock_client::SealedBook;
-use gridlock_protocol::{Admission, BookId, Deposit, Digest, Receipt, RunId, ServerId, decode};
+use gridlock_protocol::{
+    Admission, BookId, Charter, Deposit, Digest, PublicKey, Receipt, RunId, ServerId, decode,
+};
 use gridlock_rules::run::Roster;
 use parking_lot::Mutex;
 
@@ -25,6 +27,7 @@ pub struct Checker(Mutex<Record>);
 struct Record {
     votes: BTreeMap<(ServerId, u64, u8), Bytes>,
     equivocations: BTreeSet<(ServerId, u64)>,
+    former: BTreeSet<PublicKey>,
     ledgers: BTreeMap<u64, Digest>,
     sent: BTreeMap<BookId, SealedBook>,
     /// By any honest server's receipt.
@@ -68,14 +71,19 @@ impl Checker {
         self.0.lock().votes.keys().filter(|(voter, ..)| *voter == server).count()
     }
 
-    /// No server is sent a seed that it must not hold.
-    pub fn saw_answer(&self, asker: ServerId, query: &[u8], answer: &[u8]) {
+    /// No server is sent a seed that it must not hold, and no former operator one of a later book.
+    pub fn saw_answer(&self, asker: ServerId, charter: &Charter, query: &[u8], answer: &[u8]) {
         let Ok(Query::Books { keys, .. }) = decode(query) else { return };
         let (record, windows) = (self.0.lock(), answer.windows(32).collect::<BTreeSet<_>>());
         for (_, id) in keys {
+            let is_former = record.former.contains(&charter.operator(asker).key);
+            let is_later = is_former && record.sent[&id].header().epoch > charter.epoch();
             for deposit in ServerId::ALL.map(|server| record.sent[&id].deposit(server)) {
-                let mut forbidden =
-                    deposit.seeds.for_release().into_iter().filter(|(pair, _)| pair.contains(asker));
+                let mut forbidden = deposit
+                    .seeds
+                    .for_release()
+                    .into_iter()
+                    .filter(|(pair, _)| pair.contains(asker) || is_later);
                 assert!(!forbidden.any(|(_, seed)| windows.contains(&seed[..])), "{asker} got a seed");
             }
         }
@@ -101,13 +109,22 @@ impl Checker {
         self.0.lock().wished_abandoned.insert(run);
     }
 
+    pub fn saw_wish_to_replace(&self, key: PublicKey) {
+        self.0.lock().former.insert(key);
+    }
+
     pub fn saw_book(&self, book: &SealedBook) {
         self.0.lock().sent.insert(book.id(), book.clone());
     }
 
     /// An honest server's receipt is genuine, and names the same run as all others for that book.
     pub fn saw_receipt(&self, world: &World, receipt: &Receipt) {
-        receipt.verify(&world.charter).unwrap();
+        let charter = world.newest_charter();
+        let enactments: Vec<_> = charter.enactments().iter().map(|it| it.message.clone()).collect();
+        assert!(
+            (0..=enactments.len())
+                .any(|count| receipt.verify(&charter.as_enacted(&enactments[..count])).is_ok())
+        );
         let admission = receipt.admission;
         assert_eq!(*self.0.lock().admitted.entry(admission.book).or_insert(admission), admission);
     }

@@ -96,8 +96,13 @@ pub async fn be_a_firm(world: Arc<World>, firm: u8) {
             runs(&world).1.map(|run| RunId(run.0.saturating_sub(rng.below(3)))).filter(|run| run.0 > 0);
         let sequence = if firm == 0 { attempt / 2 + 1 } else { attempt };
         let owner = fixtures::firm(firm, generation).1;
-        let book =
-            fixtures::book(&world.charter, &owner, sequence, accounts_for, 4 + 4 * rng.below(3) as u32);
+        let book = fixtures::book(
+            &world.newest_charter(),
+            &owner,
+            sequence,
+            accounts_for,
+            4 + 4 * rng.below(3) as u32,
+        );
         if firm == 0 {
             let some: Vec<_> = ServerId::ALL.into_iter().filter(|_| !rng.one_in(4)).collect();
             rng.0.within(std::time::Duration::from_secs(1), save(&world, &some, &book)).await;

@@ -11,6 +11,8 @@ use super::world::{Image, NetworkFaults, Part, World};
 #[derive(Default)]
 pub struct Faults {
     forgetful: BTreeSet<ServerId>,
+    /// The server whose operator is to be replaced. It counts as forgetful throughout, and forgets nothing else.
+    pub reserved: Option<ServerId>,
     backups: BTreeMap<ServerId, Image>,
 }
 
@@ -85,7 +87,9 @@ impl Faults {
 
     fn may_forget(&mut self, world: &World, victim: ServerId) -> bool {
         self.forgetful.retain(|&server| !world.api(server).is_some_and(|api| api.node.books.is_complete()));
-        self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() < 2
+        let reserved = self.reserved.iter().filter(|server| !world.liars.contains(server)).count();
+        Some(victim) != self.reserved
+            && (self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() + reserved < 2)
     }
 
     /// Cuts the power of `servers` at one moment, and keeps a copy of their disks.

@@ -11,6 +11,7 @@
 
 #![cfg(test)]
 
+mod amendments;
 mod checker;
 mod clients;
 mod cutoffs;

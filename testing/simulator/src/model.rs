@@ -119,9 +119,9 @@ impl Model {
                 }
                 _ => None,
             },
-            RunStage::Releasing(release) => self
-                .read(release.outcome.manifest)
-                .map(|_| fixtures::release(&self.world.charter, me, &release.outcome)),
+            RunStage::Releasing(release) => self.read(release.outcome.manifest).map(|_| {
+                fixtures::release_with(&self.world.charter, me, &self.node.core.key, &release.outcome)
+            }),
         };
         vote.into_iter().collect()
     }

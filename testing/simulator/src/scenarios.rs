@@ -21,7 +21,7 @@ use gridlock_server::books::Books;
 use gridlock_server::store::{Batch, Store, StoreError};
 
 /// The seeds whose trials fail.
-fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
+pub fn failures<T>(seeds: Range<u64>, threads: usize, trials: fn(u64) -> T) -> Vec<u64> {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mine = std::iter::from_fn(|| {
@@ -37,24 +37,29 @@ fn failures(seeds: Range<u64>, threads: usize) -> Vec<u64> {
     })
 }
 
-fn cores() -> usize {
+pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 #[test]
 fn a_few_seeds() {
-    assert_eq!(failures(0..12, cores()), [0; 0]);
+    assert_eq!(failures(0..12, cores(), trials), [0; 0]);
 }
 
 #[test]
 #[ignore = "takes about four hours of one core; set SEEDS=first..end and THREADS"]
 fn campaign() {
+    run_campaign(trials);
+}
+
+/// For the seeds that the environment names.
+pub fn run_campaign<T>(trials: fn(u64) -> T) {
     let filter = tracing_subscriber::EnvFilter::from_env("GRIDLOCK_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
     let seeds = std::env::var("SEEDS").unwrap_or("0..2000".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
     let threads = std::env::var("THREADS").map_or(cores(), |threads| threads.parse().unwrap());
-    assert_eq!(failures(first.parse().unwrap()..end.parse().unwrap(), threads), [0; 0]);
+    assert_eq!(failures(first.parse().unwrap()..end.parse().unwrap(), threads, trials), [0; 0]);
 }
 
 #[test]

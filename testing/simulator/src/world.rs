@@ -9,7 +9,7 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOptions};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_protocol::{Charter, Request, Response, SERVERS, ServerId, Session, decode, encode};
+use gridlock_protocol::{Charter, Request, Response, SERVERS, SecretKey, ServerId, Session, decode, encode};
 use gridlock_rules::run::BlobRef;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -31,6 +31,7 @@ const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
 pub struct World {
     context: Context,
     pub rng: Rng,
+    /// As founded.
     pub charter: Arc<Charter>,
     pub liars: Vec<ServerId>,
     pub checker: Checker,
@@ -53,6 +54,11 @@ pub struct NetworkFaults {
 
 struct Machine {
     server: ServerId,
+    key: SecretKey,
+    /// The copy that its operator gave it.
+    charter: Arc<Charter>,
+    /// The amended one that it has stored.
+    amended: Option<Arc<Charter>>,
     skew_s: Arc<AtomicI64>,
     disks: [Disk; 3],
     incarnations: u32,
@@ -60,10 +66,17 @@ struct Machine {
     api: Option<Api>,
 }
 
+impl Machine {
+    fn newest_charter(&self) -> Arc<Charter> {
+        self.amended.clone().unwrap_or(self.charter.clone())
+    }
+}
+
 /// A copy of all that a server stores.
 #[derive(Clone, Default)]
 pub struct Image {
     disk_states: [DiskState; 3],
+    amended: Option<Arc<Charter>>,
     journal: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -100,13 +113,16 @@ impl World {
     /// Founds the servers, and starts none.
     pub async fn new(context: Context, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
         let rng = Rng(Platform::new(context.child("world")));
-        let mut machines = Vec::new();
+        let (charter, mut machines) = (Arc::new(charter), Vec::new());
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
             let disks: [Disk; 3] = Default::default();
             log::found(&*Mounted::new(&disks[0], &rng.0)).await.unwrap();
             let skew_s = Arc::new(AtomicI64::new(rng.below(21) as i64 - 10));
             machines.push(Mutex::new(Machine {
                 server,
+                key: operator_key(server),
+                charter: charter.clone(),
+                amended: None,
                 skew_s,
                 disks,
                 incarnations: 0,
@@ -115,11 +131,34 @@ impl World {
             }));
         }
         let (checker, network_faults) = Default::default();
-        Arc::new(Self { context, rng, charter: Arc::new(charter), liars, checker, network_faults, machines })
+        Arc::new(Self { context, rng, charter, liars, checker, network_faults, machines })
     }
 
     pub fn honest(&self) -> impl Iterator<Item = ServerId> {
         ServerId::ALL.into_iter().filter(|server| !self.liars.contains(server))
+    }
+
+    /// The newest charter that any honest server has stored.
+    pub fn newest_charter(&self) -> Arc<Charter> {
+        let stored = self.honest().map(|server| self.machines[server.index()].lock().newest_charter());
+        stored.max_by_key(|charter| charter.amendments()).unwrap()
+    }
+
+    /// Puts a new server in the place of `server`, which is gone for good. It starts once `charter` lists its key.
+    pub async fn hand_over(&self, server: ServerId, key: &SecretKey, charter: Arc<Charter>) {
+        for (place, machine) in self.machines.iter().enumerate().filter(|(_, it)| it.lock().server == server)
+        {
+            Self::cut_power(machine);
+            let disks: [Disk; 3] = Default::default();
+            {
+                let mut machine = machine.lock();
+                (machine.key, machine.charter, machine.amended) = (key.clone(), self.charter.clone(), None);
+                machine.disks = disks.clone();
+            }
+            log::found(&*Mounted::new(&disks[0], &self.rng.0)).await.unwrap();
+            let _ = self.context.remove(&format!("votes-{place}"), None).await;
+            machine.lock().charter = charter.clone();
+        }
     }
 
     /// The server, if it is running.
@@ -155,7 +194,8 @@ impl World {
 
     fn boot(self: &Arc<Self>, place: usize) {
         let mut machine = self.machines[place].lock();
-        if machine.process.is_some() {
+        let (charter, key) = (machine.newest_charter(), machine.key.clone());
+        if machine.process.is_some() || charter.server_with(&key.public()).is_none() {
             return;
         }
         machine.incarnations += 1;
@@ -172,11 +212,16 @@ impl World {
             let platform = Platform::new(context.child("node")).with_skew(skew_s);
             let open = || {
                 Node::open(Parts {
-                    charter: world.charter.clone(),
+                    charter: charter.clone(),
                     me,
-                    key: operator_key(me),
+                    key: key.clone(),
                     platform: platform.clone(),
-                    transport: Arc::new(Wires { world: Arc::downgrade(&world), place, me }),
+                    transport: Arc::new(Wires {
+                        world: Arc::downgrade(&world),
+                        place,
+                        me,
+                        charter: charter.clone(),
+                    }),
                     log_store: Mounted::new(&disks[0], &platform),
                     book_store: Mounted::new(&disks[1], &platform),
                     journal: format!("votes-{place}"),
@@ -191,6 +236,7 @@ impl World {
             world.machines[place].lock().api =
                 Some(Api { node: node.clone(), runs: Arc::new(model::NoResults) });
             drop(platform.spawn(model::take_part(world.clone(), node.clone(), disks[2].clone())));
+            drop(platform.spawn(world.clone().follow_amendments(place, node.clone())));
             if world.liars.contains(&me) {
                 drop(platform.spawn(liar::make_false_commands(world.clone(), node.clone())));
                 // A liar does not stop when it finds that it has a twin.
@@ -203,6 +249,21 @@ impl World {
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");
             let mut machine = world.machines[place].lock();
             (machine.process, machine.api) = (None, None);
+        }));
+    }
+
+    /// What the real process does: it stores each amended charter, and starts again when the seats change.
+    async fn follow_amendments(self: Arc<Self>, place: usize, node: Node) {
+        let mut charter = node.core.charter.clone();
+        while charter.has_the_seats_of(&node.core.charter) {
+            charter = node.amendments.after(&charter).await;
+            self.rng.pause(1..200).await;
+            self.machines[place].lock().amended = Some(charter.clone());
+        }
+        drop(self.rng.0.clone().spawn(async move {
+            Self::cut_power(&self.machines[place]);
+            self.rng.pause(20..500).await;
+            self.boot(place);
         }));
     }
 
@@ -227,7 +288,8 @@ impl World {
         let names = self.context.scan(&partition).await.unwrap_or_default();
         let copy = |name: Vec<u8>| self.context.logical_blob(&partition, &name).map(|bytes| (name, bytes));
         let journal = names.into_iter().filter_map(copy).collect();
-        Image { disk_states: self.disks(server).map(|disk| disk.lock().clone()), journal }
+        let amended = self.machines[server.index()].lock().amended.clone();
+        Image { disk_states: self.disks(server).map(|disk| disk.lock().clone()), amended, journal }
     }
 
     /// Overwrites the disks of a server that is down.
@@ -238,6 +300,7 @@ impl World {
             let (blob, _) = self.context.open(&partition, &name).await.unwrap();
             blob.write_at(0, bytes, WriteOptions::SYNC).await.unwrap();
         }
+        self.machines[server.index()].lock().amended = image.amended;
         self.disks(server)
             .iter()
             .zip(image.disk_states)
@@ -291,6 +354,12 @@ struct Wires {
     world: Weak<World>,
     place: usize,
     me: ServerId,
+    charter: Arc<Charter>,
+}
+
+/// Whether TLS would connect `peer` with the server `from` that has `charter`: each must have the other's key.
+fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
+    [from, peer.core.me].iter().all(|&it| charter.operator(it).key == peer.core.charter.operator(it).key)
 }
 
 impl Transport for Wires {
@@ -314,11 +383,13 @@ impl Transport for Wires {
         } else if let Some((view, vote)) = decode::<Gossip>(&message).unwrap().vote() {
             world.checker.saw_vote(from, view, vote);
         }
+        let charter = self.charter.clone();
         drop(world.rng.0.clone().spawn(async move {
             for _ in 0..1 + u32::from(world.rng.one_in(50)) {
                 if world.travel(from, to).await
                     && !(world.liars.contains(&to) && liar::censors(&message))
                     && let Some(node) = world.receiver(place, from, to)
+                    && connects(from, &charter, &node)
                 {
                     node.hear(from, &message);
                 }
@@ -328,6 +399,7 @@ impl Transport for Wires {
 
     fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {
         let (world, place, from) = (self.world.upgrade(), self.place, self.me);
+        let charter = self.charter.clone();
         async move {
             let world = world?;
             let is_withheld = world.network_faults.lock().withholding.contains(&to)
@@ -335,11 +407,12 @@ impl Transport for Wires {
             if !is_withheld && world.travel(from, to).await {
                 // Both twins may ask anybody, or they would not hear from enough peers to vote.
                 let peer = world.receiver(place, from, to).or_else(|| Some(world.api(to)?.node))?;
+                connects(from, &charter, &peer).then_some(())?;
                 let mut answer = Bytes::from(peer.answer(from, &query));
                 if world.liars.contains(&to) {
                     answer = liar::maybe_garble(&world.rng, liar::hide_counter(&query, answer));
                 }
-                world.checker.saw_answer(from, &query, &answer);
+                world.checker.saw_answer(from, &charter, &query, &answer);
                 if world.travel(to, from).await {
                     return Some(answer);
                 }

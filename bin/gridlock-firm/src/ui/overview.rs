@@ -75,8 +75,9 @@ pub async fn overview(State(app): Shared) -> Answer {
 
 /// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.
 async fn has_expired(firm: &Firm, first_run: RunId, open_run: Option<RunId>) -> bool {
-    let is_past =
-        |abandoned: &[RunId]| open_run >= Some(firm.charter().limits().expiry(first_run, abandoned));
+    let is_past = |abandoned: &[RunId]| {
+        open_run >= Some(firm.charter().terms_of(first_run).limits.expiry(first_run, abandoned))
+    };
     let with_short_timeout = firm.clone().with_timeout(TIMEOUT);
     is_past(&[]) && with_short_timeout.account().await.is_ok_and(|account| is_past(&account.abandoned))
 }

@@ -67,7 +67,8 @@ struct Quota {
 }
 
 pub async fn enrol(args: Enrol) -> anyhow::Result<Report> {
-    propose(&args.list.newcomers()?, args.signing).await
+    let members = args.list.newcomers()?;
+    propose(&args.signing.charter.connect().await?, &members, args.signing).await
 }
 
 pub async fn replace_key(args: ReplaceKey) -> anyhow::Result<Report> {
@@ -75,9 +76,10 @@ pub async fn replace_key(args: ReplaceKey) -> anyhow::Result<Report> {
         eprintln!("warning: --generation has no effect: the servers count generations");
     }
     let Member { id, key, .. } = member(&args.id, args.firm_key, USUAL_SLOTS)?;
-    let old = in_force(&Client::new(args.signing.charter.load()?), &args.signing.keys, &id).await?;
+    let client = args.signing.charter.connect().await?;
+    let old = in_force(&client, &args.signing.keys, &id).await?;
     let new = old.successor(key, args.quota.max_slots.unwrap_or(old.max_slots));
-    let mut report = propose(&[new], args.signing).await?;
+    let mut report = propose(&client, &[new], args.signing).await?;
     report.text.insert_str(0, &describe_in_force(&old));
     Ok(report)
 }
@@ -188,10 +190,10 @@ pub fn name(record: &Member) -> String {
     record.id.as_str().escape_debug().to_string()
 }
 
-async fn propose(members: &[Member], signing: Signing) -> anyhow::Result<Report> {
+async fn propose(client: &Client, members: &[Member], signing: Signing) -> anyhow::Result<Report> {
     let batch = |members: &[Member]| Endorsed::new(Enrolment { members: members.to_vec() });
     let proposal = Proposal::Enrol(members.chunks(Enrolment::MAX_MEMBERS).map(batch).collect());
-    signing.begin(&signing.charter.load()?, proposal).await
+    signing.begin(client, proposal).await
 }
 
 /// Ids are enrolled in the one spelling into which firms' clients put those on their invoices.

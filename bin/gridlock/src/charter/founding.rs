@@ -47,7 +47,7 @@ pub struct Assemble {
     /// The auditor's public key.
     #[arg(long, value_name = "KEY")]
     auditor: Option<PublicKey>,
-    /// The charter to write. Modes and limits can be edited there, until the first server starts.
+    /// The charter to write. Modes and limits can be edited there until the first server starts, and amended afterwards.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -94,6 +94,14 @@ pub fn describe(charter: &Charter) -> Report {
         format!("Charter id: {}", charter.id()),
         "Compare that id with each of the other operators, and find your own key below.".into(),
     ];
+    if charter.amendments() > 0 {
+        lines.push(format!(
+            "Amendments: {}, of which {} replaced an operator. Digest with them: {}",
+            charter.amendments(),
+            charter.epoch(),
+            charter.digest()
+        ));
+    }
     lines.extend(ServerId::ALL.map(|server| {
         let Operator { name, key, address, .. } = charter.operator(server);
         format!("  {server}  {key}  {name} at {address}")
@@ -106,7 +114,7 @@ pub fn describe(charter: &Charter) -> Report {
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),
-        json: json!({ "id": charter.id(), "terms": terms, "next_cutoff": next_cutoff }),
+        json: json!({ "id": charter.id(), "amendments": charter.amendments(), "terms": terms, "next_cutoff": next_cutoff }),
     }
 }
 

@@ -1,5 +1,6 @@
 //! `gridlock charter`: what the operators do together, and what the auditor does.
 
+mod amendment;
 mod enrolment;
 mod founding;
 mod proposal;
@@ -33,6 +34,10 @@ enum Command {
     Assemble(founding::Assemble),
     /// Check a charter, and show its id and its terms.
     Show(CharterFile),
+    /// Propose to make an edited copy of the charter the one in force. It may replace one operator.
+    Amend(amendment::Amend),
+    /// Add to a copy of the charter the amendments that it lacks.
+    Update(CharterFile),
     /// Propose to enrol firms.
     Enrol(enrolment::Enrol),
     /// Propose a new key, or a new quota, for a firm.
@@ -69,6 +74,13 @@ struct CharterFile {
 impl CharterFile {
     fn load(&self) -> anyhow::Result<Charter> {
         gridlock_firm::load_charter(&self.charter)
+    }
+
+    /// A client that has the amendments which the file lacks, as far as the servers can be reached.
+    async fn connect(&self) -> anyhow::Result<Client> {
+        let client = Client::new(self.load()?);
+        client.follow_amendments().await;
+        Ok(client)
     }
 }
 
@@ -124,6 +136,8 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         match args.command {
             Command::Assemble(args) => founding::assemble(args),
             Command::Show(charter) => Ok(founding::describe(&charter.load()?)),
+            Command::Amend(args) => amendment::amend(args).await,
+            Command::Update(charter) => amendment::update(charter).await,
             Command::Enrol(args) => enrolment::enrol(args).await,
             Command::ReplaceKey(args) => enrolment::replace_key(args).await,
             Command::Suspend(args) => suspension::propose(args, true).await,
@@ -145,34 +159,34 @@ fn load_key(path: &Path) -> anyhow::Result<SecretKey> {
 }
 
 async fn close(args: Close) -> anyhow::Result<Report> {
-    let charter = args.signing.charter.load()?;
+    let client = args.signing.charter.connect().await?;
     let run = match args.run {
         Some(run) => RunId(run),
-        None => witnessed(&charter, |status| status.open_run).await.context(
+        None => witnessed(&client, |status| status.open_run).await.context(
             "fewer than three servers say which run is open: see `gridlock status`, or give --run",
         )?,
     };
     let mode = args.mode.mode();
-    args.signing.begin(&charter, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
+    args.signing.begin(&client, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
 }
 
 async fn abandon(Abandon { run, signing }: Abandon) -> anyhow::Result<Report> {
     let wish = Endorsed::new(Abandonment { run: RunId(run) });
-    signing.begin(&signing.charter.load()?, Proposal::Abandon(wish)).await
+    signing.begin(&signing.charter.connect().await?, Proposal::Abandon(wish)).await
 }
 
 async fn reschedule(Reschedule { after, signing }: Reschedule) -> anyhow::Result<Report> {
-    let charter = signing.charter.load()?;
-    let cutoff = charter.terms().schedule.cutoff_after(after.unwrap_or_else(Timestamp::now));
+    let client = signing.charter.connect().await?;
+    let cutoff = client.charter().terms().schedule.cutoff_after(after.unwrap_or_else(Timestamp::now));
     let cutoff = cutoff.context("the charter has no cutoffs: use `gridlock charter close`")?.at;
-    let calendar = witnessed(&charter, |status| Some((status.open_run?, status.calendar_revision))).await;
+    let calendar = witnessed(&client, |status| Some((status.open_run?, status.calendar_revision))).await;
     let (run, revision) = calendar.context("fewer than three servers answer: see `gridlock status`")?;
-    signing.begin(&charter, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
+    signing.begin(&client, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
 }
 
 /// The third highest value that the servers name, which two malicious servers cannot raise.
-async fn witnessed<T: Ord>(charter: &Charter, value: impl Fn(Status) -> Option<T>) -> Option<T> {
-    let statuses = Client::new(charter.clone()).statuses(Duration::from_secs(3)).await;
+async fn witnessed<T: Ord>(client: &Client, value: impl Fn(Status) -> Option<T>) -> Option<T> {
+    let statuses = client.statuses(Duration::from_secs(3)).await;
     let mut values: Vec<T> = statuses.into_iter().filter_map(|(_, status)| value(status.ok()?)).collect();
     values.sort();
     values.into_iter().nth_back(WITNESSES - 1)
@@ -195,10 +209,10 @@ pub async fn fetch_audit(client: &Client, key: &SecretKey, run: RunId) -> anyhow
 }
 
 async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
-    let (charter, run) = (args.charter.load()?, RunId(args.run));
-    let (key, currency) = (auditor_key(&charter, &args.key)?, charter.terms().currency.clone());
-    let Audit { total_cents, upper_bound_cents, fell_back } =
-        fetch_audit(&Client::new(charter), &key, run).await?;
+    let (client, run) = (args.charter.connect().await?, RunId(args.run));
+    let charter = client.charter();
+    let (key, currency) = (auditor_key(charter, &args.key)?, charter.terms().currency.clone());
+    let Audit { total_cents, upper_bound_cents, fell_back } = fetch_audit(&client, &key, run).await?;
     let money = |cents: u128| format!("{} {currency}", crate::words::money(cents));
     let text = format!(
         "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",

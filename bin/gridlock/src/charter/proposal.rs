@@ -7,14 +7,14 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Rescheduling,
+    Abandonment, Amendment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Rescheduling,
     ScheduleMode, SecretKey, VERSION,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::enrolment::{self, OwnList};
-use super::{CharterFile, Report, load_key, suspension};
+use super::{CharterFile, Report, amendment, load_key, suspension};
 
 const BATCHES_IN_FLIGHT: usize = 8;
 
@@ -54,6 +54,7 @@ pub enum Proposal {
     Abandon(Endorsed<Abandonment>),
     Reschedule(Endorsed<Rescheduling>),
     Suspension(Endorsed<Enrolment>),
+    Amend(Box<Endorsed<Amendment>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,12 +64,12 @@ struct ProposalFile<P> {
 }
 
 impl Signing {
-    pub async fn begin(&self, charter: &Charter, proposal: Proposal) -> anyhow::Result<Report> {
+    pub async fn begin(&self, client: &Client, proposal: Proposal) -> anyhow::Result<Report> {
         ensure!(
             !self.keys.is_empty() || self.out.is_some(),
             "nothing was proposed: give --key FILE to sign it, and --out FILE to pass it on"
         );
-        proposal.advance(charter, &self.keys, self.out.as_deref()).await
+        proposal.advance(client, &self.keys, self.out.as_deref()).await
     }
 }
 
@@ -79,13 +80,15 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
         Ok(proposal)
     };
     let proposal = read().with_context(|| args.file.display().to_string())?;
-    let charter = args.charter.load()?;
-    let (client, records) = (Client::new(charter.clone()), proposal.records());
+    let (client, records) = (args.charter.connect().await?, proposal.records());
     ensure!(
         !records.is_empty() || !args.list.is_given(),
         "nothing was signed: you named firms, and this proposal has none. {}",
-        proposal.describe()
+        proposal.describe(client.charter())
     );
+    if let Proposal::Amend(wish) = &proposal {
+        amendment::check(client.charter(), &wish.message).context("nothing was signed")?;
+    }
     if !args.keys.is_empty() || args.list.is_given() {
         args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;
     }
@@ -100,7 +103,7 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
             &enrolment::describe_in_force(&enrolment::in_force(&client, &args.keys, &record.id).await?);
     }
     let out = (!args.keys.is_empty()).then_some(args.file.as_path());
-    let mut report = proposal.advance(&charter, &args.keys, out).await?;
+    let mut report = proposal.advance(&client, &args.keys, out).await?;
     report.text.insert_str(0, &replaced);
     Ok(report)
 }
@@ -109,10 +112,11 @@ impl Proposal {
     /// Signs, writes, and submits if nothing is missing.
     async fn advance(
         mut self,
-        charter: &Charter,
+        client: &Client,
         keys: &[PathBuf],
         out: Option<&Path>,
     ) -> anyhow::Result<Report> {
+        let charter = client.charter();
         for path in keys {
             self.endorse(charter, &load_key(path)?).with_context(|| path.display().to_string())?;
         }
@@ -126,7 +130,7 @@ impl Proposal {
             bail!("{missing} more operators must sign: give --out FILE, and pass that file on");
         }
         let outcome = if missing == 0 {
-            self.submit(&Client::new(charter.clone())).await?;
+            self.submit(client).await?;
             "Done: five servers confirm it.".into()
         } else {
             format!(
@@ -134,7 +138,7 @@ impl Proposal {
             )
         };
         let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "firms": self.records() });
-        Ok(Report { text: format!("{}\n{outcome}", self.describe()), json })
+        Ok(Report { text: format!("{}\n{outcome}", self.describe(charter)), json })
     }
 
     /// The records that it enrols or gives a new key.
@@ -147,6 +151,7 @@ impl Proposal {
         match self {
             Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
             Self::Suspension(batch) => batch.endorse(charter, key),
+            Self::Amend(wish) => wish.endorse(charter, key),
             Self::Close(wish) => wish.endorse(charter, key),
             Self::Abandon(wish) => wish.endorse(charter, key),
             Self::Reschedule(wish) => wish.endorse(charter, key),
@@ -163,6 +168,9 @@ impl Proposal {
                 .iter()
                 .try_fold(0, |most, batch| Ok(missing(batch.check(charter).map(drop))?.max(most))),
             Self::Suspension(batch) => missing(batch.check(charter).map(drop)),
+            // The operator whom it replaced may have signed.
+            Self::Amend(wish) if amendment::is_enacted(charter, &wish.message) => Ok(0),
+            Self::Amend(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Reschedule(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
@@ -171,6 +179,7 @@ impl Proposal {
 
     async fn submit(&self, client: &Client) -> anyhow::Result<()> {
         let batches = match self {
+            Self::Amend(wish) => return Ok(client.amend(wish).await?),
             Self::Close(wish) => return Ok(client.close(wish).await?),
             Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
             Self::Reschedule(wish) => return Ok(client.reschedule(wish).await?),
@@ -197,8 +206,9 @@ impl Proposal {
         Ok(())
     }
 
-    fn describe(&self) -> String {
+    fn describe(&self, charter: &Charter) -> String {
         match self {
+            Self::Amend(wish) => amendment::describe(charter, &wish.message),
             Self::Close(wish) => {
                 let EarlyClose { run, mode } = wish.message;
                 let how = match mode {

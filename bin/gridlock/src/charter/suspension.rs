@@ -20,8 +20,8 @@ pub struct Args {
 }
 
 pub async fn propose(Args { id, signing }: Args, is_suspended: bool) -> anyhow::Result<Report> {
-    let (charter, id) = (signing.charter.load()?, FirmId::new(normalise_firm_id(&id))?);
-    let old = in_force(&Client::new(charter.clone()), &signing.keys, &id).await?;
+    let (client, id) = (signing.charter.connect().await?, FirmId::new(normalise_firm_id(&id))?);
+    let old = in_force(&client, &signing.keys, &id).await?;
     ensure!(
         old.is_suspended != is_suspended,
         "{} is {} suspended",
@@ -29,7 +29,7 @@ pub async fn propose(Args { id, signing }: Args, is_suspended: bool) -> anyhow::
         if is_suspended { "already" } else { "not" }
     );
     let batch = Endorsed::new(Enrolment { members: vec![old.with_suspension(is_suspended)] });
-    signing.begin(&charter, Proposal::Suspension(batch)).await
+    signing.begin(&client, Proposal::Suspension(batch)).await
 }
 
 /// Fails unless the proposal does what [`describe`] says and no more. The same signatures could replace a key.

@@ -41,11 +41,14 @@ struct Figures {
 }
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
-    let charter = gridlock_firm::load_charter(&args.charter)?;
-    let auditor = args.auditor_key.map(|path| crate::charter::auditor_key(&charter, &path)).transpose()?;
-    let client = Client::new(charter.clone());
-    let figures = crate::runtime::until_interrupted(gather(&client, auditor.as_ref()))?;
-    let page = page::render(&charter, &figures, jiff::Timestamp::now());
+    let client = Client::new(gridlock_firm::load_charter(&args.charter)?);
+    let figures = crate::runtime::until_interrupted(async {
+        client.follow_amendments().await;
+        let auditor =
+            args.auditor_key.map(|path| crate::charter::auditor_key(client.charter(), &path)).transpose()?;
+        gather(&client, auditor.as_ref()).await
+    })?;
+    let page = page::render(client.charter(), &figures, jiff::Timestamp::now());
     std::fs::write(&args.out, page).with_context(|| format!("cannot write {}", args.out.display()))?;
     if json {
         println!("{}", json!({ "page": args.out, "nights": figures.nights }));

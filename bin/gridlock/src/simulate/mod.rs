@@ -159,6 +159,7 @@ async fn play(
 ) -> anyhow::Result<Report> {
     let timeout = Duration::from_secs(args.timeout.into());
     let client = Client::with_options(charter, gridlock_client::Options { timeout, connections: 2 });
+    client.follow_amendments().await;
     let run = match args.run {
         Some(run) => RunId(run),
         None if steps == [Step::Fetch] => RunId((open_run(&client, timeout).await?.0 - 1).max(1)),

@@ -114,7 +114,7 @@ fn book(
     slots_a_side: u32,
 ) -> SealedBook {
     let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
-    SealedBook::seal(charter.id(), owner, Draft { backup: vec![0; usual_backup_bytes(draft.shape)], ..draft })
+    SealedBook::seal(charter, owner, Draft { backup: vec![0; usual_backup_bytes(draft.shape)], ..draft })
 }
 
 /// Each firm comes on connections of its own. Gives their times, shortest first.

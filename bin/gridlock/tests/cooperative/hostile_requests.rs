@@ -52,7 +52,7 @@ impl Target {
         slots_a_side: u32,
     ) -> SealedBook {
         let draft = Draft::blank(sequence, accounts_for, slots_a_side).unwrap();
-        SealedBook::seal(self.client.charter().id(), owner, draft)
+        SealedBook::seal(self.client.charter(), owner, draft)
     }
 
     fn endorse<T: gridlock_protocol::Signable>(&self, message: T, signers: usize) -> Endorsed<T> {

@@ -1,6 +1,7 @@
 //! The whole service, as seven real processes. Economies are tiny, since a run's time is its round trips.
 
 mod abandoning;
+mod amendments;
 mod commands;
 mod cutoff;
 mod demo;

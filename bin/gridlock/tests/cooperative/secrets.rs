@@ -141,7 +141,7 @@ impl Witness {
         assert!(!found_in(&bytes, &self.secrets).is_empty(), "a book in the clear would go unnoticed");
 
         let draft = Draft { sequence: 1, accounts_for: None, shape, slots: bytes.clone(), backup: bytes };
-        let book = SealedBook::seal(client.charter().id(), &owner, draft);
+        let book = SealedBook::seal(client.charter(), &owner, draft);
         client.save(&book).await.unwrap();
         let seeds = owner.seeds(book.header().salt);
         self.secrets.extend(Pair::all().map(|pair| Secret::seed(id, pair, seeds.get(pair))));

@@ -7,7 +7,9 @@ use std::{
 };
 
 use gridlock_net::NetError;
-use gridlock_protocol::{QUORUM, Refusal, Request, Response, SERVERS, ServerId, Session, WITNESSES};
+use gridlock_protocol::{
+    PublicKey, QUORUM, Refusal, Request, Response, SERVERS, ServerId, Session, WITNESSES,
+};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout},
@@ -26,6 +28,8 @@ const HEDGE: Duration = Duration::from_secs(1);
 pub const REFUSAL_GRACE: Duration = Duration::from_secs(2);
 /// How long the slowest servers may go on receiving a book that is already saved.
 const LINGER: Duration = Duration::from_secs(5);
+/// A request that is still in trouble after this long may be going to the servers of an old charter.
+const AMENDMENT_SUSPECTED: Duration = Duration::from_secs(1);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(5);
 
@@ -42,12 +46,14 @@ type Build = dyn Fn(ServerId, Session) -> Request + Send + Sync;
 
 /// One request, put to some or all of the servers. Dropping it abandons what is under way.
 pub struct Fanout<'a> {
-    client: &'a Client,
+    pub client: &'a Client,
     build: Arc<Build>,
     /// Time allowed on top of the usual, for bulk data.
     extra: Duration,
+    pub started: Instant,
     deadline: Instant,
-    attempts: JoinSet<(ServerId, Result<Response, NetError>)>,
+    /// Each has the server, the key that it was asked under, and its answer.
+    attempts: JoinSet<(ServerId, PublicKey, Result<Response, NetError>)>,
     /// Those not asked yet, the next one last.
     unasked: Vec<ServerId>,
     hedge_at: Instant,
@@ -76,12 +82,13 @@ impl<'a> Fanout<'a> {
         let mut unasked = ServerId::ALL.to_vec();
         if let Recipients::OneByOne(spread) = recipients {
             unasked.rotate_left((spread % SERVERS as u64) as usize);
-            unasked.sort_by_cached_key(|server| !client.shared.suspect[server.index()].load(Relaxed));
+            unasked.sort_by_cached_key(|server| !client.shared().suspect[server.index()].load(Relaxed));
         }
         let mut fanout = Self {
             client,
             build: Arc::new(build),
             extra,
+            started: now,
             deadline: now + client.options.timeout + extra,
             attempts: JoinSet::new(),
             unasked,
@@ -103,9 +110,12 @@ impl<'a> Fanout<'a> {
             let hedge_at = Some(self.hedge_at).filter(|_| !self.unasked.is_empty());
             let wake_at = hedge_at.into_iter().chain(self.refusal_final_at).fold(self.deadline, Instant::min);
             tokio::select! {
-                Some(Ok((server, answer))) = self.attempts.join_next() => {
+                Some(Ok((server, key, answer))) = self.attempts.join_next() => {
+                    // A former operator does not speak for its seat.
+                    let is_seated = key == self.client.charter().operator(server).key;
+                    let answer = if is_seated { answer } else { Err(NetError::WrongKey) };
                     self.servers[server.index()].heard = true;
-                    self.client.shared.suspect[server.index()].store(answer.is_err(), Relaxed);
+                    self.client.shared().suspect[server.index()].store(answer.is_err(), Relaxed);
                     match answer {
                         Ok(Response::Refused(refusal)) => self.reject(server, Trouble::Refused(refusal)),
                         Err(error) => self.reject(server, error.into()),
@@ -130,6 +140,9 @@ impl<'a> Fanout<'a> {
 
     /// Notes that a server's answer will not do, and asks it again after a pause.
     pub fn reject(&mut self, server: ServerId, trouble: Trouble) {
+        if self.started.elapsed() > AMENDMENT_SUSPECTED {
+            self.client.search_for_amendments();
+        }
         let state = &mut self.servers[server.index()];
         state.trouble = Some(trouble);
         let ceiling = FIRST_BACKOFF.saturating_mul(1 << state.asked.min(16)).min(LAST_BACKOFF);
@@ -150,7 +163,7 @@ impl<'a> Fanout<'a> {
     /// Lets attempts under way finish in the background, unless too many are doing so already.
     pub fn linger(mut self) {
         if !self.has_heard_all()
-            && let Ok(permit) = self.client.shared.lingering.clone().try_acquire_owned()
+            && let Ok(permit) = self.client.shared().lingering.clone().try_acquire_owned()
         {
             tokio::spawn(timeout(LINGER + self.extra, async move {
                 while self.attempts.join_next().await.is_some() {}
@@ -161,7 +174,9 @@ impl<'a> Fanout<'a> {
 
     fn ask(&mut self, server: ServerId, pause: Duration) {
         self.servers[server.index()].asked += 1;
-        let (link, build, timeout) = (self.client.link(server), self.build.clone(), ATTEMPT + self.extra);
+        let shared = self.client.shared();
+        let key = shared.charter.operator(server).key;
+        let (link, build, timeout) = (shared.link(server), self.build.clone(), ATTEMPT + self.extra);
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
@@ -172,7 +187,7 @@ impl<'a> Fanout<'a> {
             if let Some(observer) = observer {
                 observer(server, &build(server, Session([0; 32])), asked_at.elapsed(), &answer);
             }
-            (server, answer)
+            (server, key, answer)
         });
     }
 
@@ -182,7 +197,7 @@ impl<'a> Fanout<'a> {
 
     /// Later requests ask these last.
     fn suspect_the_silent(&self) {
-        for (state, suspect) in self.servers.iter().zip(&self.client.shared.suspect) {
+        for (state, suspect) in self.servers.iter().zip(&self.client.shared().suspect) {
             suspect.fetch_or(state.asked > 0 && !state.heard, Relaxed);
         }
     }

@@ -1,5 +1,6 @@
 //! The protocol, from the outside: how many servers must say what before it is believed.
 
+mod amendments;
 mod fanout;
 mod operator;
 
@@ -7,7 +8,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     net::IpAddr,
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -56,15 +57,25 @@ pub type Observer = dyn Fn(ServerId, &Request, Duration, &Result<Response, NetEr
 /// It needs a Tokio runtime.
 #[derive(Clone)]
 pub struct Client {
-    shared: Arc<Shared>,
+    /// For the charter that it was made with. See [`Self::shared`].
+    first: Arc<Shared>,
     options: Options,
     /// About how long the answers to questions may be.
     download_bytes: usize,
     observer: Option<Arc<Observer>>,
 }
 
+/// What clones have in common, under one version of the charter.
 struct Shared {
     charter: Charter,
+    /// The same for the next version, once that is known.
+    amended: OnceLock<Arc<Shared>>,
+    /// When five servers last said that there is none.
+    confirmed_at: Mutex<Option<Instant>>,
+    /// When the servers were last asked for it in the background.
+    searched_at: Mutex<Option<Instant>>,
+    /// The address of this machine from which it calls.
+    source: Option<IpAddr>,
     links: [Vec<Arc<Link>>; SERVERS],
     /// Counts requests, so that a server's connections take turns.
     turn: [AtomicUsize; SERVERS],
@@ -74,6 +85,37 @@ struct Shared {
     lingering: Arc<Semaphore>,
     /// Signatures found good. Many receipts share one, and all statements of a run share five.
     verified: Mutex<HashSet<Digest>>,
+}
+
+impl Shared {
+    fn new(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
+        let links = ServerId::ALL.map(|server| {
+            (0..options.connections.max(1))
+                .map(|_| Arc::new(Link::to_api(&charter, server).with_source(source)))
+                .collect()
+        });
+        Self {
+            charter,
+            amended: OnceLock::new(),
+            confirmed_at: Mutex::default(),
+            searched_at: Mutex::default(),
+            source,
+            links,
+            turn: Default::default(),
+            suspect: Default::default(),
+            lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
+            verified: Mutex::default(),
+        }
+    }
+
+    fn confirmed_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.confirmed_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn link(&self, server: ServerId) -> Arc<Link> {
+        let links = &self.links[server.index()];
+        links[self.turn[server.index()].fetch_add(1, Relaxed) % links.len()].clone()
+    }
 }
 
 /// What the servers say of a firm.
@@ -97,20 +139,17 @@ impl Client {
     }
 
     fn with_source(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
-        let links = ServerId::ALL.map(|server| {
-            (0..options.connections.max(1))
-                .map(|_| Arc::new(Link::to_api(&charter, server).with_source(source)))
-                .collect()
-        });
-        let shared = Shared {
-            charter,
-            links,
-            turn: Default::default(),
-            suspect: Default::default(),
-            lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
-            verified: Mutex::default(),
-        };
-        Self { shared: Arc::new(shared), options, download_bytes: 0, observer: None }
+        Self {
+            first: Arc::new(Shared::new(charter, options, source)),
+            options,
+            download_bytes: 0,
+            observer: None,
+        }
+    }
+
+    /// For the newest charter that it knows.
+    fn shared(&self) -> &Shared {
+        std::iter::successors(Some(&self.first), |shared| shared.amended.get()).last().unwrap_or(&self.first)
     }
 
     /// The same connections with another timeout.
@@ -139,21 +178,32 @@ impl Client {
 
     /// A client with the same timeout and connections of its own.
     pub fn on_new_connections(&self) -> Self {
-        Self::with_options(self.charter().clone(), Options { connections: 1, ..self.options })
+        self.reconnected(None)
     }
 
     /// The same, but calling from this address of the machine.
     pub fn on_new_connections_from(&self, source: IpAddr) -> Self {
-        Self::with_source(self.charter().clone(), Options { connections: 1, ..self.options }, Some(source))
+        self.reconnected(Some(source))
     }
 
-    /// The cooperative.
+    fn reconnected(&self, source: Option<IpAddr>) -> Self {
+        let shared = self.shared();
+        let client =
+            Self::with_source(shared.charter.clone(), Options { connections: 1, ..self.options }, source);
+        *client.first.confirmed_at() = *shared.confirmed_at();
+        client
+    }
+
+    /// The cooperative, with the amendments that this client has learnt so far.
     pub fn charter(&self) -> &Charter {
-        &self.shared.charter
+        &self.shared().charter
     }
 
     /// Sends a book to all seven, and returns as soon as five have signed receipts that name the same
     /// run. The other two go on receiving it in the background: see [`Self::linger`].
+    ///
+    /// No seed is sent unless five servers have just confirmed [`Self::charter`]. If an operator has been
+    /// replaced, it fails with [`Refusal::OldEpoch`], and the book must be sealed again.
     pub async fn save(&self, book: &SealedBook) -> Result<Saved, Error> {
         self.save_watching(book, |_| {}).await
     }
@@ -164,6 +214,9 @@ impl Client {
         book: &SealedBook,
         mut watch: impl FnMut(&Receipt),
     ) -> Result<Saved, Error> {
+        if self.confirm_charter().await?.epoch() != book.header().epoch {
+            return Err(Error::Refused(Refusal::OldEpoch));
+        }
         let (header, id, copy) = (book.header(), book.id(), book.clone());
         let bytes = book.body.blob.len() + book.body.backup.len();
         let mut fanout = Fanout::start(self, Recipients::All, bytes, move |server, _| {
@@ -199,7 +252,7 @@ impl Client {
     /// Waits, for `at_most`, until saved books have reached the slower servers too. A program may call
     /// this before it exits. It only spares those servers a download from their peers.
     pub async fn linger(&self, at_most: Duration) {
-        timeout(at_most, self.shared.lingering.acquire_many(MAX_LINGERING)).await.ok();
+        timeout(at_most, self.shared().lingering.acquire_many(MAX_LINGERING)).await.ok();
     }
 
     /// Fetches and verifies a firm's statement, from whichever server first gives a true one. It is
@@ -296,8 +349,7 @@ impl Client {
     }
 
     fn link(&self, server: ServerId) -> Arc<Link> {
-        let links = &self.shared.links[server.index()];
-        links[self.shared.turn[server.index()].fetch_add(1, Relaxed) % links.len()].clone()
+        self.shared().link(server)
     }
 
     fn check_receipt(
@@ -310,23 +362,24 @@ impl Client {
             return Err(Invalid::Mismatch);
         }
         let signed = Digest::of("receipt", &(server, receipt.root(), receipt.signature));
-        self.verify_once(signed, || receipt.verify(self.charter()))
+        self.verify_once(signed, |charter| receipt.verify(charter))
     }
 
     fn check_bundle(&self, bundle: &StatementBundle) -> Result<(), Invalid> {
         let signed = Digest::of("certificate", &bundle.certificate);
-        self.verify_once(signed, || bundle.certificate.verify(self.charter(), QUORUM).map(drop))?;
+        self.verify_once(signed, |charter| bundle.certificate.check(charter).map(drop))?;
         bundle.check_against_certificate()
     }
 
     fn verify_once(
         &self,
         signed: Digest,
-        verify: impl FnOnce() -> Result<(), Invalid>,
+        verify: impl FnOnce(&Charter) -> Result<(), Invalid>,
     ) -> Result<(), Invalid> {
-        let verified = || self.shared.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        let shared = self.shared();
+        let verified = || shared.verified.lock().unwrap_or_else(PoisonError::into_inner);
         if !verified().contains(&signed) {
-            verify()?;
+            verify(&shared.charter)?;
             let mut verified = verified();
             if verified.len() >= MAX_REMEMBERED {
                 verified.clear();
@@ -338,7 +391,7 @@ impl Client {
 }
 
 /// Waits for one more account, and returns it if five now agree on it. Each server is asked again and
-/// again, since honest ones differ while one is behind.
+/// again, since honest ones differ while one is behind. They must agree with the client on the charter too.
 async fn hear_account(
     fanout: &mut Fanout<'_>,
     heard: &mut BTreeMap<ServerId, Account>,
@@ -346,10 +399,20 @@ async fn hear_account(
     loop {
         match fanout.next().await? {
             (server, Response::Account(account)) => {
-                heard.insert(server, (*account).clone());
+                let shared = fanout.client.shared();
+                let known = shared.charter.amendments();
                 fanout.reject(server, Trouble::Alone);
+                if account.amendments > known {
+                    fanout.client.search_for_amendments();
+                    continue;
+                }
+                heard.insert(server, (*account).clone());
                 let alike = heard.values().filter(|&other| *other == *account).count();
-                return Ok((alike >= QUORUM).then_some(*account));
+                if alike < QUORUM || account.amendments < known {
+                    return Ok(None);
+                }
+                *shared.confirmed_at() = Some(fanout.started);
+                return Ok(Some(*account));
             }
             (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
         }

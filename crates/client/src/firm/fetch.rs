@@ -28,6 +28,7 @@ pub struct Fetched {
 impl Firm {
     /// Fetches and verifies the statements that are not here yet. One honest server is enough.
     pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
+        self.check_trusting_period()?;
         let before = self.directory.runs()?;
         let replies = self.client.account_replies(&self.owner).await?;
         match &replies {
@@ -48,6 +49,7 @@ impl Firm {
     /// is not among what the servers keep.
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
+        self.check_trusting_period()?;
         let account = self.account().await?;
         self.catch_up(&account).await?;
         if let Some(newest) = &account.book {
@@ -59,6 +61,7 @@ impl Firm {
 
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
+        self.note_charter_in_force()?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
@@ -93,6 +96,7 @@ impl Firm {
         let bundle =
             self.client.statement(&self.owner, run).await?.ok_or(Error::Refused(Refusal::NotInRun))?;
         self.fetch_book(bundle.slice.book).await?;
+        self.store_charter()?;
         self.directory.write_statement(&bundle)
     }
 

@@ -1,5 +1,6 @@
 //! One firm's nightly routine, on its directory.
 
+mod charter;
 mod fetch;
 mod send;
 
@@ -63,7 +64,8 @@ impl Firm {
     /// Sets up a directory for a firm. `id` must be spelt as it is enrolled, which for
     /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
-        Directory(path.into()).create(charter, &Profile { id, padding: Padding::default() }, key)?;
+        let profile = Profile { id, padding: Padding::default() };
+        Directory(path.into()).create(charter, charter::now_s(), &profile, key)?;
         Self::open(path)
     }
 

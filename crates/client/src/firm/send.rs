@@ -12,7 +12,7 @@ use crate::{
     history::{History, Offer, key},
 };
 
-/// How many books are made in all, if a run is published, or another book saved, while one is on its way.
+/// How many books are made in all, if a run is published, another book saved or an operator replaced while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
 
 impl Firm {
@@ -26,14 +26,19 @@ impl Firm {
         let _lock = self.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
         loop {
+            self.check_trusting_period()?;
             let account = self.client.account(&self.owner).await?;
             self.catch_up(&account).await?;
             let book = self.next_book(&account)?;
             self.directory.write_book(&book)?;
             match self.client.save_watching(&book, &mut watch).await {
-                Ok(saved) => return self.directory.write_receipts(&saved).map(|()| saved),
-                Err(Error::Refused(Refusal::Superseded { .. } | Refusal::TooFarBehind { .. }))
-                    if attempts.next().is_some() => {}
+                Ok(saved) => {
+                    self.store_charter()?;
+                    return self.directory.write_receipts(&saved).map(|()| saved);
+                }
+                Err(Error::Refused(
+                    Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
+                )) if attempts.next().is_some() => {}
                 Err(error) => return Err(error),
             }
         }
@@ -60,7 +65,7 @@ impl Firm {
         // Books whose fate is unknown count too, so that none of them can overtake this one.
         let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);
         let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, backup };
-        let seal = |draft| SealedBook::seal(self.charter().id(), &self.owner, draft);
+        let seal = |draft| SealedBook::seal(self.charter(), &self.owner, draft);
         // The same book again is a retry, if it is not admitted yet or was saved for the open run.
         let again = seal(draft.clone());
         let is_current =
@@ -82,15 +87,14 @@ impl Firm {
         receipts: &[Saved],
         headers: &[BookHeader],
     ) -> Result<(), Error> {
-        let (limits, here) = (self.charter().limits(), self.directory.runs()?);
-        let last_erased =
-            account.published.map_or(0, |run| run.0).saturating_sub(limits.statement_retention_runs.into());
+        let (charter, here) = (self.charter(), self.directory.runs()?);
+        let oldest_retained = charter.oldest_retained(account.published.unwrap_or(RunId(0)));
         let mut successor: Option<&Admission> = None;
         for Saved { admission, .. } in receipts.iter().rev() {
-            let expiry = limits.expiry(admission.run, &account.abandoned);
+            let expiry = charter.terms_of(admission.run).limits.expiry(admission.run, &account.abandoned);
             let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
             let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
-            if last.0 <= last_erased && !here.contains(&last) {
+            if last < oldest_retained && !here.contains(&last) {
                 // A later book carries the totals of its own invoices.
                 let mut carried = HashSet::new();
                 let sequences = admission.sequence + 1..=account.sequence;

@@ -200,6 +200,7 @@ impl Cooperative {
         let truth = match request {
             Request::Save(deposit) => self.save(me, *deposit, conduct).await,
             Request::Ask(asked) => self.ask(me, caller, asked),
+            Request::Enactments(_) => Ok(Response::Enactments(Vec::new())),
             _ => Err(Refusal::Malformed),
         };
         match (conduct, truth.unwrap_or_else(Response::from)) {
@@ -267,6 +268,7 @@ impl Cooperative {
             Question::Account(_) => {
                 let newest = model.newest(firm, RunId(u64::MAX));
                 Response::Account(Box::new(Account {
+                    amendments: 0,
                     is_suspended: false,
                     generation: 0,
                     max_slots: u32::MAX,

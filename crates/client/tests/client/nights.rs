@@ -201,7 +201,7 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
     let entries: Vec<_> = mutual(&a, 100, 150).iter().map(|invoice| invoice.entry()).collect();
     let Book { shape, bytes, .. } = Book::lay_out(&entries, Default::default()).unwrap();
     let draft = Draft { sequence: 77, accounts_for: None, shape, slots: bytes, backup: b"rubbish".into() };
-    let stolen = SealedBook::seal(a.charter().id(), &Owner { tag: a.id().tag(), key }, draft);
+    let stolen = SealedBook::seal(a.charter(), &Owner { tag: a.id().tag(), key }, draft);
     a.client().save(&stolen).await.unwrap();
     cooperative.night(30);
 

@@ -38,8 +38,9 @@ pub struct Entry {
     signature: Signature,
 }
 
+/// With the epoch, a readmission shows that its author runs under the keys in force.
 #[derive(Serialize)]
-struct Authored(ServerId, Incarnation, u64, Digest);
+struct Authored(u32, ServerId, Incarnation, u64, Digest);
 
 impl Signable for Authored {
     const NAMESPACE: &'static str = "gridlock v1 log entry";
@@ -55,14 +56,22 @@ impl Entry {
         index: u64,
         payload: Bytes,
     ) -> Self {
-        let signature =
-            key.sign(charter.id(), &Authored(author, incarnation, index, Digest::of_bytes(&payload)));
+        let signature = key.sign(
+            charter.id(),
+            &Authored(charter.epoch(), author, incarnation, index, Digest::of_bytes(&payload)),
+        );
         Self { author, incarnation, index, payload, signature }
     }
 
     /// Whether it is within the limit, and its author signed it.
     pub fn is_genuine(&self, charter: &Charter) -> bool {
-        let authored = Authored(self.author, self.incarnation, self.index, Digest::of_bytes(&self.payload));
+        let authored = Authored(
+            charter.epoch(),
+            self.author,
+            self.incarnation,
+            self.index,
+            Digest::of_bytes(&self.payload),
+        );
         self.payload.len() <= MAX_PAYLOAD_BYTES
             && charter.operator(self.author).key.verify(charter.id(), &authored, &self.signature).is_ok()
     }

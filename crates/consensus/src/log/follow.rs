@@ -10,10 +10,12 @@ use gridlock_protocol::{decode, encode};
 use super::Machine;
 use super::blocks::{Block, BlockId, BlockStore};
 use super::env::Env;
+use super::epoch;
 use super::mempool::Mempool;
 use super::progress::{Position, Progress};
 use super::reports::Reports;
 use super::snapshot::{self, Snapshots};
+use crate::halt::Halted;
 use crate::store::{Batch, StoreError};
 use crate::watched::Watched;
 
@@ -42,9 +44,16 @@ impl Follower {
         Ok(self.env.store.get(FINALITY_KEY)?.and_then(|bytes| decode(&bytes).ok()))
     }
 
-    /// Follows the log, for ever.
+    /// Follows the log for ever, or else to the end of this server's epoch.
     pub(super) async fn follow(self: Arc<Self>) {
-        loop {
+        if let Some(block) = epoch::first_block(&self.env.charter) {
+            if block.id.view > self.progress.position.read().tip.view {
+                self.blocks.keep(&Arc::new(block)).await;
+            } else if self.machine.epoch() < self.env.charter.epoch() {
+                return self.env.halt.because(Halted::Forked);
+            }
+        }
+        while self.is_in_our_epoch() {
             let tip = self.progress.position.read().tip;
             let goal = self
                 .progress
@@ -64,12 +73,19 @@ impl Follower {
                 self.env.platform.sleep(RETRY_AFTER).await;
                 continue;
             };
-            for block in chain.into_iter().rev() {
+            for block in chain.into_iter().rev().take_while(|_| self.is_in_our_epoch()) {
                 self.apply(&block);
             }
             // Losing this write only means asking the peers again.
             drop(self.env.store.write(Batch::put(FINALITY_KEY, encode(&goal.certificate).into())));
         }
+        // The server goes on, to certify the replacement. It then starts again under the new keys.
+        std::future::pending().await
+    }
+
+    /// Whatever our keys make final after the end of their epoch is void.
+    fn is_in_our_epoch(&self) -> bool {
+        self.machine.epoch() <= self.env.charter.epoch()
     }
 
     /// The blocks after `tip` up to `goal`, newest first.
@@ -80,7 +96,10 @@ impl Follower {
             wanted = blocks.last()?.parent;
             chain.extend(blocks);
         }
-        assert_eq!(wanted, tip, "the log has forked, so more than two servers are faulty");
+        if wanted != tip {
+            self.env.halt.because(Halted::Forked);
+            return None;
+        }
         Some(chain)
     }
 
@@ -93,6 +112,7 @@ impl Follower {
                 self.machine.apply(entry.author, &entry.payload);
             }
         }
+        self.machine.end_block(block.id);
         self.blocks.erase_rivals_of(block);
         position.tip = block.id;
         position.height += 1;

@@ -55,6 +55,8 @@ pub enum Query {
         /// The hash of the piece.
         digest: Digest,
     },
+    /// Under which epoch's keys are you running?
+    Epoch,
 }
 
 impl Gossip {

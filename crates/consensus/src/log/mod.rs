@@ -10,6 +10,7 @@
 //! | [`simplex`] | agrees on their hashes; [`timeouts`] and [`leaders`] say how long it waits for a leader |
 //! | [`progress`] | knows what is final and what is applied |
 //! | `follow` | applies final blocks to the [`Machine`] |
+//! | `epoch` | joins the log of new keys to that of the old |
 //! | [`snapshot`] | bounds the history |
 //! | [`rollback`] | keeps a server from contradicting its votes, whatever happens to its disk |
 //!
@@ -18,6 +19,7 @@
 pub mod blocks;
 pub mod entry;
 pub mod env;
+mod epoch;
 mod follow;
 pub mod leaders;
 pub mod mempool;
@@ -39,7 +41,7 @@ use futures::future::{BoxFuture, join, join_all};
 use gridlock_protocol::{Charter, DecodeError, SecretKey, ServerId, encode};
 
 pub use self::blocks::BLOCKS_AN_ANSWER;
-use self::blocks::BlockStore;
+use self::blocks::{BlockId, BlockStore};
 pub use self::entry::MAX_PAYLOAD_BYTES;
 use self::env::Env;
 use self::follow::Follower;
@@ -69,6 +71,10 @@ pub trait Machine: Send + Sync {
     fn apply(&self, author: ServerId, payload: &[u8]);
     /// `server` has started anew, and may have lost anything.
     fn readmit(&self, server: ServerId);
+    /// All entries of `block` have been applied.
+    fn end_block(&self, block: BlockId);
+    /// The [epoch](Charter::epoch) whose keys decide the next block.
+    fn epoch(&self) -> u32;
     /// All of its state.
     fn snapshot(&self) -> Vec<u8>;
     /// Replaces all of its state.
@@ -215,6 +221,7 @@ impl Log {
     pub fn answer(&self, from: ServerId, query: Query) -> Vec<u8> {
         match query {
             Query::Report => encode(&self.report_to(from)),
+            Query::Epoch => encode(&self.env.charter.epoch()),
             Query::Blocks { newest, above_view } => encode(&self.blocks.serve(newest, above_view)),
             Query::Chunk { view, digest } => encode(&self.snapshots.stored_chunk(view, digest)),
         }

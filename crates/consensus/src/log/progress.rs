@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use gridlock_protocol::{Charter, Digest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::BlockId;
 use super::entry::Cursors;
 use super::env::Env;
+use super::epoch;
 use super::simplex::Keys;
 use crate::watched::Watched;
 
@@ -32,7 +32,7 @@ pub struct Position {
 pub struct Finality {
     /// The block.
     pub block: BlockId,
-    /// The votes, as the library encodes them.
+    /// The votes, as the library encodes them. There are none for the first block of an epoch.
     pub certificate: Bytes,
 }
 
@@ -57,7 +57,8 @@ pub struct Progress {
 impl Progress {
     /// At the genesis block.
     pub(super) fn new(env: &Arc<Env>, bytes_to_snapshot: u64) -> Self {
-        let tip = Self::genesis(&env.charter);
+        let tip = epoch::founding(&env.charter);
+        let first_block = epoch::first_block(&env.charter);
         Self {
             env: env.clone(),
             keys: Keys::new(&env.charter, &env.key),
@@ -68,12 +69,10 @@ impl Progress {
                 bytes_to_snapshot,
             }),
             moved_at: Mutex::new(env.platform.now()),
-            finality: Watched::default(),
+            finality: Watched::new(
+                first_block.map(|block| Finality { block: block.id, certificate: Bytes::new() }),
+            ),
         }
-    }
-
-    pub(super) fn genesis(charter: &Charter) -> BlockId {
-        BlockId { view: 0, digest: Digest(charter.id().0) }
     }
 
     /// Takes a block as final if `certificate` proves it.

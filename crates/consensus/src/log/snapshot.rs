@@ -16,7 +16,7 @@ use super::blocks::BlockStore;
 use super::env::Env;
 use super::progress::Position;
 use super::reports::Reports;
-use super::{Machine, Query};
+use super::{Machine, Query, epoch};
 use crate::peers;
 use crate::store::{Batch, StoreError};
 
@@ -139,12 +139,14 @@ impl Snapshots {
         self.env.store.get(&chunk_key(view, digest)).ok()?.filter(|chunk| Digest::of_bytes(chunk) == digest)
     }
 
-    /// Restores the machine from a snapshot of the peers, and gives its bytes. Fails if they have dropped it.
+    /// Restores the machine from a snapshot of the peers, and gives its bytes. Fails if they have dropped it, or
+    /// may have gone on to another epoch.
     pub(super) async fn download(&self, manifest: &Manifest) -> Option<Vec<u8>> {
         let mut state = Vec::new();
         for &digest in &manifest.chunks {
             state.extend_from_slice(&self.fetch_chunk(manifest.view(), digest).await?);
         }
+        epoch::is_current(&self.env).await.then_some(())?;
         if let Err(error) = self.machine.restore(&state) {
             tracing::error!(%error, "the peers' snapshot cannot be read: do they run another release?");
             return None;

@@ -203,6 +203,11 @@ impl RunState {
         self.may_abandon(run).then(|| self.end_run()).is_some()
     }
 
+    /// Voids all votes since the last checkpoint, and holds that against nobody. The result must not be fixed.
+    pub fn end_attempt(&mut self) {
+        self.active.iter_mut().for_each(ActiveRun::next_attempt);
+    }
+
     /// Ends a published run's retention. Servers then erase its files.
     pub fn forget(&mut self, run: RunId) {
         Arc::make_mut(&mut self.published).remove(&run);

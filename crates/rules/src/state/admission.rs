@@ -134,11 +134,13 @@ impl State {
         }
         let limits = charter.limits();
         let max_slots = firm.quota(limits);
-        let bridged_runs = MAX_BRIDGED_RUNS.min(limits.statement_retention_runs);
-        let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(bridged_runs.into()));
+        let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(MAX_BRIDGED_RUNS.into()));
+        let first_bridged = first_bridged.max(charter.oldest_retained(self.published().unwrap_or(RunId(0))));
 
         if book.generation != firm.generation {
             Err(Refusal::Unauthorised)
+        } else if book.epoch != charter.epoch() {
+            Err(if book.epoch < charter.epoch() { Refusal::OldEpoch } else { Refusal::NotYet })
         } else if book.sequence <= firm.sequence {
             Err(Refusal::Superseded { newest: firm.sequence })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {

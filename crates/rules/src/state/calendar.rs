@@ -13,7 +13,7 @@ const MAJORITY: usize = SERVERS / 2 + 1;
 /// The open run's cutoff, and what the servers' clocks say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calendar {
-    /// `None` until a majority first agree on it, and for ever if the charter has no cutoffs.
+    /// `None` until a majority first agree on it, and while the charter has no cutoffs.
     next: Option<Cutoff>,
     /// Each server's latest reading since the last close, the operators' request, and its own start.
     readings_ms: BTreeMap<ServerId, i64>,
@@ -21,6 +21,8 @@ pub struct Calendar {
     requested: Option<ScheduleMode>,
     /// Whether a book has been admitted as too late for `next`, which therefore cannot be the next run's too.
     has_late_books: bool,
+    /// Whether `next` comes from a schedule that has been amended since.
+    is_amended: bool,
     last_rescheduling: Option<Rescheduling>,
 }
 
@@ -84,6 +86,12 @@ impl Calendar {
         }
     }
 
+    /// Has the runs after the open one follow a new schedule. If that has no cutoffs, the open run loses its own.
+    pub(super) fn amend(&mut self, schedule: &Schedule) {
+        self.next = self.next.filter(|next| schedule.cutoff_after(next.at).is_some());
+        self.is_amended = self.next.is_some();
+    }
+
     /// Whether `server` should tell the time, because its last reading no longer stands for `now_ms`.
     pub fn wants(&self, schedule: &Schedule, server: ServerId, now_ms: i64) -> bool {
         let last_ms = self.readings_ms.get(&server);
@@ -138,6 +146,9 @@ impl Calendar {
         let at = self.next.map_or(median, |cutoff| cutoff.at.min(median));
         let known_to_have_passed = self.next.filter(|_| self.has_late_books).map(|cutoff| cutoff.at);
         let overdue = self.pass_cutoff(schedule, self.reached_by(MAJORITY).max(known_to_have_passed)?);
+        if overdue.is_none() && self.is_amended {
+            self.next = schedule.cutoff_after(median);
+        }
         Some(Cutoff { at: overdue.map_or(at, |cutoff| cutoff.at), mode })
     }
 

@@ -32,6 +32,8 @@ pub struct Summary {
     pub id: BookId,
     /// The generation of the key that signed it.
     pub generation: u32,
+    /// See [`BookHeader::epoch`].
+    pub epoch: u32,
     /// See [`BookHeader::sequence`].
     pub sequence: u64,
     /// See [`BookHeader::accounts_for`].
@@ -45,9 +47,9 @@ pub struct Summary {
 impl Summary {
     /// Of a header whose signature by the key of `generation` has been checked.
     pub fn of(header: &BookHeader, generation: u32) -> Self {
-        let BookHeader { firm, sequence, accounts_for, shape, .. } = *header;
+        let BookHeader { firm, epoch, sequence, accounts_for, shape, .. } = *header;
         let backup_bytes = header.backup_bytes.try_into().unwrap_or(u32::MAX);
-        Self { firm, id: header.id(), generation, sequence, accounts_for, shape, backup_bytes }
+        Self { firm, id: header.id(), generation, epoch, sequence, accounts_for, shape, backup_bytes }
     }
 
     /// What it takes on a server's disk.
@@ -290,6 +292,15 @@ impl Firm {
         self.sequence = summary.sequence;
         // Even those with higher numbers, which the firm may have forgotten and liars could yet complete.
         self.pending = Vec::new();
+    }
+
+    /// Lets its books that are for runs from `open` on stand as if they had been admitted under this limit.
+    pub(super) fn set_expiry(&mut self, open: RunId, expiry_runs: u32) {
+        let mut successor = u64::MAX;
+        for book in self.books.iter_mut().rev().take_while(|book| book.first_run >= open) {
+            book.last_run = RunId(successor.min(book.first_run.0 + u64::from(expiry_runs)) - 1);
+            successor = book.first_run.0;
+        }
     }
 
     /// Takes a new key or quota. What the old key still had under way is void, and a thief who used up

@@ -4,6 +4,7 @@
 //! network, so all honest servers have the same one. It holds nothing secret.
 
 mod admission;
+mod amendments;
 mod calendar;
 mod firm;
 mod night;
@@ -17,8 +18,8 @@ use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
-    Abandonment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, Rescheduling,
-    RunId, ServerId,
+    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal,
+    Rescheduling, RunId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub enum Command {
     Abandon(Endorsed<Abandonment>),
     /// Five operators have signed this.
     Reschedule(Endorsed<Rescheduling>),
+    /// Five operators have signed this.
+    Amend(Box<Endorsed<Amendment>>),
 }
 
 /// What an entry may have changed.
@@ -64,6 +67,7 @@ pub enum Changed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     firms: BTreeMap<FirmTag, Firm>,
+    amendments: amendments::Amendments,
     calendar: Calendar,
     /// The run that closes next. Between its cutoff and its close, books are taken for the one after it.
     open: RunId,
@@ -93,6 +97,7 @@ impl Default for State {
     fn default() -> Self {
         Self {
             firms: BTreeMap::new(),
+            amendments: Default::default(),
             calendar: Calendar::default(),
             open: RunId::FIRST,
             outline_of_open: Outline::default(),
@@ -134,6 +139,7 @@ impl State {
             Command::Clock(now_ms) => {
                 let closed = self.calendar.count_reading(&charter.terms().schedule, author, now_ms);
                 let Some(cutoff) = closed else { return Changed::Runs };
+                self.amendments.note_close(charter, cutoff.at);
                 self.close(cutoff);
                 self.admit_undecided(charter)
             }
@@ -148,6 +154,10 @@ impl State {
                 } else {
                     Changed::Runs
                 }
+            }
+            Command::Amend(request) => {
+                self.adopt(charter, *request);
+                Changed::Runs
             }
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
@@ -177,6 +187,7 @@ impl State {
     /// A server that has restarted may have lost its disk, so its attestation to a pending book no longer
     /// counts. Nor does its reading of the clock.
     pub fn readmit(&mut self, server: ServerId) {
+        self.amendments.unaware.remove(&server);
         self.calendar.withdraw(server);
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
     }
@@ -296,7 +307,7 @@ impl State {
 
     /// Ends the retention of old runs, except those that a book not yet cleared has missed.
     fn erase_old_runs(&mut self, charter: &Charter, published: RunId) {
-        let retained = oldest_retained(charter, published);
+        let retained = charter.oldest_retained(published);
         let first_missed = self.firms.values().flat_map(|firm| {
             let waiting = firm.books.iter().filter(|book| book.first_run > published);
             waiting.filter_map(|book| Some(firm.missed_by(book, &self.abandoned).next()?.0))
@@ -308,9 +319,4 @@ impl State {
         }
         self.firms.values_mut().for_each(|firm| firm.erase_before(oldest_kept, published, &self.abandoned));
     }
-}
-
-/// The oldest run that retention keeps once `published` is.
-fn oldest_retained(charter: &Charter, published: RunId) -> RunId {
-    RunId(published.next().0.saturating_sub(charter.limits().statement_retention_runs.into()))
 }

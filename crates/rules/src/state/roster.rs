@@ -4,7 +4,7 @@ use crate::run::{Roster, Sources};
 use gridlock_clearing::{Coins, History, Job, Mode, Outline, Participant};
 use gridlock_protocol::{Charter, RunId, ScheduleMode};
 
-use super::{ClosedRun, State, oldest_retained};
+use super::{ClosedRun, State};
 
 /// A charter's mode and its cap, as the circuit takes them.
 pub fn circuit_mode(mode: ScheduleMode, max_blocks: u32) -> Mode {
@@ -27,7 +27,8 @@ impl State {
     pub fn roster(&self, charter: &Charter, run: RunId) -> Option<Roster> {
         self.runs.active().filter(|active| active.run == run)?;
         let ClosedRun { cutoff, suspended } = self.closed.get(&run)?;
-        let mode = circuit_mode(cutoff.mode, charter.limits().max_further_blocks);
+        let terms = charter.terms_of(run);
+        let mode = circuit_mode(cutoff.mode, terms.limits.max_further_blocks);
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
             let (history, earlier) = match self.published().filter(|&last| book.first_run <= last) {
@@ -52,11 +53,11 @@ impl State {
         let last_statements = self.firms.iter().flat_map(|(&tag, firm)| {
             firm.last_statements(run, &self.abandoned).map(move |(_, last)| (last, tag))
         });
-        let retained = oldest_retained(charter, run);
+        let retained = charter.oldest_retained(run);
         let mut archived: Vec<_> = last_statements.filter(|&(last, _)| last < retained).collect();
         archived.sort_unstable();
         Some(Roster {
-            job: Job { firms, mode, audited: charter.terms().auditor.is_some(), coins: Coins::default() },
+            job: Job { firms, mode, audited: terms.auditor.is_some(), coins: Coins::default() },
             sources,
             archived,
             cutoff: cutoff.at,

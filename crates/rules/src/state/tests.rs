@@ -544,3 +544,109 @@ fn a_suspension_holds_for_the_runs_that_close_under_it_and_voids_no_book() {
         coop.publish();
     }
 }
+
+impl Cooperative {
+    /// Whether the amendment is in force by the end of its block.
+    fn amend(&mut self, edit: impl FnOnce(&mut gridlock_protocol::Terms)) -> bool {
+        self.say(&ALL[..1], Command::Amend(fixtures::amendment(&self.charter, edit).into()));
+        self.state.enact(&self.charter, (0, Digest([0; 32]))).map(|amended| self.charter = amended).is_some()
+    }
+
+    fn replace_operator_7(&mut self, key: u8) -> bool {
+        self.amend(|terms| {
+            terms.operators[6].key = gridlock_protocol::SecretKey::from_bytes(&[key; 32]).public()
+        })
+    }
+}
+
+#[test]
+fn an_amendment_takes_five_works_once_and_leaves_closed_runs_alone() {
+    let mut coop = Cooperative::new();
+    let auditor = Some(fixtures::operator_key(ALL[0]).public());
+    let wish = fixtures::amendment(&coop.charter, |terms| terms.auditor = auditor);
+    let of_four = fixtures::endorsed(&coop.charter, wish.message.clone(), &ALL[..4]);
+    coop.say(&ALL, Command::Amend(of_four.into()));
+    assert!(!coop.state.is_amendment_due());
+
+    coop.close();
+    assert!(coop.amend(|terms| terms.auditor = auditor));
+    coop.close();
+    assert!(coop.amend(|terms| terms.auditor = None));
+    coop.say(&ALL, Command::Amend(wish.into()));
+    assert!(!coop.state.is_amendment_due());
+    coop.close();
+    for (run, audited) in [(1, false), (2, true), (3, false)] {
+        assert_eq!(coop.state.roster(&coop.charter, RunId(run)).unwrap().job.audited, audited);
+        coop.publish();
+    }
+}
+
+#[test]
+fn new_cutoffs_begin_after_the_next_close_however_that_comes() {
+    let next = |coop: &Cooperative| coop.state.calendar().next().map(|cutoff| cutoff.at.to_string());
+    for by_hand in [false, true] {
+        let mut coop = Cooperative::new();
+        coop.tell_time(&ALL, "1970-01-01T00:00:01Z");
+        let nightly = Some(CutoffRule { cutoff: Time::constant(6, 0, 0, 0), mode: ScheduleMode::Fixed });
+        assert!(coop.amend(|terms| terms.schedule.nightly = nightly));
+        coop.tell_time(&ALL, "1970-01-01T07:00:00Z");
+        assert_eq!((coop.state.open_run(), next(&coop).unwrap()), (RunId(1), "1970-01-02T00:00:00Z".into()));
+        coop.now_ms = 8 * 3_600_000;
+        if by_hand {
+            coop.close()
+        } else {
+            coop.tell_time(&ALL[..5], "1970-01-02T00:00:00Z")
+        }
+        assert_eq!((coop.state.open_run(), next(&coop).unwrap()), (RunId(2), "1970-01-02T06:00:00Z".into()));
+        assert!(coop.amend(|terms| terms.schedule.nightly = None));
+        assert_eq!(next(&coop), None);
+    }
+}
+
+#[test]
+fn a_longer_retention_brings_back_no_run_and_loses_no_last_statement() {
+    let mut coop = Cooperative::new();
+    assert_eq!(coop.save(0, 1, 0), Ok(Some(1)));
+    assert!(coop.amend(|terms| terms.limits.book_expiry_runs = 1));
+    assert_eq!([0; 4].map(|_| coop.night().len()), [1, 0, 0, 0]);
+    assert!(coop.amend(|terms| terms.limits.statement_retention_runs = 9));
+    assert_eq!(coop.save(0, 2, 0), Err(Refusal::TooFarBehind { run: RunId(1) }));
+    coop.close();
+    let archived = coop.state.roster(&coop.charter, RunId(5)).unwrap().archived;
+    assert_eq!(archived, [(RunId(1), coop.book(0, 1, 0).firm)]);
+    coop.publish();
+    assert_eq!(coop.kept_runs(), [3, 4, 5]);
+}
+
+#[test]
+fn nothing_that_a_former_operator_said_counts_and_no_book_of_its_time_is_taken() {
+    let mut coop = Cooperative::new();
+    let old = coop.book(0, 1, 0);
+    coop.close();
+    assert_eq!(coop.store(&ALL[3..], old), Ok(None));
+    let ready = coop.state.runs().active().unwrap().entry(Vote::Ready { nonce: [0; 32] });
+    coop.say(&ALL[6..], Command::Run(ready));
+    assert!(coop.replace_operator_7(8));
+    assert!(
+        matches!(&coop.state.runs().active().unwrap().stage, RunStage::Selecting(it) if it.ready.is_empty())
+    );
+    assert_eq!(coop.store(&ALL, old), Err(Refusal::OldEpoch));
+    assert_eq!(coop.save(0, 1, 0), Ok(Some(2)));
+}
+
+#[test]
+fn no_three_operators_are_replaced_within_a_year() {
+    let mut coop = Cooperative::new();
+    let close_on_day = |coop: &mut Cooperative, day: i64| {
+        coop.now_ms = day * 86_400_000;
+        coop.close();
+    };
+    assert!(coop.amend(|terms| terms.schedule.nightly = None));
+    assert!(coop.replace_operator_7(8));
+    close_on_day(&mut coop, 10);
+    assert!(coop.replace_operator_7(9) && !coop.replace_operator_7(10));
+    close_on_day(&mut coop, 374);
+    assert!(!coop.replace_operator_7(10));
+    close_on_day(&mut coop, 375);
+    assert!(coop.replace_operator_7(10) && !coop.replace_operator_7(11));
+}

@@ -78,7 +78,11 @@ impl Books {
         deposit.check_seeds(core.me)?;
         core.rate_limits.take(Spending::Requests(Some(header.firm)), 1)?;
         let summary = Summary::of(header, generation);
-        core.replica.state.read().verdict(&core.charter, &summary)?;
+        core.replica.state.read().verdict(&core.enacted(), &summary)?;
+        // Until this server starts again under the new keys, it would give the former operator copies.
+        if header.epoch > core.charter.epoch() {
+            return Err(Refusal::NotYet);
+        }
         let pins: u32 =
             self.index.lock().entries.range(keys_of(header.firm)).map(|(_, entry)| entry.pins).sum();
         if pins >= MAX_PINS_A_FIRM {
@@ -95,7 +99,7 @@ impl Books {
     /// If we told the log before the last cutoff, we tell it again, since the book may be waiting for that.
     fn is_known_to_the_log(&self, summary: &Summary) -> bool {
         let (core, state) = (&self.core, self.core.replica.state.read());
-        let period = |ms| state.calendar().period_of(&core.charter.terms().schedule, ms);
+        let period = |ms| state.calendar().period_of(&core.enacted().terms().schedule, ms);
         let is_current = |then_ms| period(then_ms) == period(core.platform.unix_ms());
         state.firm(summary.firm).is_ok_and(|firm| {
             firm.book(summary.id).is_some() || firm.stored_at_ms(core.me, summary.id).is_some_and(is_current)

@@ -84,7 +84,7 @@ impl Books {
         let dropped = index.entries.extract_if(keys_of(tag), |&(_, id), entry| {
             let is_needed = entry.pins > 0 || firm.book(id).is_some() || firm.is_pending_at(self.core.me, id);
             for (summary, reply) in std::mem::take(&mut entry.waiting) {
-                match state.verdict(&self.core.charter, &summary) {
+                match state.verdict(&self.core.enacted(), &summary) {
                     Ok(Some(admission)) if entry.is_durable => actions.receipts.push((admission, reply)),
                     Err(refusal) => _ = reply.send(Err(refusal)),
                     Ok(_) if is_needed && !reply.is_closed() => entry.waiting.push((summary, reply)),

@@ -34,6 +34,8 @@ pub(super) enum Data {
     Nights,
     /// The id of the charter under which the rest was written.
     CharterId,
+    /// The charter with the amendments that this server knows, if there are any.
+    Charter,
 }
 
 impl Data {
@@ -45,6 +47,7 @@ impl Data {
             Self::Runs => "runs",
             Self::Nights => "nights",
             Self::CharterId => "charter-id",
+            Self::Charter => "charter.toml",
         }
     }
 }
@@ -132,10 +135,28 @@ impl ServerDir {
         SecretKey::load(&self.key_path()).map_err(|source| ServerError::Key { path: self.key_path(), source })
     }
 
-    /// The charter.
+    /// The operator's copy of the charter, or the stored one if that has later amendments. One that is lost or
+    /// damaged is learnt again from the peers.
     pub fn charter(&self) -> Result<Charter, ServerError> {
         let path = self.charter_path();
-        Charter::load(&path).map_err(|source| ServerError::Charter { path, source: Box::new(source) })
+        let given =
+            Charter::load(&path).map_err(|source| ServerError::Charter { path, source: Box::new(source) })?;
+        let is_later =
+            |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
+        Ok(Charter::load(&self.data(Data::Charter)).ok().filter(is_later).unwrap_or(given))
+    }
+
+    /// Syncs an amended charter, for the next start.
+    pub(super) fn store_charter(&self, charter: &Charter) -> Result<(), ServerError> {
+        let path = self.data(Data::Charter);
+        let partial = path.with_extension("partial");
+        let store = || {
+            fs::write(&partial, charter.to_toml())?;
+            File::open(&partial)?.sync_all()?;
+            fs::rename(&partial, &path)?;
+            File::open(self.data_path())?.sync_all()
+        };
+        store().map_err(at(&path))
     }
 
     /// The settings, or the defaults if there is no such file.

@@ -11,8 +11,10 @@ use gridlock_consensus::halt::Halted;
 /// Why a server could not be set up, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
-    /// A damaged store was set aside while the server ran.
-    #[error("a damaged store was set aside: start the server again, and it will catch up")]
+    /// While the server ran, a damaged store was set aside, or the charter's seats were amended.
+    #[error(
+        "a damaged store was set aside, or keys or addresses were amended: start the server again, and it will catch up"
+    )]
     MustRestart,
     /// `init` would overwrite a key.
     #[error("{} already holds a server; if its data is lost, use `gridlock server recover`", .0.display())]
@@ -36,13 +38,17 @@ pub enum ServerError {
         /// Why not.
         source: Box<CharterError>,
     },
-    /// The charter is another cooperative's.
-    #[error("{} does not list this server's key", .0.display())]
+    /// The charter is another cooperative's, or is from before or after this operator's time.
+    #[error(
+        "{} does not list this server's key, or an amendment has replaced it. If this operator is new, run \
+         `gridlock charter update` on that file",
+        .0.display()
+    )]
     NotInCharter(PathBuf),
     /// The charter was edited, or swapped for another.
     #[error(
         "{} has the id {found}, but this server's data belongs to the charter {expected}; put that one back. \
-         Only addresses and operators' names may be edited",
+         Its terms change only by `gridlock charter amend`",
         path.display()
     )]
     OtherCharter {

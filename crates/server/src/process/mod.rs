@@ -45,6 +45,8 @@ const MAX_API_THREADS: usize = 8;
 const BACKLOG: i32 = 4096;
 /// File descriptors that the public port leaves to the stores and the other ports.
 const OTHER_FILES: usize = 4096;
+/// Lets the peers and the operators fetch a certificate before this server restarts. They would wait otherwise.
+const RESTART_GRACE: Duration = Duration::from_secs(1);
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
@@ -107,14 +109,17 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         }
         let (noting, followed) = (runs.clone(), node.clone());
         tokio::spawn(async move { noting.nights.follow(&followed).await });
-        let (dir, charter_id) = (dir.clone(), charter.id());
+        let (own_dir, charter_id) = (dir.clone(), charter.id());
         tokio::spawn(async move {
             runs.catch_up().await;
             tracing::info!("caught up");
-            dir.erase_set_aside();
-            dir.note_charter(charter_id);
+            own_dir.erase_set_aside();
+            own_dir.note_charter(charter_id);
         });
-        Err(ServerError::Halted(node.supervise(middleware.tasks(node.tasks(engine))).await))
+        tokio::select! {
+            reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
+            failure = follow_amendments(dir, &node) => failure,
+        }
     });
     for_firms.shutdown_background();
     if let Err(ServerError::Halted(Halted::DamagedBooks(error))) = &stopped {
@@ -123,6 +128,19 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         return Err(ServerError::MustRestart);
     }
     stopped
+}
+
+/// Stores each amended charter. Every connection, listener and vote is bound to the seats, so when those change
+/// the process starts afresh, as it would after a crash.
+async fn follow_amendments(dir: &ServerDir, node: &Node) -> Result<Infallible, ServerError> {
+    let mut charter = node.core.charter.clone();
+    while charter.has_the_seats_of(&node.core.charter) {
+        charter = node.amendments.after(&charter).await;
+        dir.store_charter(&charter)?;
+    }
+    tracing::info!("starting again, since keys or addresses were amended");
+    tokio::time::sleep(RESTART_GRACE).await;
+    Err(ServerError::MustRestart)
 }
 
 /// Opens the stores. A damaged one is swapped for an empty one, which the peers will fill.

@@ -20,7 +20,8 @@ use gridlock_rules::state::Command;
 
 impl Host for Node {
     fn state(&self) -> Option<Arc<RunState>> {
-        self.books.is_ready().then(|| self.core.replica.runs.read().clone())
+        (self.books.is_ready() && !self.core.has_a_former_peer())
+            .then(|| self.core.replica.runs.read().clone())
     }
 
     fn submit(&self, entry: RunEntry) {
@@ -28,11 +29,11 @@ impl Host for Node {
     }
 
     fn outlook(&self) -> (Outline, Mode) {
-        self.core.replica.state.read().outlook(&self.core.charter)
+        self.core.replica.state.read().outlook(&self.core.enacted())
     }
 
     fn roster(&self, run: RunId) -> io::Result<Roster> {
-        let roster = self.core.replica.state.read().roster(&self.core.charter, run);
+        let roster = self.core.replica.state.read().roster(&self.core.enacted(), run);
         roster.ok_or_else(|| io::Error::other(format!("run {run} is not in progress")))
     }
 

@@ -110,7 +110,7 @@ impl Firm {
     /// The book with which it takes part in the runs before the attack.
     pub fn first_book(&self) -> SealedBook {
         let draft = Draft::blank(1, None, 4).expect("it is the smallest book");
-        SealedBook::seal(self.charter.id(), &self.owner(), draft)
+        SealedBook::seal(&self.charter, &self.owner(), draft)
     }
 
     /// Never returns.
@@ -187,7 +187,7 @@ impl Firm {
         for sequence in 2.. {
             let blank = Draft::blank(sequence, accounts_for, slots / 2).expect("it has no rows");
             let backup = vec![0; backup_bytes_a_slot * blank.shape.slots()];
-            let book = SealedBook::seal(self.charter.id(), &self.owner(), Draft { backup, ..blank });
+            let book = SealedBook::seal(&self.charter, &self.owner(), Draft { backup, ..blank });
             let send = async |&server: &ServerId| {
                 let save = Request::Save(book.deposit(server).into());
                 let call = async { self.connect(server).await?.call(&save).await };

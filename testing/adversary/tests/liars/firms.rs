@@ -41,7 +41,7 @@ impl Firm {
     fn seal(&self, charter: &Charter, slots: Vec<u8>) -> SealedBook {
         let sequence = self.saved.as_ref().map_or(0, |book| book.header().sequence) + 1;
         let draft = Draft { sequence, accounts_for: None, shape: self.book.shape, slots, backup: Vec::new() };
-        SealedBook::seal(charter.id(), &self.owner, draft)
+        SealedBook::seal(charter, &self.owner, draft)
     }
 
     /// Its invoices with a few bits flipped: unsorted, too large, or owed to nobody.

@@ -170,7 +170,7 @@ impl Nights {
     async fn send(&mut self, firm: usize, sequence: u64, accounts_for: Option<RunId>) {
         let (Book { shape, bytes, .. }, owner) = (self.record.economy.book(firm), &self.owners[firm]);
         let draft = Draft { sequence, accounts_for, shape, slots: bytes.clone(), backup: bytes };
-        let book = SealedBook::seal(self.client.charter().id(), owner, draft);
+        let book = SealedBook::seal(self.client.charter(), owner, draft);
         self.client.save(&book).await.unwrap();
         let seeds = owner.seeds(book.header().salt);
         self.record.books.push((book, seeds));

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use gridlock_cluster::Hosts;
+use gridlock_protocol::{Charter, Operator, Terms};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -20,6 +21,7 @@ use super::history::{Event, What};
 
 pub(super) const SERVERS: [usize; 7] = [1, 2, 3, 4, 5, 6, 7];
 pub(super) const CHARTER: &str = "servers/charter.toml";
+const AMENDED: &str = "amended.toml";
 pub(super) const CUTOFF_HOUR: i8 = 18;
 const POLL: Duration = Duration::from_millis(200);
 
@@ -95,8 +97,44 @@ impl Cooperative {
 
     /// Runs a `charter` command with five operators' keys.
     pub fn decide(&self, words: &str) -> anyhow::Result<()> {
-        let keys = SERVERS.map(|server| format!("--key servers/server-{server}/identity.key"))[..5].join(" ");
-        self.call(&format!("charter {words} --charter {CHARTER} {keys}")).map(drop)
+        self.decide_without(SERVERS[6], words)
+    }
+
+    fn decide_without(&self, absent: usize, words: &str) -> anyhow::Result<()> {
+        let signers = SERVERS.into_iter().filter(|&server| server != absent).take(5);
+        let keys: String =
+            signers.map(|server| format!(" --key servers/server-{server}/identity.key")).collect();
+        self.call(&format!("charter {words} --charter {CHARTER}{keys}")).map(drop)
+    }
+
+    /// Gives the seat of a server that is down to a new operator, with nothing of the old one's, and starts it.
+    pub fn replace(&self, server: usize) -> anyhow::Result<()> {
+        fs::remove_dir_all(self.server_dir(server))?;
+        let port = Hosts::loopback()?.first_port;
+        let newcomer = self.call(&format!("server init --dir servers/server-{server} --port {port}"))?;
+        let newcomer: Operator = serde_json::from_value(newcomer)?;
+        self.amend(server, |operator| *operator = newcomer)?;
+        fs::copy(self.dir.join(AMENDED), self.server_dir(server).join("charter.toml"))?;
+        self.start(server)
+    }
+
+    pub fn move_to_other_ports(&self, server: usize) -> anyhow::Result<()> {
+        let port = Hosts::loopback()?.first_port;
+        self.amend(server, |Operator { address, peer_address, run_address, .. }| {
+            [*address, *peer_address, *run_address] =
+                [0, 1, 2].map(|offset| format!("127.0.0.1:{}", port + offset));
+        })
+    }
+
+    /// Has the others amend one server's entry. Every other copy of the charter is left as it is.
+    fn amend(&self, server: usize, edit: impl FnOnce(&mut Operator)) -> anyhow::Result<()> {
+        let path = self.dir.join(AMENDED);
+        fs::copy(self.dir.join(CHARTER), &path)?;
+        self.call(&format!("charter update --charter {AMENDED}"))?;
+        let mut terms = Terms::load(&path)?;
+        edit(&mut terms.operators[server - 1]);
+        fs::write(&path, Charter::new(terms)?.to_toml())?;
+        self.decide_without(server, &format!("amend --to {AMENDED}"))
     }
 
     /// The status of each server that answers.

@@ -42,6 +42,10 @@ pub enum Fault {
     FiveClocks,
     /// Five operators move the cutoff a year ahead, and then put it right.
     Rescheduled,
+    /// One is down all day, and another's key and disk are lost. Five operators replace that one.
+    Replaced,
+    /// Two are down all day, and a third moves to other ports.
+    Moved,
 }
 
 impl Fault {
@@ -87,7 +91,7 @@ impl<'a> Episode<'a> {
     }
 
     pub fn in_the_morning(&self) {
-        if self.fault == Fault::TwoDown {
+        if matches!(self.fault, Fault::TwoDown | Fault::Replaced | Fault::Moved) {
             self.kill(2);
         }
     }
@@ -113,6 +117,12 @@ impl<'a> Episode<'a> {
             })?;
             self.cooperative.decide("reschedule")?;
             sleep(BRIEFLY);
+        }
+        if self.fault == Fault::Replaced {
+            self.cooperative.replace(self.victims[0])?;
+        }
+        if self.fault == Fault::Moved {
+            self.cooperative.move_to_other_ports(self.victims[2])?;
         }
         if self.fault == Fault::LoseDisks {
             for &server in &self.victims[..2] {

@@ -93,7 +93,7 @@ impl Bookkeeper {
             Layout::lay_out(&entries, Padding::default()).expect("the made-up amounts are small");
         let accounts_for = (book.accounts_for > 0).then_some(RunId(book.accounts_for));
         let draft = Draft { sequence, accounts_for, shape, slots: bytes, backup: vec![0; 64] };
-        let sealed = SealedBook::seal(clients.client.charter().id(), owner, draft);
+        let sealed = SealedBook::seal(clients.client.charter(), owner, draft);
         let seeds = owner.seeds(sealed.header().salt);
         clients.recorder.wrote(sealed.id(), Reading { book, shape, slot_of, seeds });
 

@@ -100,6 +100,7 @@ impl Recorder {
             Request::Nights => unreachable!("no recorded client is a manager"),
             Request::Member(_) => unreachable!("no recorded client replaces a key"),
             Request::Abandon(_) | Request::Reschedule(_) => unreachable!("no recorded client abandons a run"),
+            Request::Amend(_) | Request::Enactments(_) => unreachable!("no observer is shown amendments"),
             Request::Save(deposit) => {
                 let header = &deposit.signed.header;
                 Asked::Save { firm: self.firms[&header.firm], sequence: header.sequence }

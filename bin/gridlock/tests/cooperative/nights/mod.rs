@@ -127,7 +127,7 @@ impl Nights {
         let draft =
             Draft { sequence: run, accounts_for, shape: book.shape, slots: book.bytes, backup: Vec::new() };
         let client = &self.cooperative.client;
-        let saved = client.save(&SealedBook::seal(client.charter().id(), &self.owners[firm], draft)).await?;
+        let saved = client.save(&SealedBook::seal(client.charter(), &self.owners[firm], draft)).await?;
         self.record(firm, known, run, &saved);
         Ok(())
     }

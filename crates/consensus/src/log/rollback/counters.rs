@@ -57,10 +57,6 @@ struct Witnesses {
     have_synced: [bool; SERVERS],
 }
 
-fn key(owner: ServerId) -> Vec<u8> {
-    [KEY_PREFIX, &[owner.get()]].concat()
-}
-
 /// This server's counter on its peers' disks, and theirs on its own.
 pub(in crate::log) struct Counters {
     env: Arc<Env>,
@@ -113,7 +109,7 @@ impl Counters {
             waiting.when(Option::is_some).await;
             let Some(signed) = waiting.update(Option::take) else { continue };
             if synced < Some(signed.counter) {
-                self.env.sync(Batch::put(key(peer), encode(&signed).into())).await;
+                self.env.sync(Batch::put(self.key(peer), encode(&signed).into())).await;
                 synced = Some(signed.counter);
             }
             // One ahead may be a version that was cut short. More means that the peer has been rolled back.
@@ -123,9 +119,14 @@ impl Counters {
         }
     }
 
+    /// An operator's successor counts afresh.
+    fn key(&self, owner: ServerId) -> Vec<u8> {
+        [KEY_PREFIX, &self.env.charter.operator(owner).key.0].concat()
+    }
+
     /// The newest counter of `peer` that is on this disk.
     pub fn stored_counter(&self, peer: ServerId) -> Option<SignedCounter> {
-        decode(&self.env.store.get(&key(peer)).ok()??).ok()
+        decode(&self.env.store.get(&self.key(peer)).ok()??).ok()
     }
 
     /// The counter that this server last had witnessed, or is having witnessed.

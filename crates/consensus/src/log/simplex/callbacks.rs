@@ -7,7 +7,7 @@ use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{self, Activity, Attributable};
 use commonware_consensus::types::Round;
-use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Epochable, Relay, Reporter};
 use commonware_cryptography::blake3::Digest as Payload;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
@@ -18,9 +18,16 @@ use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
-use super::{Output, Vote, ballot, block_id, finality, leader_of};
+use super::{Output, Vote, ballot, block_id, finality, leader_of, view_of};
+use crate::log::blocks::BlockId;
+use crate::log::epoch;
 
 type Context = types::Context<Payload, PublicKey>;
+
+fn parent_of(context: &Context) -> BlockId {
+    let (view, payload) = context.parent;
+    block_id(epoch::view(context.epoch().get(), view.get()), payload)
+}
 
 #[derive(Clone)]
 pub(super) struct Callbacks(pub Arc<Voter>);
@@ -48,19 +55,19 @@ impl Automaton for Callbacks {
     type Digest = Payload;
 
     async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
-        let view = context.view().get();
+        let view = view_of(&context);
         if leader_of(view) != self.0.env.me || self.0.leaders.lock().skips(view) {
             // With no proposal to come, the library votes to skip the view.
             return oneshot::channel().1;
         }
-        let (voter, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        let (voter, parent) = (self.0.clone(), parent_of(&context));
         self.answer(async move { Payload(voter.proposals.propose(view, parent).await.0) })
     }
 
     async fn verify(&mut self, context: Context, payload: Payload) -> oneshot::Receiver<bool> {
-        let (voter, parent) = (self.0.clone(), block_id(context.parent.0.get(), context.parent.1));
+        let (voter, parent) = (self.0.clone(), parent_of(&context));
         self.answer(
-            async move { voter.proposals.approve(block_id(context.view().get(), payload), parent).await },
+            async move { voter.proposals.approve(block_id(view_of(&context), payload), parent).await },
         )
     }
 }
@@ -69,7 +76,7 @@ impl CertifiableAutomaton for Callbacks {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
         let voter = self.0.clone();
         self.answer(async move {
-            voter.blocks.secure(block_id(round.view().get(), payload)).await;
+            voter.blocks.secure(block_id(view_of(&round), payload)).await;
             true
         })
     }

@@ -15,7 +15,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 use gridlock_protocol::{SERVERS, ServerId};
 
-use super::Voter;
+use super::{Voter, view_of};
 
 #[derive(Clone)]
 pub(super) struct InTurn(pub Arc<Voter>);
@@ -37,7 +37,7 @@ impl Elector<Scheme> for InTurn {
     }
 
     fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
-        let (voter, view) = (&self.0, round.view().get());
+        let (voter, view) = (&self.0, view_of(&round));
         let mut leaders = voter.leaders.lock();
         leaders.begin(view, leader_of(view), voter.env.platform.now());
         let named = if leaders.skips(view) { voter.env.me } else { leader_of(view) };

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::blake3::Digest as Payload;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_parallel::Sequential;
@@ -38,6 +38,7 @@ use self::messages::{Incoming, Outgoing};
 use super::Gossip;
 use super::blocks::{BlockId, BlockStore};
 use super::env::Env;
+use super::epoch;
 use super::leaders::Leaders;
 use super::progress::{Finality, Progress};
 use super::proposals::Proposals;
@@ -155,7 +156,7 @@ impl Keys {
             PublicKey::decode(charter.operator(server).key.0.to_vec()).expect("charters check keys")
         });
         let key = PrivateKey::decode(key.expose_bytes().to_vec()).expect("any 32 bytes are a key");
-        let namespace = [&b"gridlock v1 log "[..], &charter.id().0].concat();
+        let namespace = [&b"gridlock v1 log "[..], &charter.id().0, &charter.epoch().to_le_bytes()].concat();
         let scheme = Scheme::signer(&namespace, Set::from_iter_dedup(servers.clone()), key);
         Self { scheme: scheme.expect("the key is an operator's"), servers }
     }
@@ -164,14 +165,18 @@ impl Keys {
     pub fn finality(&self, certificate: &Bytes, above_view: u64, platform: &Platform) -> Option<Finality> {
         let finalization = Finalization::decode_cfg(certificate.clone(), &SERVERS).ok()?;
         let rng = &mut ChaCha20Rng::from_seed(platform.random());
-        (finalization.view().get() > above_view && finalization.verify(rng, &self.scheme, &Sequential))
+        (view_of(&finalization) > above_view && finalization.verify(rng, &self.scheme, &Sequential))
             .then(|| finality(&finalization))
     }
 }
 
 fn finality(finalization: &Finalization) -> Finality {
-    let block = block_id(finalization.view().get(), finalization.proposal.payload);
+    let block = block_id(view_of(finalization), finalization.proposal.payload);
     Finality { block, certificate: finalization.encode() }
+}
+
+fn view_of(message: &(impl Epochable + Viewable)) -> u64 {
+    epoch::view(message.epoch().get(), message.view().get())
 }
 
 fn block_id(view: u64, payload: Payload) -> BlockId {
@@ -189,7 +194,7 @@ fn ballot(vote: &Vote) -> (u64, Ballot) {
         Vote::Finalize(vote) => Ballot::Final(Digest(vote.proposal.payload.0)),
         Vote::Nullify(_) => Ballot::Skip,
     };
-    (vote.view().get(), ballot)
+    (view_of(vote), ballot)
 }
 
 /// Whether there is a journal of this server's votes.
@@ -233,7 +238,7 @@ async fn vote<T>(
     let (outgoing, to_send) = mpsc::channel(QUEUE.get());
     let floor = match newest.and_then(|newest| Finalization::decode_cfg(newest.certificate, &SERVERS).ok()) {
         Some(finalization) => Floor::Finalized(finalization),
-        None => Floor::Genesis(Payload(Progress::genesis(&voter.env.charter).digest.0)),
+        None => Floor::Genesis(Payload(epoch::genesis(&voter.env.charter).digest.0)),
     };
     let config = simplex::Config {
         scheme: voter.progress.keys.scheme.clone(),
@@ -246,7 +251,7 @@ async fn vote<T>(
         strategy: Sequential,
         partition: voter.journal.clone(),
         mailbox_size: QUEUE,
-        epoch: Epoch::zero(),
+        epoch: Epoch::new(voter.env.charter.epoch().into()),
         floor,
         replay_buffer: NZUsize!(1 << 16),
         write_buffer: NZUsize!(1 << 16),

@@ -1,0 +1,110 @@
+//! Proposals that amend the charter, and bringing a copy of it up to date.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gridlock_protocol::{Amendment, Charter, Endorsed, Terms};
+use serde_json::{Value, json};
+
+use super::{CharterFile, Proposal, Report, Signing, founding};
+
+#[derive(clap::Args)]
+pub struct Amend {
+    /// An edited copy of the charter. Once it is in force, the servers' certificate is added to this file.
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
+    let client = signing.charter.connect().await?;
+    let (charter, name) = (client.charter(), || to.display().to_string());
+    let terms = Terms::load(&to).with_context(name)?;
+    charter.check_successor(&terms).with_context(name)?;
+    let report = if terms == *charter.terms() {
+        let text = "These terms are in force already.".into();
+        Report { text, json: json!({ "submitted": true, "signatures_missing": 0 }) }
+    } else {
+        let wish = Endorsed::new(Amendment { replaces: charter.digest(), terms: terms.clone() });
+        signing.begin(&client, Proposal::Amend(wish.into())).await?
+    };
+    if terms == *client.charter().terms() {
+        write(&to, client.charter())?;
+    }
+    Ok(report)
+}
+
+pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
+    let (known, client) = (file.load()?.amendments(), file.connect().await?);
+    let answers = client.statuses(std::time::Duration::from_secs(3)).await;
+    ensure!(answers.iter().any(|(_, status)| status.is_ok()), "no server answers: see `gridlock status`");
+    if client.charter().amendments() > known {
+        write(&file.charter, client.charter())?;
+    }
+    Ok(founding::describe(client.charter()))
+}
+
+fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
+    let partial = path.with_extension("partial");
+    let written = fs::write(&partial, charter.to_toml()).and_then(|()| fs::rename(&partial, path));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails unless `amendment` is of `charter`, or is among its own. Otherwise [`describe`] would mislead.
+pub fn check(charter: &Charter, amendment: &Amendment) -> anyhow::Result<()> {
+    if !is_enacted(charter, amendment) {
+        ensure!(
+            amendment.replaces == charter.digest(),
+            "this does not amend the charter in force, or no server has told of that one. Have it proposed again"
+        );
+        charter.check_successor(&amendment.terms)?;
+    }
+    Ok(())
+}
+
+pub fn is_enacted(charter: &Charter, amendment: &Amendment) -> bool {
+    charter.enactments().iter().any(|enactment| enactment.message.amendment == *amendment)
+}
+
+/// Every term that differs from those of `charter`.
+pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
+    if is_enacted(charter, amendment) {
+        return "This amendment has been enacted.".into();
+    }
+    let mut values = BTreeMap::new();
+    for (side, terms) in [charter.terms(), &amendment.terms].into_iter().enumerate() {
+        flatten("", &json!(terms), &mut |path, value| {
+            values.entry(path).or_insert([const { None }; 2])[side] = Some(value)
+        });
+    }
+    let shown = |value: &Option<String>| value.as_deref().unwrap_or("none").to_owned();
+    let changes = values.iter().filter(|(_, [old, new])| old != new);
+    let mut lines = vec!["AMEND the charter:".to_owned()];
+    lines
+        .extend(changes.map(|(path, [old, new])| format!("  {path}: from {} to {}", shown(old), shown(new))));
+    if let Ok(Some(seat)) = charter.check_successor(&amendment.terms) {
+        lines.push(format!(
+            "This REPLACES the operator of server {seat}. The new key gets that server's share of every book: \
+             sign only if you have it from its owner."
+        ));
+    }
+    lines.join("\n")
+}
+
+/// Shows each value with its path, such as `operator.3.address`. Text is escaped, so it cannot steer the terminal.
+fn flatten(path: &str, value: &Value, show: &mut impl FnMut(String, String)) {
+    match value {
+        Value::Object(fields) => {
+            fields.iter().for_each(|(name, value)| flatten(&format!("{path}.{name}"), value, show))
+        }
+        Value::Array(items) => {
+            (1..).zip(items).for_each(|(number, item)| flatten(&format!("{path}.{number}"), item, show))
+        }
+        Value::Null => {}
+        Value::String(text) => show(path[1..].into(), format!("{text:?}")),
+        _ => show(path[1..].into(), value.to_string()),
+    }
+}

@@ -1,0 +1,142 @@
+//! Operators amend the charter and replace one of themselves. The firms keep the founding charter, and do nothing.
+
+use std::fs;
+use std::time::Duration;
+
+use gridlock_cluster::{Cluster, Hosts};
+use gridlock_protocol::{Charter, Limits, Operator, ServerId, Terms};
+use serde_json::Value;
+
+use crate::firm::{CHARTER, Workdir};
+use crate::{PATIENCE, command, read};
+
+impl Workdir<'_> {
+    /// Has operators 1 to 5 amend the charter in force, which then is in `new.toml`.
+    fn amend(&self, edit: impl FnOnce(&mut Terms)) {
+        let path = self.0.join("new.toml");
+        fs::copy(self.0.join("coop/charter.toml"), &path).unwrap();
+        self.run("charter update --charter new.toml").unwrap();
+        let mut terms = Terms::load(&path).unwrap();
+        edit(&mut terms);
+        fs::write(&path, Charter::new(terms).unwrap().to_toml()).unwrap();
+        self.as_operators("amend --to new.toml");
+    }
+
+    /// Waits until so many servers' statuses satisfy `holds`.
+    fn until(&self, count: usize, holds: impl Fn(&Value) -> bool) {
+        let began = std::time::Instant::now();
+        loop {
+            let servers = self.run(&format!("status {CHARTER}")).unwrap_or_default()["servers"].take();
+            if servers.as_array().into_iter().flatten().filter(|it| holds(&it["status"])).count() >= count {
+                return;
+            }
+            assert!(began.elapsed() < PATIENCE, "{servers:#}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn send_a_circle(&self) {
+        self.send("A", "payable,b,1,100.00\nreceivable,b,2,30.00", "").unwrap();
+        self.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
+    }
+}
+
+/// Shows the servers' logs if a test fails.
+struct Logs(Cluster);
+
+impl Drop for Logs {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.0.last_words(10));
+        }
+    }
+}
+
+/// With two down, the founding charter reaches only four servers after the move.
+#[test]
+fn with_two_servers_down_a_third_moves_and_cutoffs_limits_and_the_auditor_change() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    cluster.kill(&ServerId::ALL[5..]);
+    workdir.send_a_circle();
+
+    let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
+    let port = Hosts::loopback().unwrap().first_port;
+    workdir.amend(|terms| {
+        terms.auditor = serde_json::from_value(auditor).unwrap();
+        terms.limits.max_book_slots = 16;
+        let month_end = serde_json::json!({"cutoff": "23:59:59", "mode": "fixed"});
+        terms.schedule.month_end = serde_json::from_value(month_end).unwrap();
+        let Operator { address, peer_address, run_address, .. } = &mut terms.operators[2];
+        [*address, *peer_address, *run_address] =
+            [0, 1, 2].map(|offset| format!("127.0.0.1:{}", port + offset));
+    });
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3000);
+    assert_eq!(
+        workdir.run(&format!("charter audit {CHARTER} --key auditor.key --run 1")).unwrap()["total_cents"],
+        6000
+    );
+    let many: String = (0..20).map(|number| format!("payable,c,{number},1.00\n")).collect();
+    assert!(workdir.send("B", &many, " --booked-through 1").unwrap_err().contains("quota of 16"));
+    assert_eq!(read(dir.path(), "A/charter.toml"), read(dir.path(), "new.toml"));
+
+    // One of the two has an empty disk and an edited charter, and says so. Both then catch up.
+    let [.., sleeper, misled] = ServerId::ALL;
+    cluster.wipe(misled).unwrap();
+    let founding = read(dir.path(), "coop/charter.toml");
+    let path = cluster.server_dir(misled).join("charter.toml");
+    fs::write(&path, founding.replace("UTC", "Asia/Tokyo")).unwrap();
+    let refusal = command(dir.path(), "server run --dir coop/server-7").output().unwrap().stderr;
+    let expected = format!("its peers' has {}", cluster.operators().charter().id());
+    assert!(String::from_utf8_lossy(&refusal).contains(&expected), "{}", String::from_utf8_lossy(&refusal));
+    fs::write(&path, founding).unwrap();
+    [sleeper, misled].into_iter().for_each(|server| cluster.start(server).unwrap());
+    workdir.until(7, |status| status["health"] == "Serving" && status["next_cutoff"].is_object());
+}
+
+/// Operator 7 has lost its key and its disk, and server 6 is down, so the second run needs the newcomer.
+#[test]
+fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B", "C", "D"]));
+    let [first, second, .., sleeper, seat] = ServerId::ALL;
+    workdir.until(7, |status| status["health"] == "Serving");
+    cluster.kill(&[first, second]);
+    workdir.send_a_circle();
+    workdir.send("C", "payable,d,3,8.00\nreceivable,d,4,5.00", "").unwrap();
+    // Operator 7 has signed these receipts, and the statement.
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3000);
+    cluster.start_all().unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
+
+    cluster.kill(&[sleeper, seat]);
+    fs::rename(cluster.server_dir(seat), dir.path().join("former")).unwrap();
+    let port = Hosts::loopback().unwrap().first_port;
+    let newcomer = workdir.run(&format!("server init --dir coop/server-7 --port {port}")).unwrap();
+    workdir.amend(|terms| terms.operators[seat.index()] = serde_json::from_value(newcomer).unwrap());
+    fs::copy(dir.path().join("new.toml"), cluster.server_dir(seat).join("charter.toml")).unwrap();
+    cluster.start(seat).unwrap();
+    workdir.until(6, |status| {
+        status["health"] == "Serving" && status["unaware_of_replacement"].as_array().unwrap().len() == 1
+    });
+    cluster.kill(&[first]);
+
+    workdir.send("D", "receivable,c,3,8.00\npayable,c,4,5.00", "").unwrap();
+    assert_eq!(workdir.clear("C", 2)["setoff_cents"], 500);
+    assert_eq!(workdir.to_book("A"), [3000, 0]);
+    assert_eq!(workdir.to_book("B"), [3000, 0]);
+    assert_eq!(workdir.run("firm verify --dir A").unwrap()["saved_books"], 1);
+
+    let former = workdir.run(&format!("charter close {CHARTER} --key former/identity.key --out close.json"));
+    assert!(former.unwrap_err().contains("not that of an operator"));
+    cluster.start_all().unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
+
+    // A firm that has been away for a year must be handed the charter again.
+    fs::write(dir.path().join("B/confirmed.json"), r#"{"version":1,"contents":0}"#).unwrap();
+    assert!(workdir.run("firm send --dir B").unwrap_err().contains("renew-charter"));
+    workdir.run("firm renew-charter --dir B new.toml").unwrap();
+    workdir.run("firm send --dir B").unwrap();
+}

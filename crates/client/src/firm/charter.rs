@@ -1,0 +1,56 @@
+//! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use gridlock_protocol::{Amendment, Charter, Invalid};
+
+use super::Firm;
+use crate::Error;
+
+/// The time of the last confirmation is written at most this often.
+const DAY_S: u64 = 86_400;
+
+pub(super) fn now_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl Firm {
+    /// Takes a copy of the charter that the firm has just had from the operators, as it did when it joined. Open
+    /// the directory again afterwards.
+    pub fn renew_charter(self, fresh: &Charter) -> Result<(), Error> {
+        if fresh.id() != self.charter().id() {
+            return Err(Invalid::Mismatch.into());
+        }
+        self.directory.write_charter(fresh)?;
+        self.directory.write_confirmed_at_s(now_s())
+    }
+
+    /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
+    pub(super) fn check_trusting_period(&self) -> Result<(), Error> {
+        let is_too_old =
+            self.unconfirmed_for_s()? > Some(Amendment::TRUSTING_PERIOD.as_secs().unsigned_abs());
+        if is_too_old { Err(Error::CharterTooOld) } else { Ok(()) }
+    }
+
+    /// After five servers have agreed on an account, and so on the charter.
+    pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
+        self.store_charter()?;
+        if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
+            self.directory.write_confirmed_at_s(now_s())?;
+        }
+        Ok(())
+    }
+
+    /// Before anything is stored that verifies only under the amendments that the client has learnt.
+    pub(super) fn store_charter(&self) -> Result<(), Error> {
+        let charter = self.charter();
+        if charter.amendments() > 0 && charter.amendments() > self.directory.charter()?.amendments() {
+            self.directory.write_charter(charter)?;
+        }
+        Ok(())
+    }
+
+    fn unconfirmed_for_s(&self) -> Result<Option<u64>, Error> {
+        Ok(self.directory.confirmed_at_s()?.map(|then_s| now_s().saturating_sub(then_s)))
+    }
+}

@@ -1,0 +1,177 @@
+//! How a charter changes: a hash chain of enactments, each certified by the servers of the charter before it.
+//! `docs/amendments.md` has the protocol, and what it assumes.
+
+use gridlock_sharing::ServerId;
+use jiff::SignedDuration;
+use serde::{Deserialize, Serialize};
+
+use crate::{Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RunId, Signable, Terms};
+
+/// Five operators' wish that other terms be in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// The [digest](Charter::digest) of the charter in force. Naming it makes a replay harmless.
+    pub replaces: Digest,
+    /// All of the new terms.
+    pub terms: Terms,
+}
+
+impl Amendment {
+    /// No three operators are replaced within this time.
+    pub const REPLACEMENT_WINDOW: SignedDuration = SignedDuration::from_hours(365 * 24);
+    /// So for this long after it was last known to be in force, a charter has at most two former operators. The
+    /// margin is for late closes and wrong clocks.
+    pub const TRUSTING_PERIOD: SignedDuration = SignedDuration::from_hours(300 * 24);
+}
+
+impl Signable for Amendment {
+    const NAMESPACE: &'static str = "gridlock v1 amendment";
+}
+
+/// An amendment, with where the log was when it took effect. A server signs it only after that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enactment {
+    /// The amendment.
+    pub amendment: Amendment,
+    /// The run that was open. It is the first under the new terms.
+    pub open_run: RunId,
+    /// The first run whose publication the new terms' keys sign.
+    pub first_unpublished: RunId,
+    /// The view and the hash of the block at whose end it took effect.
+    pub block: (u64, Digest),
+}
+
+impl Enactment {
+    /// The most that a server hands over at once.
+    pub const MAX_AN_ANSWER: usize = 16;
+}
+
+impl Signable for Enactment {
+    const NAMESPACE: &'static str = "gridlock v1 enactment";
+}
+
+impl Terms {
+    /// The seats that have another key than in `other`.
+    fn seats_changed_from(&self, other: &Self) -> impl Iterator<Item = ServerId> {
+        let seats = ServerId::ALL.into_iter().zip(self.operators.iter().zip(&other.operators));
+        seats.filter(|(_, (new, old))| new.key != old.key).map(|(seat, _)| seat)
+    }
+}
+
+impl Charter {
+    /// Names this charter, with all its amendments so far.
+    pub fn digest(&self) -> Digest {
+        self.enactments.last().map_or(Digest(self.id().0), |last| last.message.digest(self.id()))
+    }
+
+    /// How often it has been amended.
+    pub fn amendments(&self) -> u32 {
+        self.enactments.len() as u32
+    }
+
+    /// Its enactments, oldest first.
+    pub fn enactments(&self) -> &[Endorsed<Enactment>] {
+        &self.enactments
+    }
+
+    /// The next few enactments for one who has the first `known`.
+    pub fn enactments_after(&self, known: u32) -> Vec<Endorsed<Enactment>> {
+        self.enactments.iter().skip(known as usize).take(Enactment::MAX_AN_ANSWER).cloned().collect()
+    }
+
+    /// How often an operator has been replaced.
+    pub fn epoch(&self) -> u32 {
+        self.replacements().count() as u32
+    }
+
+    /// The enactments that replaced an operator, oldest first.
+    pub fn replacements(&self) -> impl Iterator<Item = &Enactment> {
+        let enactments = self.enactments.iter().map(|it| &it.message);
+        let replaces = |(it, before): &(&Enactment, &Terms)| {
+            it.amendment.terms.seats_changed_from(before).next().is_some()
+        };
+        enactments.zip(self.all_terms()).filter(replaces).map(|(enactment, _)| enactment)
+    }
+
+    /// Whether servers that know each other by this charter do by `other` too: keys and addresses are the same.
+    pub fn has_the_seats_of(&self, other: &Self) -> bool {
+        ServerId::ALL.into_iter().all(|seat| {
+            let [ours, theirs] = [self, other].map(|charter| charter.operator(seat));
+            (ours.key, ours.addresses()) == (theirs.key, theirs.addresses())
+        })
+    }
+
+    /// Checks that `terms` may follow those in force, and gives the seat whose operator they replace.
+    pub fn check_successor(&self, terms: &Terms) -> Result<Option<ServerId>, CharterError> {
+        terms.check()?;
+        if terms.currency != self.terms().currency {
+            return Err(CharterError::OtherCurrency);
+        }
+        let seats: Vec<_> = terms.seats_changed_from(self.terms()).collect();
+        let [seat] = seats[..] else {
+            return if seats.is_empty() { Ok(None) } else { Err(CharterError::SeveralReplaced) };
+        };
+        let newcomer = &terms.operators[seat.index()];
+        match self.all_terms().flat_map(|terms| &terms.operators).any(|old| old.key == newcomer.key) {
+            true => Err(CharterError::FormerKey(newcomer.name.clone())),
+            false => Ok(Some(seat)),
+        }
+    }
+
+    /// The charter that follows this one, if five of this one's servers certify it.
+    pub fn follow(&self, certified: &Endorsed<Enactment>) -> Result<Self, Invalid> {
+        if certified.message.amendment.replaces != self.digest() {
+            return Err(Invalid::Mismatch);
+        }
+        self.check_successor(&certified.verify(self, QUORUM)?.amendment.terms)
+            .map_err(|_| Invalid::Contents)?;
+        Ok(self.clone().extended(certified.clone()))
+    }
+
+    /// The charter of a replica of the log, which has `enactments` from there and needs no certificates. It
+    /// convinces nobody else.
+    pub fn as_enacted(&self, enactments: &[Enactment]) -> Self {
+        let founded = Self { terms: self.founding.clone(), enactments: Vec::new(), ..self.clone() };
+        enactments.iter().cloned().map(Endorsed::new).fold(founded, Self::extended)
+    }
+
+    fn extended(mut self, enactment: Endorsed<Enactment>) -> Self {
+        self.terms = enactment.message.amendment.terms.clone();
+        self.enactments.push(enactment);
+        self
+    }
+
+    /// The terms under which `run` closes, and its books are admitted.
+    pub fn terms_of(&self, run: RunId) -> &Terms {
+        self.terms_after(|enactment| enactment.open_run <= run)
+    }
+
+    /// The terms whose keys sign the publication of `run`.
+    pub(crate) fn signers_of(&self, run: RunId) -> &Terms {
+        self.terms_after(|enactment| enactment.first_unpublished <= run)
+    }
+
+    /// The terms whose keys may have signed a receipt for `run`. A late book is for the run after the open one.
+    pub(crate) fn signers_of_receipts(&self, run: RunId) -> impl Iterator<Item = &Terms> {
+        self.all_terms().skip(self.enactments.partition_point(|it| it.message.open_run.next() < run))
+    }
+
+    /// The oldest run that retention keeps once `published` is. It never goes back, whatever the amendments.
+    pub fn oldest_retained(&self, published: RunId) -> RunId {
+        let ends =
+            self.enactments.iter().map(|it| RunId(it.message.open_run.0 - 1)).filter(|&end| end < published);
+        let by_its_terms = |run: RunId| {
+            run.next().0.saturating_sub(self.terms_of(run).limits.statement_retention_runs.into())
+        };
+        RunId(ends.map(by_its_terms).fold(by_its_terms(published), u64::max))
+    }
+
+    fn terms_after(&self, has_come: impl Fn(&Enactment) -> bool) -> &Terms {
+        let last = self.enactments.iter().rfind(|it| has_come(&it.message));
+        last.map_or(&self.founding, |last| &last.message.amendment.terms)
+    }
+
+    fn all_terms(&self) -> impl Iterator<Item = &Terms> {
+        [&self.founding].into_iter().chain(self.enactments.iter().map(|it| &it.message.amendment.terms))
+    }
+}
