@@ -4,7 +4,7 @@
 and their value was lost: twenty rings of a hundred on a market cleared 1.5% of the whole. Giant debts had a screen of their own, for rings of up to nine firms, and one stray giant
 anywhere switched it off for everybody. Colluders could read that from their own setoffs.
 
-**The design.** After the solver, each firm offers its largest open payable and its largest open receivable. An arc that both its ends offer is a link, links form disjoint paths and cycles, and
+**The design.** Before the attempts and again after them ([why](failures-stay-local.md#why-an-attempt-starts-from-a-flow)), each firm offers its largest open payable and its largest open receivable. An arc that both its ends offer is a link, links form disjoint paths and cycles, and
 pointer jumping finds the least debt on each cycle in a logarithmic number of rounds. It is exact, at the full width of an account, and it can only add. What a ring clears depends on its own firms' accounts alone.
 
 | Option | Why not |

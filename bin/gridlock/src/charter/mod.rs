@@ -219,7 +219,7 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         money(total_cents),
         money(upper_bound_cents),
         if fell_back {
-            "fell back: it ran out of rounds, or met a long chain or a giant account"
+            "fell back: some part of the economy did not balance, or has a giant account"
         } else {
             "did not fall back"
         },
