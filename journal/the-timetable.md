@@ -36,7 +36,10 @@ The price is that a server with half the others' speed is found on one of those 
 
 We first took the best figure of the last two hours, sampled at random moments, so that liars could not loosen the timetable by flooding the links for a few seconds.
 But then a link that really became slower before the cutoff would replace every committee in turn. Only the latest measurement counts now. Liars who can flood links
-can slow the honest five too, so the first design protected little. Of a server's six links the fourth best counts, which two liars cannot push beyond an honest one.
+can slow the honest five too, so the first design protected little. Of a server's six round trips the fourth best counts, which two liars cannot push beyond an honest one.
+
+The rate was first measured from one peer at a time, with 48 MB each. On separate machines with 125 MB/s and 20 ms that gave 59 to 79 MB/s, and a forecast of 60 minutes for 40:
+a lone connection had hardly started when it ended. Now all six peers send at once for 1.5 s, as they do in a run, and the second half counts.
 
 ## Why seven minutes are out of reach
 

@@ -29,8 +29,10 @@ const NOTABLE: Duration = Duration::from_millis(1);
 const USUAL_RANK: usize = 2;
 /// A committee needs the best four of a server's six links. Two liars cannot make the fourth worse than an honest one.
 const NEEDED_RANK: usize = 3;
-/// A link's rate is measured for this long, unless the bytes run out first. The second half counts.
-const RATE_TIME: Duration = Duration::from_millis(800);
+/// The rate is measured for this long, unless the bytes run out first. The second half counts, since TCP starts slowly.
+const RATE_TIME: Duration = Duration::from_millis(1500);
+/// Connections do not share a link quite evenly. One may get this part of its due without being slow.
+const FAIR_SHARE: f64 = 0.6;
 /// Each peer sends under a hundredth of the run's own traffic.
 const PROBE_BYTES_A_SLOT: u64 = 16;
 /// Less says nothing of a link, and the bytes of so small a job hardly matter.
@@ -109,8 +111,7 @@ impl Probe<'_> {
     }
 
     fn measure_rates(&mut self, bytes: usize) {
-        let rate = needed(piece_times(self.cx, bytes))
-            .map(|time| PROBE_PIECE_BYTES as f64 / 1e3 / time.as_secs_f64());
+        let rate = bytes_a_second(&arrivals(self.cx, bytes)).map(|rate| rate / 1e3);
         let mut links = self.cx.links.lock();
         *links = rate.map_or(*links, |rate| LinkSpeed { kilobytes_a_second: rate as u32, ..*links });
         self.rates = Some((Instant::now(), bytes));
@@ -127,23 +128,32 @@ fn needed(mut figures: Vec<Figure>) -> Option<Duration> {
     figures.get(NEEDED_RANK).or(figures.last()).map(|&(time, _)| time)
 }
 
-/// Each server begins with the next, so that a link mostly carries one measurement at a time.
-fn piece_times(cx: &Context, bytes: usize) -> Vec<Figure> {
-    let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
-    peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
-    let peers = peers.into_iter().take_while(|_| bytes >= SHORTEST_PROBE_BYTES && !cx.is_stopping());
-    peers.filter_map(|peer| Some((piece_time(cx, peer, bytes)?, peer))).collect()
+/// For each peer that answers, when its pieces arrived. All send at once, as they do in a run.
+fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Duration>> {
+    let began = Instant::now();
+    let download = |peer| {
+        let mut wire = cx.port.dial(peer, began + RATE_TIME).ok()?;
+        let mut piece = vec![0; PROBE_PIECE_BYTES];
+        wire.send(&Hello::Probe { bytes: bytes as u32 }, began + RATE_TIME).ok()?;
+        let arrive = |_| wire.recv_bytes(&mut piece, began + RATE_TIME).ok().map(|()| began.elapsed());
+        Some(Vec::from_iter((0..bytes / PROBE_PIECE_BYTES).map_while(arrive)))
+            .filter(|times| !times.is_empty())
+    };
+    if bytes < SHORTEST_PROBE_BYTES { Vec::new() } else { of_each_peer(cx, download) }
 }
 
-/// How long `peer` takes to send a piece, once TCP has had time to open its window.
-fn piece_time(cx: &Context, peer: ServerId, bytes: usize) -> Option<Duration> {
-    let mut wire = cx.port.dial(peer, Instant::now() + CALL_TIME).ok()?;
-    let (deadline, mut piece) = (Instant::now() + RATE_TIME, vec![0; PROBE_PIECE_BYTES]);
-    wire.send(&Hello::Probe { bytes: bytes as u32 }, deadline).ok()?;
-    let arrive = |_| wire.recv_bytes(&mut piece, deadline).ok().map(|()| Instant::now());
-    let arrivals: Vec<_> = (0..bytes / PROBE_PIECE_BYTES).map_while(arrive).collect();
-    let second_half = &arrivals[arrivals.len().saturating_sub(1) / 2..];
-    (*second_half.last()? - second_half[0]).checked_div(second_half.len() as u32 - 1)
+/// What all peers sent together. Or less, if a committee cannot do without one that sent far less than its share.
+fn bytes_a_second(arrivals: &[Vec<Duration>]) -> Option<f64> {
+    let mut ends = Vec::from_iter(arrivals.iter().filter_map(|times| times.last()));
+    ends.sort_unstable();
+    let end = **ends.get(USUAL_RANK)?;
+    let counts =
+        arrivals.iter().map(|times| times.iter().filter(|time| (end / 2..=end).contains(time)).count());
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_unstable_by(|a, b| b.cmp(a));
+    let needed = counts.get(NEEDED_RANK).or(counts.last())?;
+    let pieces = (counts.iter().sum::<usize>() as f64).min((needed * counts.len()) as f64 / FAIR_SHARE);
+    (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / (end / 2).as_secs_f64())
 }
 
 fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
@@ -156,9 +166,12 @@ fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
 
 /// To those who answer.
 fn round_trips(cx: &Context) -> Vec<Figure> {
-    let measure = |peer| Some((round_trip(cx, peer)?, peer));
+    of_each_peer(cx, |peer| Some((round_trip(cx, peer)?, peer)))
+}
+
+fn of_each_peer<T: Send>(cx: &Context, measure: impl Fn(ServerId) -> Option<T> + Sync) -> Vec<T> {
     thread::scope(|scope| {
-        let peers = Servers::ALL.without(cx.me).iter();
+        let (peers, measure) = (Servers::ALL.without(cx.me).iter(), &measure);
         let tasks: Vec<_> = peers.map(|peer| scope.spawn(move || measure(peer))).collect();
         tasks.into_iter().filter_map(|task| task.join().ok()?).collect()
     })
@@ -180,6 +193,18 @@ mod tests {
     fn liars_cannot_make_the_links_seem_slower_than_an_honest_one() {
         let pretended = [900, 900, 10, 11, 12, 13].map(Duration::from_millis).into_iter().zip(ServerId::ALL);
         assert_eq!(needed(pretended.collect()), Some(Duration::from_millis(13)));
+    }
+
+    #[test]
+    fn the_rate_is_that_of_all_peers_together_unless_three_are_slow() {
+        let pieces_a_second = |rates: [u32; 6]| {
+            let arrivals =
+                rates.map(|rate| (1..=rate).map(|piece| Duration::from_secs(1) * piece / rate).collect());
+            bytes_a_second(&arrivals).unwrap() / PROBE_PIECE_BYTES as f64
+        };
+        assert!((1800.0..1850.0).contains(&pieces_a_second([300; 6])));
+        assert!((1800.0..1850.0).contains(&pieces_a_second([1, 1, 450, 450, 450, 450])));
+        assert!((300.0..330.0).contains(&pieces_a_second([30, 30, 30, 570, 570, 570])));
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub struct Work {
 /// A server's links to the others, as it has measured them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkSpeed {
-    /// What one connection carries.
+    /// What its link carries from all its peers together.
     pub kilobytes_a_second: u32,
     /// In microseconds.
     pub round_trip_us: u32,
