@@ -151,6 +151,7 @@ fn bytes_a_second(arrivals: &[Vec<Duration>]) -> Option<f64> {
         arrivals.iter().map(|times| times.iter().filter(|time| (end / 2..=end).contains(time)).count());
     let mut counts = Vec::from_iter(counts);
     counts.sort_unstable_by(|a, b| b.cmp(a));
+    tracing::debug!(?counts, ?end, "pieces that came from each peer");
     let needed = counts.get(NEEDED_RANK).or(counts.last())?;
     let pieces = (counts.iter().sum::<usize>() as f64).min((needed * counts.len()) as f64 / FAIR_SHARE);
     (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / (end / 2).as_secs_f64())
