@@ -109,7 +109,8 @@ impl Evaluator<'_> {
     fn interval(&self) -> Duration {
         let MemberContext { cx, active, books, selected_at, .. } = self.context;
         let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
-        cx.interval.unwrap_or_else(|| intervals::length(slots, aborts, selected_at.elapsed()))
+        cx.interval
+            .unwrap_or_else(|| intervals::length(slots, active.attempt_number, aborts, selected_at.elapsed()))
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
