@@ -1,5 +1,7 @@
 # The committee's transport
 
+The shared design [came back](one-send-queue.md), with credit and priorities, once we measured on slow links.
+
 **The problem.** Up to 20 lanes, their checkers and the exchange's couriers each talk to four peers: hundreds of MB/s in
 all, and tens of thousands of layers that each wait for the one before. All five send before any receives, a peer may
 pause for seconds or flood us, and a failed attempt must stop at once.
