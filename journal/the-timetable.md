@@ -40,6 +40,7 @@ can slow the honest five too, so the first design protected little. Of a server'
 
 The rate was first measured from one peer at a time, with 48 MB each. On separate machines with 125 MB/s and 20 ms that gave 59 to 79 MB/s, and a forecast of 60 minutes for 40:
 a lone connection had hardly started when it ended. Now all six peers send at once for 1.5 s, as they do in a run, and the second half counts. On emulated links of 50 MB/s and 20 ms, seven servers found 36 to 51, with a median of 44.
+To keep that noise out of the timetable we tried ignoring the first tenth of any loss. The test over all pairs of link speeds then replaced a healthy committee, so we took it back.
 
 ## Why seven minutes are out of reach
 

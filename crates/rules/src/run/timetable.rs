@@ -27,8 +27,6 @@ const FIRST_SMALL_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 40_00
 const BYTES_OF_A_SMALL_RUN: u64 = 10_000_000_000;
 /// Links that have become slower add this many times the link time that they need more.
 const SLOWER_LINKS_FACTOR: f64 = 1.5;
-/// Measurements of the same links differ by about this factor, which the margin covers.
-const NOISE: f64 = 1.1;
 
 /// The time that each piece of tonight's work is given.
 #[derive(Clone, Debug)]
@@ -105,8 +103,7 @@ impl Timetable {
 
 /// What `work` gets for links that are slower than they were on that `night`.
 fn extra_seconds(night: &Night, work: Work, links: LinkSpeed) -> f64 {
-    SLOWER_LINKS_FACTOR
-        * (night.links.worse(links).seconds(work) - NOISE * night.links.seconds(work)).max(0.0)
+    SLOWER_LINKS_FACTOR * (night.links.worse(links).seconds(work) - night.links.seconds(work))
 }
 
 fn duration(seconds: f64) -> Duration {
