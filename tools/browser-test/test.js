@@ -1,4 +1,4 @@
-// Two nights of a bakery's bookkeeper, in a real browser, against seven real servers.
+// Two nights of a bakery's bookkeeper, on the page as `firm ui` serves it, in a real browser, against seven real servers.
 //
 //   cargo build --release && cd tools/browser-test && npm install && npm test
 //
@@ -90,7 +90,7 @@ async function bookkeeping(page, link, bakery) {
     await press("Remember");
     await see("EUR 7,128.85");
     await see("EUR 7,667.00");
-    await page.getByText("Left out").click();
+    await page.locator("summary", { hasText: "Left out" }).click();
     await see("xero-invoices.csv, line 7");
   });
 
@@ -118,21 +118,20 @@ async function bookkeeping(page, link, bakery) {
   await step("the statement appears by itself, in three forms", async () => {
     operators("close");
     await see(SETOFF, 300_000);
-    await page.getByText("Left out").click();
+    await page.locator("summary", { hasText: "Left out" }).click();
     await screenshot(page, "4-saved");
-    const opened = page.context().waitForEvent("page");
-    await page.getByText("Read or print").click();
-    const statement = await opened;
+    const download = async (text) => {
+      const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: text }).click()]);
+      return fs.readFileSync(await file.path(), "utf8");
+    };
+    const statement = await page.context().newPage();
+    await statement.setContent(await download("Read or print"));
     await statement.getByText(SETOFF).waitFor();
     assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["3,400.00", "3,400.00"]);
     await screenshot(statement, "5-statement");
     if (process.env.SCREENSHOTS) await statement.pdf({ path: path.join(process.env.SCREENSHOTS, "5-statement.pdf"), format: "A4" });
     await statement.close();
 
-    const download = async (text) => {
-      const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: text }).click()]);
-      return fs.readFileSync(await file.path(), "utf8");
-    };
     assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,2500.00,1315.00/);
     assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 340000);
   });
@@ -200,7 +199,7 @@ try {
   const context = await browser.newContext({ viewport: { width: 1180, height: 760 } });
   context.setDefaultTimeout(60_000);
   const complaints = [];
-  context.on("request", (request) => request.url().startsWith(link) || complaints.push(request.url()));
+  context.on("request", (request) => [link, "blob:"].some((start) => request.url().startsWith(start)) || complaints.push(request.url()));
   context.on("weberror", (error) => complaints.push(error.error()));
   context.on("console", (message) => message.text().includes("Content Security Policy") && complaints.push(message.text()));
   page = await context.newPage();

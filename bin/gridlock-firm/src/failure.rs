@@ -23,8 +23,8 @@ impl Failure {
     }
 }
 
-/// What `--json` prints for an error.
-pub fn as_json(error: &anyhow::Error) -> Value {
+/// The first code along an error's chain of causes.
+pub fn code_of(error: &anyhow::Error) -> &'static str {
     let code_of = |cause: &(dyn std::error::Error + 'static)| {
         let of_files = cause.is::<SourceError>() || cause.is::<std::io::Error>();
         let own = cause.downcast_ref::<Failure>().map(|failure| failure.code);
@@ -33,8 +33,12 @@ pub fn as_json(error: &anyhow::Error) -> Value {
             .or(cause.is::<gridlock_protocol::CharterError>().then_some("bad_charter"))
             .or(of_files.then_some("file"))
     };
+    error.chain().find_map(code_of).unwrap_or("other")
+}
+
+/// What `--json` prints for an error.
+pub fn as_json(error: &anyhow::Error) -> Value {
     let mut report = error.downcast_ref::<Failure>().map_or(Value::Null, |failure| failure.report.clone());
-    let code = error.chain().find_map(code_of).unwrap_or("other");
-    report["error"] = json!({"code": code, "message": format!("{error:#}")});
+    report["error"] = json!({"code": code_of(error), "message": format!("{error:#}")});
     report
 }

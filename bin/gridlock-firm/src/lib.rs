@@ -4,141 +4,25 @@
 //! There is no cryptography here. `gridlock-bookkeeping` reads the firm's files, and `gridlock-client`
 //! secret-shares the book on this machine, so that no invoice leaves it in the clear. The crate depends
 //! on no server code (`tests/standalone.rs` checks that), and builds for Windows too.
+//!
+//! Compiled to WebAssembly it is the page alone, which then runs wholly in a browser: see `tools/build-page`.
 
+#![cfg_attr(target_family = "wasm", allow(dead_code, reason = "the commands use the rest"))]
+
+#[cfg(target_family = "wasm")]
+mod browser;
+#[cfg(not(target_family = "wasm"))]
+mod commands;
 mod cooperative_status;
 mod failure;
 mod modes;
-mod partner;
+mod page;
+mod partner_list;
 mod process;
-mod records;
-mod sending;
 mod session;
-mod setup;
-mod ui;
 
-use std::path::{Path, PathBuf};
-
-use anyhow::{Context, Result};
-use gridlock_protocol::Charter;
-use serde::Serialize;
-
+#[cfg(not(target_family = "wasm"))]
+pub use self::commands::{Args, load_charter, run};
 pub use self::modes::Modes;
 use self::process::program;
 pub use self::process::{exit_code, ignore_a_closed_stdout, set_program_name};
-use self::session::Session;
-
-/// A firm's own tool: its key, its book, its statements and its web page.
-#[derive(clap::Args)]
-pub struct Args {
-    /// The firm's folder: its key, contacts, receipts and statements.
-    #[arg(long, global = true, default_value = "firm")]
-    dir: PathBuf,
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Make the firm's folder and key, and print what the operators need to enrol it.
-    Init(setup::Init),
-    /// Do the daily work on a page in your browser, served from this computer.
-    Ui(ui::Args),
-    /// Read invoices and report what would be sent and what would not. Nothing is sent.
-    Check(sending::Files),
-    /// Send the firm's book, and wait for five receipts.
-    Send(sending::Send),
-    /// Take invoices out of the book, and send it again.
-    Withdraw(sending::Withdraw),
-    /// Write your open invoices with one partner to a file, for that partner to compare.
-    ListFor(partner::List),
-    /// Show how a partner's list differs from your invoices.
-    Compare(partner::Compare),
-    /// Fetch new statements, and show one.
-    Statement(records::Show),
-    /// Show the next cutoff, the saved book and the statements.
-    Status,
-    /// List the receipts of every book saved from here.
-    Receipts,
-    /// Check every receipt and statement against the charter, offline.
-    Verify,
-    /// Fetch the book and the statements again, after `init` in a new folder.
-    Recover,
-    /// Take a fresh copy of the charter from the operators, after most of a year without contact.
-    RenewCharter {
-        /// The copy.
-        file: PathBuf,
-    },
-    /// Say which firm id belongs to a name in your accounts, or list what is remembered.
-    Contact(setup::Contact),
-    /// Say which columns hold what, for a CSV file that is not recognised.
-    Columns(setup::Columns),
-    /// Say whether a type, a status or a sign in your files marks a debt, or list what is remembered.
-    Meaning(setup::Meaning),
-    /// Say which letters your files use, if they are not in Unicode.
-    Encoding(setup::Encoding),
-    /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
-    Padding(setup::Hide),
-}
-
-/// Runs one command, and prints its outcome as text or as JSON.
-#[tokio::main]
-pub async fn run(args: Args, json: bool) -> Result<()> {
-    let out = Output { json };
-    let outcome = dispatch(args, out).await;
-    if let Some(error) = outcome.as_ref().err().filter(|_| json) {
-        out.print(failure::as_json(error), "")?;
-    }
-    outcome
-}
-
-async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
-    let session = || Session::open(&dir);
-    match command {
-        Command::Init(args) => setup::init(&dir, args, out),
-        Command::Ui(args) => ui::serve(session()?, args, out).await,
-        Command::Check(files) => sending::check(&session()?, &files, out),
-        Command::Send(args) => sending::send(&session()?, args, out).await,
-        Command::Withdraw(args) => sending::withdraw(&session()?, args, out).await,
-        Command::ListFor(args) => partner::list(&session()?, args, out).await,
-        Command::Compare(args) => partner::compare(&session()?, args, out).await,
-        Command::Encoding(args) => setup::encoding(&session()?, args, out),
-        Command::Statement(args) => records::statement(&session()?, args, out).await,
-        Command::Status => records::status(&session()?, out).await,
-        Command::Receipts => records::receipts(&session()?, out),
-        Command::Verify => records::verify(&session()?, out),
-        Command::Recover => records::recover(&session()?, out).await,
-        Command::RenewCharter { file } => setup::renew_charter(&dir, &file, out),
-        Command::Contact(args) => setup::contact(&session()?, args, out),
-        Command::Columns(args) => setup::columns(&session()?, args, out),
-        Command::Meaning(args) => setup::meaning(&session()?, args, out),
-        Command::Padding(args) => setup::padding(&session()?, args, out),
-    }
-}
-
-/// Each command prints one outcome, for a person or for a program.
-#[derive(Clone, Copy)]
-struct Output {
-    json: bool,
-}
-
-impl Output {
-    fn print(self, json: impl Serialize, text: impl AsRef<str>) -> Result<()> {
-        let text = if self.json { serde_json::to_string(&json)? } else { printable(text.as_ref()) };
-        Ok(std::io::Write::write_all(&mut std::io::stdout(), format!("{text}\n").as_bytes())?)
-    }
-}
-
-/// Names and numbers come from other firms' files, and must not steer the terminal.
-fn printable(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && c != '\n', " ")
-}
-
-/// Reads a charter's file, or says which it could not.
-pub fn load_charter(path: &Path) -> Result<Charter> {
-    Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
-}
-
-/// `1 invoice`, `2 invoices`.
-fn count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}

@@ -1,8 +1,7 @@
 //! What the command line and the page both do: from files to a list, and from a run to a statement.
 
 use std::collections::HashSet;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Entry, Invoice, Side};
@@ -14,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
 
+/// How one confirms on the command line.
+pub const AS_STATED: &str = " (--as-stated)";
 const SETTINGS: &str = "import.json";
 const SETTINGS_VERSION: u8 = 1;
 
@@ -26,7 +27,6 @@ struct Stored {
 /// A firm, with the contacts and column mappings that it keeps in its directory.
 pub struct Session {
     pub firm: Firm,
-    dir: PathBuf,
 }
 
 /// What becomes of the invoices that are listed already.
@@ -45,20 +45,36 @@ pub struct Booked {
     pub is_confirmed: bool,
 }
 
+pub const SUSPENDED: &str =
+    "The operators have suspended you: none of your invoices is set off until they readmit you.";
+
+/// The forms of a statement, named as their files' extensions are.
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Html,
+    Csv,
+    Json,
+}
+
+impl Format {
+    pub fn render(self, statement: &Statement) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Html => bytes = statement.to_html().into_bytes(),
+            Self::Csv => statement.write_csv(&mut bytes)?,
+            Self::Json => serde_json::to_writer_pretty(&mut bytes, statement)?,
+        }
+        Ok(bytes)
+    }
+}
+
 impl Session {
     pub fn open(dir: &Path) -> Result<Self> {
-        ensure!(
-            dir.is_dir(),
-            Failure::new(
-                "no_firm",
-                format!(
-                    "there is no firm in {}: give --dir, or run `{} init`",
-                    dir.display(),
-                    crate::program()
-                )
-            )
-        );
-        Ok(Self { firm: Firm::open(dir)?, dir: dir.to_owned() })
+        let hint =
+            format!("there is no firm in {}: give --dir, or run `{} init`", dir.display(), crate::program());
+        ensure!(Firm::exists(dir), Failure::new("no_firm", hint));
+        Ok(Self { firm: Firm::open(dir)? })
     }
 
     pub fn currency(&self) -> &str {
@@ -70,14 +86,10 @@ impl Session {
     }
 
     pub fn settings(&self) -> Result<Settings> {
-        let path = self.dir.join(SETTINGS);
-        let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        let Some(bytes) = self.firm.read_file(SETTINGS)? else { return Ok(Settings::default()) };
         let stored: Stored =
-            serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
-        ensure!(stored.version == SETTINGS_VERSION, "{} was written by another release", path.display());
+            serde_json::from_slice(&bytes).with_context(|| format!("{SETTINGS} is damaged"))?;
+        ensure!(stored.version == SETTINGS_VERSION, "{SETTINGS} was written by another release");
         Ok(stored.contents)
     }
 
@@ -85,13 +97,8 @@ impl Session {
     pub fn change_settings<T>(&self, change: impl FnOnce(&mut Settings) -> Result<T>) -> Result<T> {
         let mut settings = self.settings()?;
         let outcome = change(&mut settings)?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-        file.write_all(&serde_json::to_vec_pretty(&Stored {
-            version: SETTINGS_VERSION,
-            contents: settings,
-        })?)?;
-        file.as_file().sync_all()?;
-        file.persist(self.dir.join(SETTINGS))?;
+        let stored = Stored { version: SETTINGS_VERSION, contents: settings };
+        self.firm.write_file(SETTINGS, &serde_json::to_vec_pretty(&stored)?)?;
         Ok(outcome)
     }
 
@@ -150,8 +157,7 @@ impl Session {
             bail!(Failure::new(
                 "wrong_run",
                 format!(
-                    "{}. Say up to which run your accounts really show the setoffs, or confirm that you have \
-                 (--as-stated)",
+                    "{}. Say up to which run your accounts really show the setoffs, or confirm that you have{AS_STATED}",
                     describe_doubt(doubt)
                 )
             ));

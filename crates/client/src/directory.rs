@@ -13,8 +13,7 @@
 //! ```
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -24,8 +23,9 @@ use gridlock_protocol::{
     BookId, Charter, FirmId, Invalid, RunId, Saved, SecretKey, StatementBundle, VERSION, decode, encode,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
 
-use crate::{Error, Listed, SealedBook};
+use crate::{Error, Listed, SealedBook, files};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
@@ -83,37 +83,40 @@ impl Directory {
         profile: &Profile,
         key: &SecretKey,
     ) -> Result<(), Error> {
-        if self.0.join(PROFILE).exists() {
+        if self.has_a_firm() {
             return at(
                 &self.0,
                 Err(io::Error::new(io::ErrorKind::AlreadyExists, "there is a firm here already")),
             );
         }
         for folder in [BOOKS, RECEIPTS, STATEMENTS] {
-            at(&self.0, fs::create_dir_all(self.0.join(folder)))?;
+            at(&self.0, files::create_dir_all(self.0.join(folder)))?;
         }
-        if !self.key().is_ok_and(|present| present.public() == key.public()) {
-            at(&self.0.join(KEY), key.save(&self.0.join(KEY)))?;
+        if !files::exists(&self.0.join(KEY)) {
+            self.write(KEY, key.to_text().as_bytes())?;
+        } else if self.key()?.public() != key.public() {
+            return at(&self.0.join(KEY), Err(io::ErrorKind::AlreadyExists.into()));
         }
         self.write_charter(charter)?;
         self.write_confirmed_at_s(now_s)?;
         self.write_profile(profile)
     }
 
-    /// Keeps other programs from changing the directory until the file is dropped.
-    pub fn lock(&self) -> Result<File, Error> {
+    pub fn has_a_firm(&self) -> bool {
+        files::exists(&self.0.join(PROFILE))
+    }
+
+    /// Keeps other programs from changing the directory until the lock is dropped.
+    pub fn lock(&self) -> Result<files::Lock, Error> {
         let path = self.0.join(LOCK);
-        let file = at(&path, File::create(&path))?;
-        match file.try_lock() {
-            Ok(()) => Ok(file),
-            Err(TryLockError::WouldBlock) => Err(Error::InUse(self.0.clone())),
-            Err(TryLockError::Error(problem)) => at(&path, Err(problem)),
-        }
+        at(&path, files::try_lock(&path))?.ok_or_else(|| Error::InUse(self.0.clone()))
     }
 
     pub fn charter(&self) -> Result<Charter, Error> {
         let path = self.0.join(CHARTER);
-        Charter::load(&path).map_err(|problem| Error::Charter { path, problem: problem.into() })
+        let text = at(&path, files::read(&path))?;
+        Charter::from_toml(&String::from_utf8_lossy(&text))
+            .map_err(|problem| Error::Charter { path, problem: problem.into() })
     }
 
     pub fn write_charter(&self, charter: &Charter) -> Result<(), Error> {
@@ -122,7 +125,7 @@ impl Directory {
 
     /// In seconds since 1970.
     pub fn confirmed_at_s(&self) -> Result<Option<u64>, Error> {
-        self.0.join(CONFIRMED).exists().then(|| self.read_json(CONFIRMED)).transpose()
+        files::exists(&self.0.join(CONFIRMED)).then(|| self.read_json(CONFIRMED)).transpose()
     }
 
     pub fn write_confirmed_at_s(&self, time_s: u64) -> Result<(), Error> {
@@ -130,7 +133,8 @@ impl Directory {
     }
 
     pub fn key(&self) -> Result<SecretKey, Error> {
-        at(&self.0.join(KEY), SecretKey::load(&self.0.join(KEY)))
+        let path = self.0.join(KEY);
+        at(&path, files::read(&path).and_then(|text| SecretKey::from_text(&Zeroizing::new(text))))
     }
 
     pub fn profile(&self) -> Result<Profile, Error> {
@@ -143,7 +147,7 @@ impl Directory {
 
     /// Empty if there has never been a list here.
     pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
-        if self.0.join(INVOICES).exists() { self.read_json(INVOICES) } else { Ok(Vec::new()) }
+        if files::exists(&self.0.join(INVOICES)) { self.read_json(INVOICES) } else { Ok(Vec::new()) }
     }
 
     pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
@@ -200,11 +204,9 @@ impl Directory {
     /// The names in a folder that are a `T` and an extension, in order.
     fn list<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>, Error> {
         let path = self.0.join(folder);
-        let files = at(&path, fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
-        let mut names: Vec<T> = files
-            .iter()
-            .filter_map(|file| file.file_name().to_str()?.split_once('.')?.0.parse().ok())
-            .collect();
+        let files = at(&path, files::list(&path))?;
+        let mut names: Vec<T> =
+            files.iter().filter_map(|name| name.split_once('.')?.0.parse().ok()).collect();
         names.sort();
         names.dedup();
         Ok(names)
@@ -212,7 +214,7 @@ impl Directory {
 
     fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
         let path = self.0.join(name);
-        at(&path, fs::read(&path).and_then(|bytes| decode(&bytes).map_err(damaged)))
+        at(&path, files::read(&path).and_then(|bytes| decode(&bytes).map_err(damaged)))
     }
 
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
@@ -221,7 +223,7 @@ impl Directory {
             Versioned { version: VERSION, contents } => Ok(contents),
             Versioned { version, .. } => Err(damaged(gridlock_protocol::DecodeError::Version(version))),
         };
-        at(&path, fs::read(&path).and_then(parse))
+        at(&path, files::read(&path).and_then(parse))
     }
 
     fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
@@ -229,16 +231,14 @@ impl Directory {
         self.write(name, &at(&self.0.join(name), json.map_err(damaged))?)
     }
 
-    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+    /// A file's bytes, if it is there.
+    pub fn read_if_there(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
         let path = self.0.join(name);
-        let folder = path.parent().unwrap_or(&self.0);
-        let replace = || {
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            file.write_all(bytes)?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
-        };
-        at(&path, replace())
+        files::exists(&path).then(|| at(&path, files::read(&path))).transpose()
+    }
+
+    pub fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.0.join(name);
+        at(&path, files::write(&path, bytes))
     }
 }

@@ -46,9 +46,15 @@ mod backup;
 mod client;
 mod directory;
 mod error;
+#[cfg(target_family = "wasm")]
+pub mod files;
+#[cfg(not(target_family = "wasm"))]
+mod files;
 mod firm;
 mod history;
 mod sealed;
+
+pub use gridlock_net::runtime;
 
 pub use self::{
     backup::usual_backup_bytes,

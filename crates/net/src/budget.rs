@@ -12,11 +12,11 @@ use std::{
 use gridlock_protocol::ServerId;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::bucket::{Rate, TokenBucket};
+use crate::{
+    bucket::{Rate, TokenBucket},
+    frame::SMALL,
+};
 
-/// A charge above this may not touch the last quarter of the budget or of a share, so that a few huge books
-/// cannot crowd out the many small ones.
-pub const SMALL: usize = 256 << 10;
 /// Each push-out frees one part in this many of a share besides, since it has to sort that share's charges.
 const PARTS_OF_A_SHARE: usize = 32;
 /// The same for the whole budget, where that is what has run out.

@@ -5,11 +5,13 @@ use std::{io, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     sync::mpsc,
-    time::timeout,
 };
 
-use crate::{budget::SMALL, throttle::Throttle};
+use crate::{runtime::timeout, throttle::Throttle};
 
+/// A charge above this may not touch the last quarter of the budget or of a share, so that a few huge books
+/// cannot crowd out the many small ones.
+pub const SMALL: usize = 256 << 10;
 /// Payloads move in pieces of this size, so that memory is spent only on bytes that have arrived.
 const PIECE_BYTES: usize = 64 << 10;
 /// A peer that takes longer over one piece is cut off.

@@ -7,17 +7,27 @@
 //! There is no certificate authority: see [`tls`]. A [`Link`] carries any number of calls at once to a
 //! server that runs [`serve`], as opaque bytes. [`Link::request`] and [`serve_api`] are the same for
 //! the protocol's [`Request`](gridlock_protocol::Request) and [`Response`](gridlock_protocol::Response).
+//!
+//! The caller's end also compiles to WebAssembly. A browser has no sockets, so there the same TLS runs inside a WebSocket.
 
+#[cfg(target_family = "wasm")]
+mod browser_crypto;
+#[cfg(not(target_family = "wasm"))]
 mod bucket;
+#[cfg(not(target_family = "wasm"))]
 mod budget;
 mod frame;
 mod link;
+#[cfg(not(target_family = "wasm"))]
 mod listener;
+pub mod runtime;
 mod throttle;
 pub mod tls;
+mod websocket;
 
+pub use self::link::{Link, NetError};
+#[cfg(not(target_family = "wasm"))]
 pub use self::{
     bucket::{Rate, Time, TokenBucket},
-    link::{Link, NetError},
     listener::{Caller, ListenerLimits, serve, serve_api},
 };

@@ -16,15 +16,13 @@ use gridlock_protocol::{
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
-    net::{TcpSocket, TcpStream, lookup_host},
     sync::{mpsc, oneshot},
-    task::AbortHandle,
-    time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::TlsConnector;
 
 use crate::{
     frame::{self, Frame, Kind},
+    runtime::{AbortHandle, Instant, spawn, timeout, timeout_at},
     throttle::Throttle,
     tls,
 };
@@ -69,6 +67,7 @@ pub enum NetError {
 /// A way to call one server. Any number of tasks can share it, and a call may be dropped at any time.
 pub struct Link {
     address: String,
+    #[cfg_attr(target_family = "wasm", expect(dead_code))]
     source: Option<IpAddr>,
     connector: TlsConnector,
     max_answer_bytes: usize,
@@ -84,7 +83,12 @@ enum State {
 impl Link {
     /// To a server's public address.
     pub fn to_api(charter: &Charter, server: ServerId) -> Self {
-        Self::new(&charter.operator(server).address, tls::client_config(charter, server, None))
+        let address = if cfg!(target_family = "wasm") {
+            charter.web_url(server)
+        } else {
+            charter.operator(server).address.clone()
+        };
+        Self::new(&address, tls::client_config(charter, server, None))
     }
 
     /// To a server's peer address, as another server.
@@ -171,23 +175,34 @@ impl Link {
         dialled
     }
 
-    async fn connect(&self) -> io::Result<TcpStream> {
-        let Some(source) = self.source else { return TcpStream::connect(&self.address).await };
-        let address = lookup_host(&self.address).await?.find(|address| address.is_ipv4() == source.is_ipv4());
-        let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.bind((source, 0).into())?;
-        socket.connect(address.ok_or(io::ErrorKind::AddrNotAvailable)?).await
+    #[cfg(not(target_family = "wasm"))]
+    async fn connect(&self) -> io::Result<tokio::net::TcpStream> {
+        use tokio::net::{TcpSocket, TcpStream, lookup_host};
+
+        let stream = if let Some(source) = self.source {
+            let address = lookup_host(&self.address).await?.find(|it| it.is_ipv4() == source.is_ipv4());
+            let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.bind((source, 0).into())?;
+            socket.connect(address.ok_or(io::ErrorKind::AddrNotAvailable)?).await?
+        } else {
+            TcpStream::connect(&self.address).await?
+        };
+        stream.set_nodelay(true).map(|()| stream)
+    }
+
+    #[cfg(target_family = "wasm")]
+    async fn connect(&self) -> io::Result<tokio::io::DuplexStream> {
+        crate::websocket::connect(&self.address)
     }
 
     async fn dial(&self) -> io::Result<Connection> {
         let stream = self.connect().await?;
-        stream.set_nodelay(true)?;
         let stream = self.connector.connect(tls::server_name(), stream).await?;
         let session = tls::session(stream.get_ref().1)?;
         let (from, to) = tokio::io::split(stream);
         let (requests, queue) = mpsc::channel(16);
         let calls = Arc::new(Calls::default());
-        let task = tokio::spawn({
+        let task = spawn({
             let (calls, max_answer_bytes) = (calls.clone(), self.max_answer_bytes);
             async move {
                 let unthrottled = Throttle::new(None);

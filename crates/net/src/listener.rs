@@ -11,9 +11,10 @@ use std::{
     time::Duration,
 };
 
+use futures::future::Either;
 use gridlock_protocol::{Charter, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::{self, Handle},
     sync::{Notify, Semaphore, mpsc, oneshot},
@@ -23,10 +24,11 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    budget::{Budget, Charge, SMALL, Spender},
-    frame::{self, Frame, Kind},
+    budget::{Budget, Charge, Spender},
+    frame::{self, Frame, Kind, SMALL},
     throttle::Throttle,
     tls::{self, Audience},
+    websocket,
 };
 
 /// What each call is charged beyond its bytes, for its task and its place in queues.
@@ -199,6 +201,7 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
     let listener = Arc::new(Listener {
         acceptor: tls::server_config(&charter, &identity, audience).into(),
         charter,
+        audience,
         limits,
         memory: Budget::new(limits.memory_bytes, limits.memory_bytes_an_address, limits.grace),
         of_servers: ServerId::ALL.map(|_| Semaphore::new(limits.connections_a_server)),
@@ -244,6 +247,7 @@ impl Drop for OwnThread {
 
 struct Listener<Handler> {
     charter: Charter,
+    audience: Audience,
     acceptor: TlsAcceptor,
     limits: ListenerLimits,
     memory: Arc<Budget>,
@@ -347,7 +351,39 @@ where
         handshake_deadline: Instant,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let handshake = self.acceptor.accept(TcpStream::from_std(stream)?);
+        let (stream, mut first) = (TcpStream::from_std(stream)?, [0]);
+        // TLS begins with the byte 22, and a browser's request for a WebSocket with "GET".
+        let opening = async {
+            stream.peek(&mut first).await?;
+            Ok::<_, io::Error>(match (self.audience, &first) {
+                (Audience::Public, b"G") => Either::Right(Box::pin(websocket::accept(stream)).await?),
+                _ => Either::Left(stream),
+            })
+        };
+        let opened = tokio::select! {
+            biased;
+            () = charge.pushed_out() => return Ok(()),
+            opened = timeout_at(handshake_deadline, opening) => opened??,
+        };
+        match opened {
+            Either::Left(stream) => self.converse_over(stream, address, charge, handshake_deadline).await,
+            Either::Right((stream, carry)) => {
+                // Dropping the set aborts its task.
+                let mut carrier = JoinSet::new();
+                carrier.spawn(carry);
+                Box::pin(self.converse_over(stream, address, charge, handshake_deadline)).await
+            }
+        }
+    }
+
+    async fn converse_over(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        address: SocketAddr,
+        charge: Charge,
+        handshake_deadline: Instant,
+    ) -> io::Result<()> {
+        let handshake = self.acceptor.accept(stream);
         let stream = tokio::select! {
             biased;
             () = charge.pushed_out() => return Ok(()),

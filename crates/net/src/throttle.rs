@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep_until},
-};
+use tokio::sync::Mutex;
+
+use crate::runtime::{Instant, sleep_until};
 
 /// How far ahead of the rate it may be. Timers are no finer than a millisecond.
 const BURST: Duration = Duration::from_millis(50);

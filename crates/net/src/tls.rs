@@ -13,7 +13,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys,
@@ -21,6 +21,12 @@ use rustls::{
     },
     sign::CertifiedKey,
 };
+
+#[cfg(not(target_family = "wasm"))]
+use rustls::crypto::aws_lc_rs as library;
+
+#[cfg(target_family = "wasm")]
+use crate::browser_crypto as library;
 
 /// The DER that stands before an Ed25519 public key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -89,9 +95,9 @@ pub fn session<Side>(connection: &ConnectionCommon<Side>) -> std::io::Result<Ses
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+    use library::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..library::default_provider() })
 }
 
 fn raw(key: &SecretKey) -> Arc<CertifiedKey> {

@@ -179,6 +179,41 @@ async fn dial(charter: &Charter) -> tokio_rustls::client::TlsStream<TcpStream> {
     connector.connect(tls::server_name(), stream).await.unwrap()
 }
 
+#[tokio::test]
+async fn a_websocket_carries_the_same_tls_in_short_messages() {
+    use futures::{SinkExt, StreamExt};
+    use tokio_tungstenite::tungstenite::Message;
+
+    let charter = start(Audience::Public, without_timeouts(), echo).await;
+    let open = async || {
+        let socket = TcpStream::connect(&charter.operator(FIRST).address).await.unwrap();
+        tokio_tungstenite::client_async(charter.web_url(FIRST), socket).await.unwrap().0
+    };
+    let mut socket = open().await;
+    let mut tls =
+        rustls::ClientConnection::new(tls::client_config(&charter, FIRST, None), tls::server_name()).unwrap();
+    std::io::Write::write_all(&mut tls.writer(), &[&frame_head(2)[..], b"hi"].concat()).unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"hi") {
+        while tls.wants_write() {
+            let mut bytes = Vec::new();
+            tls.write_tls(&mut bytes).unwrap();
+            socket.send(Message::binary(bytes)).await.unwrap();
+        }
+        tls.read_tls(&mut &socket.next().await.unwrap().unwrap().into_data()[..]).unwrap();
+        tls.process_new_packets().unwrap();
+        std::io::Read::read_to_end(&mut tls.reader(), &mut answer).ok();
+    }
+    for abuse in [Message::binary(vec![22; 17 << 10]), Message::binary(""), Message::text("hi")] {
+        let mut socket = open().await;
+        socket.send(abuse).await.unwrap();
+        assert!(!matches!(
+            tokio::time::timeout(TIMEOUT, socket.next()).await.unwrap(),
+            Some(Ok(Message::Binary(_)))
+        ));
+    }
+}
+
 fn frame_head(bytes: u32) -> Vec<u8> {
     [&[0; 5][..], &bytes.to_le_bytes()].concat()
 }

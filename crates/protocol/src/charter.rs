@@ -33,9 +33,23 @@ pub struct Terms {
     /// What is kept, and what is allowed.
     #[serde(default)]
     pub limits: Limits,
+    /// For firms that work in a browser.
+    #[serde(default)]
+    pub web: Web,
     /// Servers 1 to 7, in order.
     #[serde(rename = "operator")]
     pub operators: Vec<Operator>,
+}
+
+/// What firms need who work in a browser.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Web {
+    /// The SHA-256 of the one file of the firm's page that the operators vouch for, in hexadecimal.
+    pub page_sha256: Option<String>,
+    /// For each server in order, a `wss://` address that leads to its public one. Without these, browsers call the
+    /// public addresses themselves, which an office's proxy may not allow.
+    pub urls: Vec<String>,
 }
 
 /// One of the seven.
@@ -138,6 +152,7 @@ impl Terms {
             auditor: None,
             schedule: Schedule::on_request(),
             limits: Limits::default(),
+            web: Web::default(),
             operators,
         }
     }
@@ -149,9 +164,12 @@ impl Terms {
 
     /// Covers all but operators' names and addresses, which each holder of a charter may correct for itself.
     fn digest(&self) -> Digest {
-        let Self { version, name, currency, auditor, schedule, limits, operators } = self;
+        let Self { version, name, currency, auditor, schedule, limits, web, operators } = self;
         let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
-        Digest::of("gridlock v1 charter", &(version, name, currency, auditor, schedule, limits, keys))
+        Digest::of(
+            "gridlock v1 charter",
+            &(version, name, currency, auditor, schedule, limits, &web.page_sha256, keys),
+        )
     }
 
     pub(crate) fn check(&self) -> Result<(), CharterError> {
@@ -171,6 +189,13 @@ impl Terms {
                 require(has_port, CharterError::Address(address.clone()))?;
             }
         }
+        let Web { page_sha256, urls } = &self.web;
+        let is_hash = |text: &String| text.parse::<Digest>().is_ok();
+        let is_url = |url: &String| ["wss://", "ws://"].iter().any(|scheme| url.starts_with(scheme));
+        require(
+            page_sha256.iter().all(is_hash) && [0, SERVERS].contains(&urls.len()) && urls.iter().all(is_url),
+            CharterError::Web,
+        )?;
         let signers = usize::from(limits.enrolment_signatures);
         require((WITNESSES..=SERVERS).contains(&signers), CharterError::EnrolmentSignatures)?;
         let counts = [
@@ -278,6 +303,12 @@ impl Charter {
         &self.terms.operators[server.index()]
     }
 
+    /// Where a browser reaches a server.
+    pub fn web_url(&self, server: ServerId) -> String {
+        let listed = self.terms().web.urls.get(server.index()).cloned();
+        listed.unwrap_or_else(|| format!("ws://{}", self.operator(server).address))
+    }
+
     /// The server that has this identity.
     pub fn server_with(&self, key: &PublicKey) -> Option<ServerId> {
         ServerId::ALL.into_iter().find(|&server| self.operator(server).key == *key)
@@ -287,6 +318,11 @@ impl Charter {
 /// Why a file is not a charter.
 #[derive(Debug, thiserror::Error)]
 pub enum CharterError {
+    /// The table `web` is wrong.
+    #[error(
+        "`page_sha256` must be 64 hexadecimal digits, and `urls` none or seven that begin with wss:// or ws://"
+    )]
+    Web,
     /// It cannot be read.
     #[error(transparent)]
     Io(#[from] io::Error),

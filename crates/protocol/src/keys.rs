@@ -67,19 +67,44 @@ impl SecretKey {
         #[cfg(unix)]
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         let mut file = options.write(true).create_new(true).open(path)?;
-        writeln!(file, "{KEY_FILE_PREFIX}{}", *Zeroizing::new(hex::encode(self.0.as_bytes())))?;
+        file.write_all(self.to_text().as_bytes())?;
         file.sync_all()
     }
 
     /// Reads what [`Self::save`] wrote.
     pub fn load(path: &Path) -> io::Result<Self> {
-        let text = Zeroizing::new(fs::read_to_string(path)?);
-        let mut bytes = Zeroizing::new([0; 32]);
-        text.trim()
-            .strip_prefix(KEY_FILE_PREFIX)
-            .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "not a Gridlock secret key"))?;
-        Ok(Self::from_bytes(&bytes))
+        Self::from_text(&Zeroizing::new(fs::read(path)?))
+    }
+
+    /// The contents of a key's file.
+    pub fn to_text(&self) -> Zeroizing<String> {
+        Zeroizing::new([KEY_FILE_PREFIX, &Zeroizing::new(hex::encode(self.0.as_bytes())), "\n"].concat())
+    }
+
+    /// Reads the contents of a key's file, or a recovery code.
+    pub fn from_text(text: &[u8]) -> io::Result<Self> {
+        let (text, mut bytes) = (str::from_utf8(text).unwrap_or_default().trim(), Zeroizing::new([0; 32]));
+        let key = match text.strip_prefix(KEY_FILE_PREFIX) {
+            Some(digits) => hex::decode_to_slice(digits, &mut *bytes).ok().map(|()| Self::from_bytes(&bytes)),
+            None => Self::from_recovery_code(text),
+        };
+        key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "not a Gridlock secret key"))
+    }
+
+    /// The key as it is printed on paper: 17 groups of four hexadecimal digits, of which the last is a checksum.
+    pub fn recovery_code(&self) -> String {
+        let bytes = Zeroizing::new(
+            [&self.0.as_bytes()[..], &self.derive("gridlock v1 recovery code", &[])[..2]].concat(),
+        );
+        bytes.chunks(2).map(hex::encode_upper).collect::<Vec<_>>().join(" ")
+    }
+
+    /// Reads one, whatever its case and spacing, unless it has a typing mistake.
+    pub fn from_recovery_code(code: &str) -> Option<Self> {
+        let digits =
+            |code: &str| Zeroizing::new(code.replace(|it: char| !it.is_alphanumeric(), "").to_uppercase());
+        let key = Self::from_bytes(Zeroizing::new(hex::decode(&*digits(code)).ok()?).first_chunk()?);
+        (digits(&key.recovery_code()) == digits(code)).then_some(key)
     }
 }
 

@@ -30,7 +30,7 @@ pub use self::{
         Abandonment, Account, EarlyClose, Lookup, Question, Refusal, Request, Response, Session,
         SignedQuestion,
     },
-    charter::{Charter, CharterError, CharterId, Limits, Operator, Terms},
+    charter::{Charter, CharterError, CharterId, Limits, Operator, Terms, Web},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
     encoding::{DecodeError, Digest, NotHex, VERSION, decode, encode, list_len},
     enrolment::{Enrolment, FirmId, Member},

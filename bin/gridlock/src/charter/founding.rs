@@ -111,6 +111,7 @@ pub fn describe(charter: &Charter) -> Report {
         Some((cutoff, zone)) => format!("Next cutoff: {}", cutoff.at.to_zoned(zone).strftime("%F %R %Q")),
         None => "There are no cutoffs: a run closes when five operators ask.".into(),
     });
+    lines.extend(terms.web.page_sha256.iter().map(|hash| format!("The firm's page has the SHA-256 {hash}.")));
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),

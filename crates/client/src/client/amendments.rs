@@ -3,10 +3,10 @@
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
+use gridlock_net::runtime::{Instant, JoinSet};
 use gridlock_protocol::{
     Amendment, Charter, Enactment, Endorsed, Invalid, QUORUM, Request, Response, ServerId,
 };
-use tokio::{task::JoinSet, time::Instant};
 
 use super::fanout::{Fanout, Recipients};
 use super::{Client, Shared};
@@ -82,7 +82,7 @@ impl Client {
             *searched_at = Some(Instant::now());
             // No five answers end it, since the one server that knows more may be the slowest.
             for server in ServerId::ALL {
-                tokio::spawn(self.clone().follow_amendments_of(server));
+                gridlock_net::runtime::spawn(self.clone().follow_amendments_of(server));
             }
         }
     }

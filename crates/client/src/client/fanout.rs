@@ -7,12 +7,9 @@ use std::{
 };
 
 use gridlock_net::NetError;
+use gridlock_net::runtime::{Instant, JoinSet, sleep, sleep_until, timeout};
 use gridlock_protocol::{
     PublicKey, QUORUM, Refusal, Request, Response, SERVERS, ServerId, Session, WITNESSES,
-};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::Client;
@@ -165,7 +162,7 @@ impl<'a> Fanout<'a> {
         if !self.has_heard_all()
             && let Ok(permit) = self.client.shared().lingering.clone().try_acquire_owned()
         {
-            tokio::spawn(timeout(LINGER + self.extra, async move {
+            gridlock_net::runtime::spawn(timeout(LINGER + self.extra, async move {
                 while self.attempts.join_next().await.is_some() {}
                 drop(permit);
             }));

@@ -14,16 +14,14 @@ use std::{
     time::Duration,
 };
 
+use gridlock_net::runtime::{Instant, timeout, timeout_at};
 use gridlock_net::{Link, NetError};
 use gridlock_protocol::{
     Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt,
     Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
 };
 use gridlock_sharing::Seeds;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout, timeout_at},
-};
+use tokio::sync::Semaphore;
 
 use self::fanout::{Fanout, REFUSAL_GRACE, Recipients};
 use crate::{Error, Owner, SealedBook, Trouble};

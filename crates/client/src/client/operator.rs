@@ -8,7 +8,6 @@ use gridlock_protocol::{
     Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, Night, QUORUM,
     Question, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
 };
-use tokio::task::JoinSet;
 
 use super::{
     Client,
@@ -135,12 +134,7 @@ impl Client {
 
     /// Asks all seven at once. The answers are in the servers' order.
     pub async fn statuses(&self, timeout: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
-        let ask = |server| {
-            let client = self.clone();
-            async move { (server, client.status(server, timeout).await) }
-        };
-        let mut answers = ServerId::ALL.map(ask).into_iter().collect::<JoinSet<_>>().join_all().await;
-        answers.sort_by_key(|&(server, _)| server);
-        answers
+        let ask = async |server| (server, self.status(server, timeout).await);
+        futures::future::join_all(ServerId::ALL.map(ask)).await
     }
 }

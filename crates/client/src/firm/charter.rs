@@ -1,6 +1,6 @@
 //! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use gridlock_net::runtime::unix_seconds;
 
 use gridlock_protocol::{Amendment, Charter, Invalid};
 
@@ -10,10 +10,6 @@ use crate::Error;
 /// The time of the last confirmation is written at most this often.
 const DAY_S: u64 = 86_400;
 
-pub(super) fn now_s() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}
-
 impl Firm {
     /// Takes a copy of the charter that the firm has just had from the operators, as it did when it joined. Open
     /// the directory again afterwards.
@@ -22,7 +18,7 @@ impl Firm {
             return Err(Invalid::Mismatch.into());
         }
         self.directory.write_charter(fresh)?;
-        self.directory.write_confirmed_at_s(now_s())
+        self.directory.write_confirmed_at_s(unix_seconds())
     }
 
     /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
@@ -36,7 +32,7 @@ impl Firm {
     pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
         if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
-            self.directory.write_confirmed_at_s(now_s())?;
+            self.directory.write_confirmed_at_s(unix_seconds())?;
         }
         Ok(())
     }
@@ -51,6 +47,6 @@ impl Firm {
     }
 
     fn unconfirmed_for_s(&self) -> Result<Option<u64>, Error> {
-        Ok(self.directory.confirmed_at_s()?.map(|then_s| now_s().saturating_sub(then_s)))
+        Ok(self.directory.confirmed_at_s()?.map(|then_s| unix_seconds().saturating_sub(then_s)))
     }
 }

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
-use tokio::task::JoinSet;
 
 use super::Firm;
 use crate::{Error, backup::OpenBook, client::AccountReplies};
@@ -84,7 +83,7 @@ impl Firm {
             async move { firm.fetch_statement(run).await }
         };
         let wanted: BTreeSet<RunId> = mentioned.copied().filter(|run| !here.contains(run)).collect();
-        let outcomes = wanted.into_iter().map(fetch).collect::<JoinSet<_>>().join_all().await;
+        let outcomes = futures::future::join_all(wanted.into_iter().map(fetch)).await;
         outcomes.into_iter().try_for_each(|outcome| match outcome {
             Err(Error::Refused(_) | Error::NoQuorum(_)) => Ok(()),
             outcome => outcome,

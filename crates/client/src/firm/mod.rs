@@ -65,8 +65,13 @@ impl Firm {
     /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
         let profile = Profile { id, padding: Padding::default() };
-        Directory(path.into()).create(charter, charter::now_s(), &profile, key)?;
+        Directory(path.into()).create(charter, gridlock_net::runtime::unix_seconds(), &profile, key)?;
         Self::open(path)
+    }
+
+    /// Whether a firm has been set up in this directory.
+    pub fn exists(path: &Path) -> bool {
+        Directory(path.into()).has_a_firm()
     }
 
     /// Opens a firm's directory.
@@ -100,6 +105,16 @@ impl Firm {
     /// Its connections.
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// A file that the application keeps in the firm's directory, if it is there.
+    pub fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        self.directory.read_if_there(name)
+    }
+
+    /// Replaces such a file. Its name must not be one of ours.
+    pub fn write_file(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        self.directory.write(name, bytes)
     }
 
     /// How much of its size the firm hides.

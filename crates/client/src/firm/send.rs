@@ -31,6 +31,7 @@ impl Firm {
             self.catch_up(&account).await?;
             let book = self.next_book(&account)?;
             self.directory.write_book(&book)?;
+            crate::files::kept().await;
             match self.client.save_watching(&book, &mut watch).await {
                 Ok(saved) => {
                     self.store_charter()?;

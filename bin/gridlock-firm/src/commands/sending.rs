@@ -11,10 +11,11 @@ use gridlock_client::Doubt;
 use gridlock_protocol::Receipt;
 use serde_json::{Value, json};
 
-use super::session::{Booked, Earlier, Session, describe_doubt};
+use super::count;
 use super::{Output, printable};
 use crate::failure::Failure;
-use crate::{count, partner};
+use crate::partner_list::name;
+use crate::session::{Booked, Earlier, Session, describe_doubt};
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
@@ -159,7 +160,7 @@ async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
     };
     let saved = session.firm.send(show).await.context("not saved")?;
     if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
-        eprintln!("{}", super::records::SUSPENDED);
+        eprintln!("{}", crate::session::SUSPENDED);
     }
     let doubts = session.firm.doubts()?;
     for doubt in &doubts {
@@ -264,7 +265,7 @@ fn describe_changes(changes: &Differences) -> Result<String> {
         .chain(changed.iter().map(|(old, new)| ("Changed", new, format!("{} to {}", money(old), money(new)))))
         .chain(added.iter().map(|it| ("New", it, money(it))));
     for (what, invoice, amounts) in lines.take(CHANGES_SHOWN) {
-        writeln!(text, "  {what:<8} {} with {}, {amounts}", partner::name(invoice), invoice.counterparty)?;
+        writeln!(text, "  {what:<8} {} with {}, {amounts}", name(invoice), invoice.counterparty)?;
     }
     if added.len() + changed.len() + dropped.len() > CHANGES_SHOWN {
         text += "  --json lists them all.\n";

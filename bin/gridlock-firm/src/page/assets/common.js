@@ -1,5 +1,7 @@
 // What the parts of the page share. Text from files reaches the page only as text nodes, never as HTML.
 
+import { ask } from "./program.js";
+
 export const $ = (id) => document.getElementById(id);
 
 /** Makes an element. Children may be nested arrays; `null` and `false` are skipped. */
@@ -18,15 +20,14 @@ export const link = (text, onclick) => el("button", { type: "button", className:
 export const option = (value, text, selected = false) => el("option", { value, selected }, text);
 export const plural = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
-/** Calls the program on this computer. The page's own address holds the token, so paths are relative. */
-export async function call(method, path, body) {
-  const isJson = body !== undefined && !(body instanceof Blob);
-  const request = isJson ? { body: JSON.stringify(body), headers: { "Content-Type": "application/json" } } : { body };
-  const response = await fetch(`api/${path}`, { method, ...request }).catch(() => {
-    throw new Error("This page has lost its program. Run the “ui” command again, and open the new link.");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+/** Calls the program behind the page. A `body` is a file, or else is sent as JSON. */
+export function call(method, path, body, name = "") {
+  return ask(method, path, name, body === undefined || body instanceof Blob ? body : JSON.stringify(body));
+}
+
+/** Hands the user a file. */
+export function save(name, type, text) {
+  el("a", { href: URL.createObjectURL(new Blob([text], { type })), download: name }).click();
 }
 
 /** Wraps an event handler so that its failure is shown. */
@@ -42,4 +43,5 @@ export function guarded(action, alert = $("alert")) {
   };
 }
 
-export const firm = await call("GET", "firm");
+/** Who the firm is. It is filled in once the program has started. */
+export const firm = {};

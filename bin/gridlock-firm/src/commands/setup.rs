@@ -12,9 +12,9 @@ use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
 
 use super::Output;
-use super::session::{Session, learn_contacts};
+use super::count;
 use crate::Modes;
-use crate::count;
+use crate::session::{Session, learn_contacts};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -30,7 +30,7 @@ pub struct Init {
 }
 
 pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
-    let charter = crate::load_charter(&args.charter)?;
+    let charter = super::load_charter(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
     warn_if_mistyped(id.as_str());
     let key = match &args.key {
@@ -56,7 +56,7 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
 }
 
 pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {
-    let charter = crate::load_charter(file)?;
+    let charter = super::load_charter(file)?;
     Firm::open(dir)?
         .renew_charter(&charter)
         .context("cannot take that charter: is it this cooperative's?")?;
@@ -245,7 +245,7 @@ pub fn encoding(session: &Session, args: Encoding, out: Output) -> Result<()> {
 /// An id may be any text, so a wrong check digit is only a warning.
 fn warn_if_mistyped(id: &str) {
     if check_vat_id(id) == Some(false) {
-        eprintln!("warning: {} is not a valid VAT id. Check it for a typing mistake.", crate::printable(id));
+        eprintln!("warning: {} is not a valid VAT id. Check it for a typing mistake.", super::printable(id));
     }
 }
 

@@ -7,6 +7,8 @@ const FIELDS = {
   issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status",
 };
 const SEVERITIES = { error: "To put right", warning: "Will probably not match", left_out: "Left out", note: "Notes" };
+/** These have forms of their own. */
+const ASKED = ["unknown_contact", "unknown_meaning", "unknown_encoding"];
 
 /** The titles of the lists that the user has opened. */
 const unfolded = new Set();
@@ -14,25 +16,24 @@ const unfolded = new Set();
 /** Fires `change`, with the review as its detail. */
 export const reviews = new EventTarget();
 
-export async function change(method, path, body) {
-  const review = await call(method, path, body);
+export async function change(method, path, body, name) {
+  const review = await call(method, path, body, name);
   fill($("files"), review.files.map(fileRow));
   $("review").hidden = review.files.length === 0;
   fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
   showContactQuestions(review.unknown_contacts);
   showMeaningQuestions(review.questions);
+  showEncodingQuestion(review.encodings);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
 }
 
-const filePath = (name) => `file?name=${encodeURIComponent(name)}`;
-
 async function add(files) {
   $("learnt").hidden = true;
   for (const [name, file] of files) {
-    const { contacts } = await call("PUT", filePath(name), file);
-    if (contacts === null) continue;
-    fill($("learnt"), `${name} is a list of contacts. Remembered: ${plural(contacts, "id")}.`).hidden = false;
+    const { contacts, comparison } = await call("PUT", "file", file, name);
+    if (contacts !== undefined) fill($("learnt"), `${name} is a list of contacts. Remembered: ${plural(contacts, "id")}.`).hidden = false;
+    if (comparison !== undefined) fill($("learnt"), comparison.map((line) => el("p", {}, line))).hidden = false;
   }
   await change("GET", "review");
 }
@@ -59,7 +60,7 @@ function fileRow(file) {
     file.preview && (file.needs_columns
       ? el("button", { onclick: () => askForColumns(file.preview) }, "Choose columns")
       : link("Columns", () => askForColumns(file.preview))),
-    link("Remove", guarded(() => change("DELETE", filePath(file.name)))));
+    link("Remove", guarded(() => change("DELETE", "file", undefined, file.name))));
 }
 
 function askForColumns({ header, rows, columns }) {
@@ -113,26 +114,41 @@ function showMeaningQuestions(questions) {
   $("meanings").hidden = questions.length === 0;
 }
 
+function showEncodingQuestion(encodings) {
+  const choice = ([name, sample]) => el("button", { onclick: guarded(() => change("POST", "encoding", name)) }, sample);
+  fill($("encoding-rows"), encodings?.map(choice));
+  $("encodings").hidden = encodings === null;
+}
+
+/** What sending would do to the book that is saved. Dropped invoices are always shown. */
+function changeLists({ added, before, changed, dropped }) {
+  const row = (invoice, amount = invoice.amount) => [invoice.side, invoice.name || invoice.counterparty, invoice.number, amount];
+  return [
+    list("invoices", "Dropped since your last book", dropped.count, null, dropped.first.map((it) => row(it)), true),
+    list("invoices", "Changed since your last book", changed.count, null, changed.first.map((it, i) => row(it, `${before.first[i].amount} → ${it.amount}`))),
+    list("invoices", "New since your last book", added.count, null, added.first.map((it) => row(it))),
+  ];
+}
+
 function showLists(review) {
   const findings = Object.entries(SEVERITIES).map(([severity, title]) => {
     const { count, first } = review.findings[severity];
     const rows = first.map(({ file, line, message }) => [`${file}, line ${line}`, `${message}.`]);
-    // Unknown contacts and meanings have forms of their own.
-    const isPressing = severity === "error" && first.some(({ code }) => code !== "unknown_contact" && code !== "unknown_meaning");
+    const isPressing = severity === "warning" || severity === "error" && first.some(({ code }) => !ASKED.includes(code));
     return list(`findings ${severity}`, title, count, null, rows, isPressing);
   });
   const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
-  const forget = (name) => link("Forget", guarded(() => change("DELETE", `contact?name=${encodeURIComponent(name)}`)));
+  const forget = (name) => link("Forget", guarded(() => change("DELETE", "contact", undefined, name)));
   const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
   const meanings = review.meanings.map(([question, isDebt]) => [describe(question), isDebt ? "A debt" : "No debt", link("Forget", answer(question, null))]);
-  fill($("lists"), findings,
+  fill($("lists"), findings, review.changes && changeLists(review.changes),
     list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
     list("remembered", "Remembered contacts", contacts.length, null, contacts),
     list("remembered", "Remembered meanings", meanings.length, null, meanings));
 }
 
 /** A folding table. */
-function list(className, title, count, header, rows, isPressing = false) {
+export function list(className, title, count, header, rows, isPressing = false) {
   const open = isPressing || unfolded.has(title);
   const onclick = ({ currentTarget }) => {
     if (currentTarget.parentElement.open) unfolded.delete(title);
@@ -141,9 +157,9 @@ function list(className, title, count, header, rows, isPressing = false) {
   const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
   return count > 0 && el("details", { className, open },
     el("summary", { onclick }, title, el("span", { className: "count" }, count.toLocaleString("en"))),
-    el("div", { className: "scroll" },
+    el("div", { className: "scroll", tabIndex: 0, role: "group", ariaLabel: title },
       el("table", {}, header && row("th", header), rows.map((cells) => row("td", cells))),
-      rows.length < count && quiet(`These are the first ${rows.length}. The command “check --json” lists them all.`)));
+      rows.length < count && quiet(`These are the first ${rows.length}.`)));
 }
 
 $("browse").onclick = () => $("picker").click();
@@ -162,5 +178,5 @@ document.ondrop = guarded(async (event) => {
   event.preventDefault();
   document.body.classList.remove("dragging");
   const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean);
-  await add((await Promise.all(entries.map(filesIn))).flat());
+  if (!$("work").hidden) await add((await Promise.all(entries.map(filesIn))).flat());
 });

@@ -11,12 +11,12 @@ use gridlock_client::Listed;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
-use super::cooperative_status::CooperativeStatus;
-use super::session::Session;
+use super::count;
 use super::{Output, printable};
 use crate::Modes;
-use crate::count;
+use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
+use crate::session::{Format, SUSPENDED, Session};
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -29,27 +29,6 @@ pub struct Show {
     /// Do not ask the servers for new statements.
     #[arg(long)]
     offline: bool,
-}
-
-/// The forms of a statement, named as their files' extensions are.
-#[derive(Clone, Copy, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Format {
-    Html,
-    Csv,
-    Json,
-}
-
-impl Format {
-    pub fn render(self, statement: &Statement) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        match self {
-            Self::Html => bytes = statement.to_html().into_bytes(),
-            Self::Csv => statement.write_csv(&mut bytes)?,
-            Self::Json => serde_json::to_writer_pretty(&mut bytes, statement)?,
-        }
-        Ok(bytes)
-    }
 }
 
 pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()> {
@@ -116,9 +95,6 @@ fn as_text(statement: &Statement) -> Result<String> {
     }
     Ok(text.trim_end().to_owned())
 }
-
-pub const SUSPENDED: &str =
-    "The operators have suspended you: none of your invoices is set off until they readmit you.";
 
 pub async fn status(session: &Session, out: Output) -> Result<()> {
     let (cooperative, account) = tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());

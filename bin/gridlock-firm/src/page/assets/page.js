@@ -1,7 +1,8 @@
 // Step 3, sending, and the column that shows where the firm stands.
 
-import { $, call, el, fill, firm, guarded, option, plural, quiet } from "./common.js";
-import { change, reviews } from "./review.js";
+import { $, call, el, fill, firm, guarded, link, option, plural, quiet, save } from "./common.js";
+import { start } from "./program.js";
+import { change, list, reviews } from "./review.js";
 
 const STANDING_EVERY_MS = 3000;
 const RECEIPTS_EVERY_MS = 100;
@@ -30,17 +31,19 @@ function showBookedQuestion(runs) {
     option(0, `None from run ${runs[0]} on`));
 }
 
-async function send() {
+const send = () => saveBook("send", {
+  revision: review.revision,
+  despite_errors: $("despite").checked,
+  as_stated: $("stated").checked,
+  hide_partners: $("hide").checked,
+  booked_through: $("booked").value === "" ? null : Number($("booked").value),
+});
+
+async function saveBook(how, order) {
   isSending = true;
   showSendForm();
   try {
-    await call("POST", "send", {
-      revision: review.revision,
-      despite_errors: $("despite").checked,
-      as_stated: $("stated").checked,
-      hide_partners: $("hide").checked,
-      booked_through: $("booked").value === "" ? null : Number($("booked").value),
-    });
+    await call("POST", how, order);
     while (!showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
   } finally {
     isSending = false;
@@ -50,7 +53,7 @@ async function send() {
 }
 
 /** Returns whether it is over. */
-function showProgress({ receipts, held_back, outcome }) {
+function showProgress({ receipts, held_back, may_confirm, outcome }) {
   const servers = firm.operators.map((name, i) => {
     const isSigned = receipts.includes(i + 1);
     return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
@@ -63,7 +66,7 @@ function showProgress({ receipts, held_back, outcome }) {
     held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
   if (outcome !== null) {
     $("stated").checked = false;
-    $("stated-question").hidden = held_back.length === 0 && !outcome.failed?.includes("--as-stated");
+    $("stated-question").hidden = !may_confirm;
   }
   return outcome !== null;
 }
@@ -82,7 +85,7 @@ function cutoffView({ servers_up, open_run, next_cutoff, running }) {
     quiet(at && at <= Date.now() ? `Run ${open_run} is about to close. A book sent now is for the next.`
       : at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),
     quiet(`${servers_up} of 7 servers answer.`, servers_up < 5 && " Saving and clearing wait for five."),
-    running && [quiet(`Run ${running.run} is being cleared.`), el("progress", { value: running.progress })],
+    running && [quiet(`Run ${running.run} is being cleared.`), el("progress", { value: running.progress, ariaLabel: "Progress of the run" })],
   ];
 }
 
@@ -95,27 +98,47 @@ function bookView(book) {
   ];
 }
 
+/** The saved invoices. Each can be withdrawn, or compared with the other firm's. */
+async function showOpenInvoices() {
+  const { count, first } = await call("GET", "book");
+  const withdraw = (invoice) => guarded(() => saveBook("withdraw", invoice));
+  const listFor = (id) => guarded(async () => save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await call("GET", "list", undefined, id))));
+  const row = (it) => [it.side, it.name || it.counterparty, it.number, link("Withdraw", withdraw(it)), link("List for this firm", listFor(it.counterparty)), it.amount];
+  fill($("open-invoices"), list("invoices", "Still open", count, ["Side", "Firm", "Number", "If it was paid", "To compare", "Open"], first.map(row)),
+    quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", withdraw(null))));
+  $("saved").hidden = count === 0;
+}
+
 function statementRow({ run, summed_from, date, setoff }) {
-  const path = (extension) => `statements/${run}/${extension}`;
+  // Other firms choose names that are in it, so it is never shown beside the firm's key.
+  const download = (format, type) => guarded(async () => save(`statement-${run}.${format}`, type, await call("GET", "statement", undefined, `${run}.${format}`)));
   return el("li", {},
     el("p", {}, el("strong", {}, `${firm.currency} ${setoff}`), " set off"),
     quiet(summed_from !== null && summed_from < run ? `Runs ${summed_from} to ${run}` : `Run ${run}`, ` · ${date}`),
     el("p", { className: "downloads" },
-      el("a", { href: path("html"), target: "_blank" }, "Read or print"),
-      el("a", { href: path("csv"), download: `statement-${run}.csv` }, "CSV to book"),
-      el("a", { href: path("json"), download: `statement-${run}.json` }, "JSON")));
+      link("Read or print", download("html", "text/html")), link("CSV to book", download("csv", "text/csv")), link("JSON", download("json", "application/json"))));
+}
+
+function joiningView() {
+  const request = `id,key\n${firm.id},${firm.key}\n`;
+  return [
+    el("strong", {}, "You are not a member yet. "),
+    link("Save your request to join", () => save(`join-${firm.id}.csv`, "text/csv", request)),
+    ", and send it to the cooperative. It holds only this, which is not secret: ", el("span", { className: "code" }, `${firm.id},${firm.key}`),
+  ];
 }
 
 async function showOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.trouble, overview.book, overview.statements]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements]);
   const runs = overview.statements.length;
   if (lasting !== shownOverview) {
-    fill($("enrolment"), overview.trouble).hidden = overview.trouble === null;
+    fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
+    await showOpenInvoices();
     fill($("book"), bookView(overview.book));
-    fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : quiet("The first comes after your first run."));
+    fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
   }
   if (runs !== shownRuns && !isSending) {
     shownRuns = runs;
@@ -129,12 +152,19 @@ reviews.addEventListener("change", ({ detail }) => {
     $("despite").checked = false;
     $("stated").checked = false;
     $("stated-question").hidden = true;
-    $("progress").hidden = true;
+    if (review) $("progress").hidden = true;
   }
   review = detail;
   showBookedQuestion(review.runs_to_book);
   showSendForm();
 });
+
+await start().catch((error) => {
+  fill($("alert"), error.message).hidden = false;
+  throw error;
+});
+Object.assign(firm, await call("GET", "firm"));
+$("work").hidden = false;
 fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
 $("hide").checked = firm.hides_partners;
 $("despite").onchange = showSendForm;

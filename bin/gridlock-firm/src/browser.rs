@@ -1,0 +1,99 @@
+//! What a page with no program behind it calls. The firm's folder is in memory, and the page keeps a copy.
+
+use std::cell::OnceCell;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_book::normalise_firm_id;
+use gridlock_bookkeeping::check_vat_id;
+use gridlock_client::{Firm, files};
+use gridlock_protocol::{Charter, FirmId, SecretKey};
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+
+use crate::page::{App, Call, sentence};
+use crate::session::Session;
+
+const FOLDER: &str = "firm";
+
+thread_local! {
+    static APP: OnceCell<Arc<App>> = const { OnceCell::new() };
+}
+
+fn for_the_page<T>(outcome: Result<T>) -> Result<T, JsError> {
+    outcome.map_err(|error| JsError::new(&sentence(&error)))
+}
+
+/// Puts back a file that the page has kept.
+#[wasm_bindgen]
+pub fn restore_file(name: &str, bytes: Vec<u8>) {
+    files::restore(name, bytes);
+}
+
+/// The names of the files that were written since the last call, which the page must now keep.
+#[wasm_bindgen]
+pub fn changed_files() -> Vec<String> {
+    files::take_changed()
+}
+
+/// Says that it has kept them.
+#[wasm_bindgen]
+pub fn note_kept() {
+    files::note_kept();
+}
+
+/// The contents of one of those.
+#[wasm_bindgen]
+pub fn file(name: &str) -> Result<Vec<u8>, JsError> {
+    Ok(files::read(Path::new(name))?)
+}
+
+/// What a firm should check before it joins, as JSON.
+#[wasm_bindgen]
+pub fn describe_charter(text: &str) -> Result<String, JsError> {
+    let charter = for_the_page(Charter::from_toml(text).context("this is not a charter"))?;
+    let modes = crate::Modes::of(&charter).to_string();
+    Ok(json!({"name": charter.terms().name, "id": charter.id(), "modes": modes}).to_string())
+}
+
+/// Whether an id has the form of a VAT id, and a wrong check digit.
+#[wasm_bindgen]
+pub fn is_mistyped(id: &str) -> bool {
+    check_vat_id(id) == Some(false)
+}
+
+/// Makes the firm's folder. With a recovery code it also fetches the book and the statements, and without one it
+/// makes a key. Gives the recovery code.
+#[wasm_bindgen]
+pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) -> Result<String, JsError> {
+    let set_up = async {
+        let key = match &recovery_code {
+            Some(code) => {
+                SecretKey::from_recovery_code(code).context("the recovery code has a typing mistake")?
+            }
+            None => SecretKey::generate(),
+        };
+        let id = normalise_firm_id(&id);
+        ensure!(!id.is_empty(), "give your firm's id");
+        files::clear();
+        let firm = Firm::create(Path::new(FOLDER), &Charter::from_toml(&charter)?, FirmId::new(id)?, &key)?;
+        if recovery_code.is_some() {
+            firm.recover().await?;
+        }
+        Ok(key.recovery_code())
+    };
+    for_the_page(set_up.await)
+}
+
+/// See [`Call`]. The answer is JSON.
+#[wasm_bindgen]
+pub async fn call(method: String, path: String, name: String, body: Vec<u8>) -> Result<String, JsError> {
+    if APP.with(|app| app.get().is_none()) {
+        let opened = App::new(for_the_page(Session::open(Path::new(FOLDER)))?);
+        APP.with(|app| _ = app.set(opened));
+    }
+    let app = APP.with(|app| app.get().cloned()).expect("it has just been set");
+    let answer = app.answer(Call { method: &method, path: &path, name, body }).await;
+    answer.map(|answer| answer.to_string()).map_err(|sentence| JsError::new(&sentence))
+}

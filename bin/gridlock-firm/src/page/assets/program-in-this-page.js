@@ -1,0 +1,138 @@
+// The program behind the page is inside it, as WebAssembly. The firm's files are kept in the browser's own database.
+
+import { $, el, fill, guarded, quiet, save } from "./common.js";
+import * as wasm from "./gridlock_firm.js";
+import compressed from "./gridlock_firm_bg.wasm.gz";
+
+/** Against guessing a password, as OWASP advises for PBKDF2 with SHA-256. */
+const ITERATIONS = 600_000;
+/** The one record that is never encrypted. It is absent until a firm has been set up. */
+const HEADER = "header";
+
+let database;
+/** What encrypts the files, if the firm has chosen a password. */
+let secret = null;
+let keeping = Promise.resolve();
+
+const done = (request) => new Promise((resolve, reject) => {
+  request.onsuccess = request.oncomplete = () => resolve(request.result);
+  request.onerror = request.onabort = () => reject(new Error(`The browser cannot store your data: ${request.error?.message}`));
+});
+const read = (how) => done(how(database.transaction("files").objectStore("files")));
+const bytesOf = (text) => new TextEncoder().encode(text);
+
+async function write(records) {
+  const transaction = database.transaction("files", "readwrite", { durability: "strict" });
+  for (const record of records) transaction.objectStore("files").put(record);
+  await done(transaction);
+}
+
+async function secretFrom(password, salt) {
+  const material = await crypto.subtle.importKey("raw", bytesOf(password), "PBKDF2", false, ["deriveKey"]);
+  const derivation = { name: "PBKDF2", hash: "SHA-256", salt, iterations: ITERATIONS };
+  return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+}
+
+const cipher = (name, iv) => ({ name: "AES-GCM", iv, additionalData: bytesOf(name) });
+
+async function toRecord(name) {
+  const [bytes, iv] = [wasm.file(name), crypto.getRandomValues(new Uint8Array(12))];
+  return secret ? { name, iv, bytes: await crypto.subtle.encrypt(cipher(name, iv), secret, bytes) } : { name, bytes };
+}
+
+/** Stores what the program has written, in order. Once that has failed, it always does. */
+function keep(...more) {
+  const records = Promise.all(wasm.changed_files().map(toRecord));
+  return (keeping = keeping.then(async () => {
+    const all = [...(await records), ...more];
+    if (all.length > 0) await write(all);
+    wasm.note_kept();
+  }));
+}
+
+async function restore() {
+  for (const { name, iv, bytes } of await read((files) => files.getAll())) {
+    if (name === HEADER) continue;
+    wasm.restore_file(name, new Uint8Array(secret ? await crypto.subtle.decrypt(cipher(name, iv), secret, bytes) : bytes));
+  }
+}
+
+/** Shows a form until `action` has succeeded on it. */
+function complete(form, action) {
+  form.hidden = false;
+  return new Promise((resolve) => {
+    form.onsubmit = guarded(async () => {
+      const button = form.querySelector("button.primary");
+      button.disabled = true;
+      const outcome = await action().finally(() => (button.disabled = false));
+      form.hidden = true;
+      resolve(outcome);
+    });
+  });
+}
+
+async function join() {
+  const charter = () => $("charter").files[0].text();
+  $("charter").onchange = guarded(async () => {
+    fill($("charter-facts"));
+    const { name, id, modes } = JSON.parse(wasm.describe_charter(await charter()));
+    fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative published:"),
+      el("p", { className: "code" }, id), modes.split("\n").map((line) => quiet(line)));
+  });
+  $("own-id").oninput = () => ($("mistyped").hidden = !wasm.is_mistyped($("own-id").value));
+  const given = () => $("old-code").value.trim() || undefined;
+  const code = await complete($("join"), async () => wasm.set_up(await charter(), $("own-id").value, given()));
+  if (!given()) {
+    fill($("code"), code);
+    fill($("code-owner"), $("own-id").value);
+    $("print-code").onclick = () => print();
+    $("save-code").onclick = () => save("gridlock-recovery-code.txt", "text/plain", `${code}\n`);
+    await complete($("recovery"), async () => {});
+    fill($("code"));
+  }
+  const salt = $("new-password").value ? crypto.getRandomValues(new Uint8Array(16)) : null;
+  secret = salt && (await secretFrom($("new-password").value, salt));
+  $("join").reset();
+  await keep({ name: HEADER, salt });
+  navigator.storage?.persist?.();
+}
+
+async function unlock(salt) {
+  secret = await secretFrom($("password").value, salt);
+  await restore().catch(() => {
+    throw new Error("That is not the password.");
+  });
+  $("unlock").reset();
+}
+
+async function forget() {
+  if (!confirm("Remove your firm from this browser? You will need your recovery code to come back.")) return;
+  database.close();
+  await done(indexedDB.deleteDatabase(database.name));
+  location.reload();
+}
+
+/** Two tabs would overwrite each other's files, so the second waits. */
+const onlyTab = () => new Promise((resolve) => navigator.locks.request("gridlock", () => new Promise(resolve)));
+
+export async function start() {
+  const unpacked = new Blob([compressed]).stream().pipeThrough(new DecompressionStream("gzip"));
+  await wasm.default({ module_or_path: await new Response(unpacked).arrayBuffer() });
+  const waiting = setTimeout(() => (fill($("alert"), "Gridlock is open in another tab. Close that one first.").hidden = false), 1000);
+  await onlyTab();
+  clearTimeout(waiting);
+  $("alert").hidden = true;
+  const opening = indexedDB.open("gridlock");
+  opening.onupgradeneeded = () => opening.result.createObjectStore("files", { keyPath: "name" });
+  database = await done(opening);
+  for (const button of document.querySelectorAll(".forget")) Object.assign(button, { hidden: false, onclick: guarded(forget) });
+  const header = await read((files) => files.get(HEADER));
+  if (!header) await join();
+  else if (header.salt) await complete($("unlock"), () => unlock(header.salt));
+  else await restore();
+}
+
+export async function ask(method, path, name, body) {
+  const bytes = new Uint8Array(await new Blob([body ?? ""]).arrayBuffer());
+  return JSON.parse(await wasm.call(method, path, name, bytes).finally(keep));
+}

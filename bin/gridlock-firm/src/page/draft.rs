@@ -1,0 +1,147 @@
+//! The files on the page, and the review of them.
+
+use anyhow::Result;
+use gridlock_book::{Invoice, Side};
+use gridlock_bookkeeping::{FileSummary, Import, Money, Problem, Settings, Severity, Source, read_contacts};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::App;
+use crate::partner_list::PartnerList;
+use crate::session::{Earlier, learn_contacts};
+
+/// How many rows of each list go to the page.
+pub const SHOWN: usize = 500;
+
+#[derive(Default)]
+pub struct Draft {
+    sources: Vec<Source>,
+    /// Counts changes, so that what is sent is what was reviewed, even with two tabs open.
+    revision: u64,
+    /// The review of this revision, once it has been asked for.
+    import: Option<Import>,
+}
+
+impl Draft {
+    /// The review that the page has seen, unless something has changed since.
+    pub fn reviewed(&self, revision: u64) -> Option<&Import> {
+        self.import.as_ref().filter(|_| revision == self.revision)
+    }
+
+    fn change(&mut self) -> &mut Vec<Source> {
+        self.revision += 1;
+        self.import = None;
+        &mut self.sources
+    }
+}
+
+#[derive(Deserialize)]
+pub struct SideChoice {
+    name: String,
+    side: Option<Side>,
+}
+
+impl App {
+    /// A folder's files come one by one, so this does not answer with a review. It answers with what the
+    /// file has told, if that is a list of contacts or a partner's list.
+    pub async fn add_file(&self, name: String, bytes: Vec<u8>) -> Result<Value> {
+        if let Some(list) = PartnerList::read(&bytes) {
+            return Ok(json!({"comparison": list.compare(&self.session).await?.sentences()}));
+        }
+        let source = Source::new(name, bytes);
+        let mut draft = self.draft.lock().await;
+        let sources = draft.change();
+        if let Some(contacts) = read_contacts(&source, &self.session.settings()?) {
+            let learnt = self.session.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+            return Ok(json!({"contacts": learnt}));
+        }
+        sources.retain(|old| old.name != source.name);
+        sources.push(source);
+        Ok(json!({}))
+    }
+
+    pub async fn remove_file(&self, name: &str) {
+        self.draft.lock().await.change().retain(|source| source.name != name);
+    }
+
+    pub async fn choose_side(&self, SideChoice { name, side }: SideChoice) {
+        if let Some(source) = self.draft.lock().await.change().iter_mut().find(|source| source.name == name) {
+            source.side = side;
+        }
+    }
+
+    pub async fn change_settings(&self, change: impl FnOnce(&mut Settings) -> Result<()>) -> Result<()> {
+        let mut draft = self.draft.lock().await;
+        self.session.change_settings(change)?;
+        draft.change();
+        Ok(())
+    }
+
+    pub async fn review(&self) -> Result<Value> {
+        let Draft { sources, revision, import } = &mut *self.draft.lock().await;
+        let current = import.take().map_or_else(|| self.session.import(sources), Ok)?;
+        describe(self, sources, *revision, import.insert(current))
+    }
+}
+
+/// Amounts go as text, since a JavaScript number is a float.
+pub fn shown(invoice: &Invoice) -> Value {
+    let mut shown = json!(invoice);
+    shown["amount"] = json!(Money::cents(invoice.amount_cents).to_string());
+    shown
+}
+
+fn describe(app: &App, sources: &[Source], revision: u64, import: &Import) -> Result<Value> {
+    let total = |side| {
+        let total = import.total(side);
+        json!({"count": total.count, "amount": Money::cents(total.amount_cents).to_string()})
+    };
+    let findings = |severity| {
+        let all = import.findings.iter().filter(|finding| finding.problem.severity() == severity);
+        json!({"count": import.count(severity), "first": all.take(SHOWN).collect::<Vec<_>>()})
+    };
+    let files_with = |problem| -> Vec<&str> {
+        import
+            .findings
+            .iter()
+            .filter(|finding| finding.problem == problem)
+            .map(|finding| &*finding.place.file)
+            .collect()
+    };
+    let (without_side, without_columns) =
+        (files_with(Problem::UnknownSide), files_with(Problem::UnknownColumns));
+    let file = |(summary, source): (&FileSummary, &Source)| {
+        let mut file = json!(summary);
+        file["preview"] = json!(summary.preview);
+        file["side"] = json!(source.side);
+        file["needs_side"] = json!(without_side.contains(&&*source.name));
+        file["needs_columns"] = json!(without_columns.contains(&&*source.name));
+        file
+    };
+    let some = |invoices: &[Invoice]| json!({"count": invoices.len(), "first": invoices.iter().take(SHOWN).map(shown).collect::<Vec<_>>()});
+    let changes = app.session.changes(&import.items, Earlier::Withdraw)?.map(|changes| {
+        let (before, changed): (Vec<_>, Vec<_>) = changes.changed.into_iter().unzip();
+        json!({"added": some(&changes.added), "before": some(&before), "changed": some(&changed), "dropped": some(&changes.dropped)})
+    });
+    let letters = import.findings.iter().find_map(|finding| match &finding.problem {
+        Problem::UnknownEncoding { western, central } => {
+            Some([("windows-1252", western), ("windows-1250", central)])
+        }
+        _ => None,
+    });
+    Ok(json!({
+        "revision": revision,
+        "changes": changes,
+        "encodings": letters,
+        "files": import.files.iter().zip(sources).map(file).collect::<Vec<_>>(),
+        "payables": total(Side::Payable),
+        "receivables": total(Side::Receivable),
+        "invoices": import.items.iter().take(SHOWN).map(|item| shown(&item.invoice)).collect::<Vec<_>>(),
+        "findings": {"error": findings(Severity::Error), "warning": findings(Severity::Warning), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
+        "unknown_contacts": import.unknown_contacts.iter().take(SHOWN).collect::<Vec<_>>(),
+        "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
+        "meanings": app.session.settings()?.meanings,
+        "contacts": app.session.settings()?.contacts,
+        "runs_to_book": app.session.runs_to_book(&import.items)?,
+    }))
+}

@@ -1,0 +1,113 @@
+//! What the bookkeeper's page asks of the program behind it. That is `firm ui` on the same computer, or this very
+//! crate inside the page, as WebAssembly. Either way the page is the one in `assets/`, and the answers come from here.
+
+mod draft;
+mod overview;
+mod sending;
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use gridlock_client::Error;
+use gridlock_protocol::Refusal;
+use serde_json::{Value, from_slice, json};
+use tokio::sync::{Mutex, watch};
+
+use crate::partner_list::PartnerList;
+use crate::session::Session;
+
+/// One firm, and what its page is in the middle of.
+pub struct App {
+    session: Session,
+    draft: Mutex<draft::Draft>,
+    progress: watch::Sender<sending::Progress>,
+    fetched: Mutex<overview::Fetched>,
+}
+
+/// A request of the page. Only a `GET` changes nothing.
+pub struct Call<'a> {
+    pub method: &'a str,
+    pub path: &'a str,
+    /// The file, contact or statement that it is about.
+    pub name: String,
+    /// JSON, or a file.
+    pub body: Vec<u8>,
+}
+
+impl App {
+    pub fn new(session: Session) -> Arc<Self> {
+        let (draft, progress, fetched) = Default::default();
+        Arc::new(Self { session, draft, progress, fetched })
+    }
+
+    /// An error is a sentence, which the page shows as it is.
+    pub async fn answer(self: &Arc<Self>, call: Call<'_>) -> Result<Value, String> {
+        self.try_answer(call).await.map_err(|error| sentence(&error))
+    }
+
+    async fn try_answer(self: &Arc<Self>, Call { method, path, name, body }: Call<'_>) -> Result<Value> {
+        match (method, path) {
+            ("GET", "firm") => return self.firm(),
+            ("GET", "overview") => return self.overview().await,
+            ("GET", "book") => return self.open_invoices(),
+            ("GET", "statement") => return self.statement(&name),
+            ("GET", "progress") => return Ok(json!(*self.progress.borrow())),
+            ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
+            ("PUT", "file") => return self.add_file(name, body).await,
+            ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
+            ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
+            ("GET", "review") => {}
+            ("DELETE", "file") => self.remove_file(&name).await,
+            ("POST", "side") => self.choose_side(from_slice(&body)?).await,
+            ("POST" | "DELETE", _) => {
+                self.change_settings(|settings| {
+                    match (method, path) {
+                        ("POST", "mapping") => settings.add_mapping(from_slice(&body)?)?,
+                        ("POST", "encoding") => settings.set_encoding(from_slice(&body)?)?,
+                        ("POST", "meaning") => {
+                            let (question, is_debt) = from_slice(&body)?;
+                            settings.set_meaning(question, is_debt);
+                        }
+                        ("POST", "contacts") => {
+                            for (name, id) in from_slice::<Vec<(String, Option<String>)>>(&body)? {
+                                settings.set_contact(&name, id.as_deref())?;
+                            }
+                        }
+                        ("DELETE", "contact") => settings.forget_contact(&name),
+                        _ => bail!("there is no such setting"),
+                    }
+                    Ok(())
+                })
+                .await?
+            }
+            _ => bail!("there is no such request"),
+        }
+        self.review().await
+    }
+
+    fn firm(&self) -> Result<Value> {
+        let (firm, charter) = (&self.session.firm, self.session.firm.charter());
+        let terms = charter.terms();
+        Ok(json!({
+            "id": firm.id(),
+            "key": firm.public_key(),
+            "cooperative": terms.name,
+            "currency": terms.currency,
+            "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
+            "modes": crate::Modes::of(charter).to_string(),
+            "hides_partners": firm.padding()?.hide_partners,
+        }))
+    }
+}
+
+/// Errors are worded to follow `error: `, and for the command line. On the page they stand alone.
+pub fn sentence(error: &anyhow::Error) -> String {
+    let text = match error.downcast_ref() {
+        Some(Error::Refused(Refusal::OverQuota { .. })) => {
+            "you have more invoices than the operators allow you: ask them to raise your limit".into()
+        }
+        _ => format!("{error:#}").replace(crate::session::AS_STATED, ""),
+    };
+    let mut chars = text.chars();
+    chars.next().into_iter().flat_map(char::to_uppercase).chain(chars).chain(['.']).collect()
+}

@@ -1,0 +1,123 @@
+//! Sending from the page. It goes on in a task of its own, and the page asks how far it is.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_book::{Invoice, Padding};
+use gridlock_bookkeeping::{Item, Severity};
+use gridlock_protocol::{Receipt, RunId};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{App, sentence};
+use crate::failure;
+use crate::session::{Booked, Earlier, describe_doubt};
+
+#[derive(Deserialize)]
+pub struct Order {
+    revision: u64,
+    despite_errors: bool,
+    hide_partners: bool,
+    booked_through: Option<u64>,
+    #[serde(default)]
+    as_stated: bool,
+}
+
+#[derive(Default, Serialize)]
+pub struct Progress {
+    #[serde(skip)]
+    is_sending: bool,
+    /// The servers, from 1, whose receipts have come.
+    receipts: Vec<u8>,
+    /// Why each invoice that was held back is.
+    held_back: Vec<String>,
+    /// Whether confirming the amounts would help.
+    may_confirm: bool,
+    outcome: Option<Outcome>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Outcome {
+    Saved(RunId),
+    Failed(String),
+}
+
+/// What becomes of the list before it is sent.
+enum Edit {
+    Replace(Vec<Item>, Order),
+    /// One invoice, or all.
+    Withdraw(Option<Invoice>),
+}
+
+impl App {
+    pub async fn start_sending(self: &Arc<Self>, order: Order) -> Result<Value> {
+        let draft = self.draft.lock().await;
+        let import = draft
+            .reviewed(order.revision)
+            .context("the files have changed. Load the page again, and review them")?;
+        ensure!(
+            import.count(Severity::Error) == 0 || order.despite_errors,
+            "there are things to put right first"
+        );
+        self.start(Edit::Replace(import.items.clone(), order))
+    }
+
+    pub async fn withdraw(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {
+        let _one_at_a_time = self.draft.lock().await;
+        self.start(Edit::Withdraw(invoice))
+    }
+
+    fn start(self: &Arc<Self>, edit: Edit) -> Result<Value> {
+        ensure!(!self.progress.borrow().is_sending, "a book is being sent already");
+        self.progress.send_replace(Progress { is_sending: true, ..Progress::default() });
+        let app = self.clone();
+        gridlock_client::runtime::spawn(async move {
+            let sent = app.send(edit).await;
+            app.progress.send_modify(|progress| {
+                let is_doubted = sent.as_ref().is_err_and(|error| failure::code_of(error) == "wrong_run");
+                progress.may_confirm = is_doubted || !progress.held_back.is_empty();
+                progress.outcome =
+                    Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));
+                progress.is_sending = false;
+            });
+        });
+        Ok(Value::Null)
+    }
+
+    async fn send(&self, edit: Edit) -> Result<RunId> {
+        let firm = &self.session.firm;
+        firm.fetch_statements().await?;
+        match edit {
+            Edit::Replace(items, order) => {
+                let is_answered =
+                    order.booked_through.is_some() || self.session.runs_to_book(&items)?.is_empty();
+                ensure!(
+                    is_answered,
+                    "a new statement has just come. Say whether you have booked it, and send again"
+                );
+                firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
+                let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
+                self.session.list(items, booked, Earlier::Withdraw)?;
+            }
+            Edit::Withdraw(which) => {
+                let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
+                firm.withdraw_invoices(|it| {
+                    which.as_ref().is_none_or(|which| identity(which) == identity(it))
+                })?;
+            }
+        }
+        let show = |receipt: &Receipt| {
+            self.progress.send_modify(|progress| {
+                let server = receipt.server.get();
+                if !progress.receipts.contains(&server) {
+                    progress.receipts.push(server);
+                }
+            });
+        };
+        let saved = firm.send(show).await?;
+        let held_back = firm.doubts()?.iter().map(describe_doubt).collect();
+        self.progress.send_modify(|progress| progress.held_back = held_back);
+        Ok(saved.admission.run)
+    }
+}

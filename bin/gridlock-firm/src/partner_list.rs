@@ -1,0 +1,111 @@
+//! Two firms compare their open invoices with each other. No server takes part.
+
+use anyhow::{Result, ensure};
+use gridlock_book::{Invoice, Side, normalise_firm_id};
+use gridlock_bookkeeping::{Differences, Money};
+use gridlock_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
+use crate::session::Session;
+
+/// One firm's open invoices with another, as that other would list them.
+#[derive(Serialize, Deserialize)]
+pub struct PartnerList {
+    from: String,
+    pub to: String,
+    /// The amounts are less the setoffs up to this run.
+    after_run: Option<RunId>,
+    pub invoices: Vec<Invoice>,
+}
+
+/// How a partner's list differs from the firm's own. In each pair the firm's invoice is first.
+#[derive(Serialize)]
+pub struct Comparison {
+    counterparty: String,
+    is_current: bool,
+    agreed: usize,
+    amount_differs: Vec<(Invoice, Invoice)>,
+    number_differs: Vec<(Invoice, Invoice)>,
+    only_yours: Vec<Invoice>,
+    only_theirs: Vec<Invoice>,
+}
+
+/// With every setoff taken off, so that both firms mean the same moment.
+async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, Option<RunId>)> {
+    session.firm.fetch_statements().await?;
+    let published = session.firm.account().await?.published;
+    let mut open = session.firm.open_invoices()?;
+    open.retain(|it| normalise_firm_id(&it.counterparty) == partner && it.amount_cents > 0);
+    Ok((open, published))
+}
+
+impl PartnerList {
+    pub async fn for_partner(session: &Session, id: &str) -> Result<Self> {
+        let (from, to) = (session.firm.id().to_string(), normalise_firm_id(id));
+        let (open, after_run) = open_with(session, &to).await?;
+        let mirrored = |invoice: Invoice| Invoice {
+            side: if invoice.side == Side::Payable { Side::Receivable } else { Side::Payable },
+            counterparty: from.clone(),
+            name: String::new(),
+            ..invoice
+        };
+        Ok(Self { invoices: open.into_iter().map(mirrored).collect(), from, to, after_run })
+    }
+
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice(bytes).ok()
+    }
+
+    pub async fn compare(self, session: &Session) -> Result<Comparison> {
+        let wrong_id = format!("the list is for {}, which is not your id: tell the partner", self.to);
+        ensure!(self.to == session.firm.id().as_str(), Failure::new("bad_list", wrong_id));
+        let (ours, after_run) = open_with(session, &self.from).await?;
+        let mut found = Differences::between(ours, self.invoices);
+        Ok(Comparison {
+            counterparty: self.from,
+            is_current: self.after_run == after_run,
+            number_differs: found.take_renumbered(),
+            agreed: found.agreed,
+            amount_differs: found.changed,
+            only_yours: found.dropped,
+            only_theirs: found.added,
+        })
+    }
+}
+
+impl Comparison {
+    /// A summary, and then a sentence for each difference.
+    pub fn sentences(&self) -> Vec<String> {
+        let money = |invoice: &Invoice| Money::cents(invoice.amount_cents);
+        let mut lines =
+            vec![format!("Invoices on which you and {} agree: {}.", self.counterparty, self.agreed)];
+        for (ours, theirs) in &self.amount_differs {
+            lines.push(format!("{}: you have {}, and they have {}.", name(ours), money(ours), money(theirs)));
+        }
+        for (ours, theirs) in &self.number_differs {
+            lines.push(format!(
+                "{} of {}: they seem to have it as {}.",
+                name(ours),
+                money(ours),
+                theirs.number
+            ));
+        }
+        for (invoices, who) in [(&self.only_yours, "you"), (&self.only_theirs, "they")] {
+            lines.extend(
+                invoices.iter().map(|it| format!("{} of {}: only {who} have it.", name(it), money(it))),
+            );
+        }
+        if !self.is_current {
+            lines.push(
+                "A run was published since they wrote the list, so an amount may differ by its setoff."
+                    .into(),
+            );
+        }
+        lines
+    }
+}
+
+pub fn name(invoice: &Invoice) -> String {
+    format!("{} {}", if invoice.side == Side::Payable { "Bill" } else { "Invoice" }, invoice.number)
+}

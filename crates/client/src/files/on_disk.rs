@@ -1,0 +1,43 @@
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::Path,
+};
+
+pub use std::fs::{create_dir_all, read};
+
+/// Held while a directory is being changed.
+pub type Lock = File;
+
+/// Whether there is such a file.
+pub fn exists(path: &Path) -> bool {
+    path.exists()
+}
+
+/// The names in a folder.
+pub fn list(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Replaces a file whole, and syncs it. On Unix only its owner can read it.
+pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+/// Locks a file, unless somebody else has.
+pub fn try_lock(path: &Path) -> io::Result<Option<Lock>> {
+    let file = File::create(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(problem)) => Err(problem),
+    }
+}
+
+/// Waits until all that was written would outlive this program, as it already would.
+pub async fn kept() {}

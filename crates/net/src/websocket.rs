@@ -1,0 +1,75 @@
+//! A byte stream inside a WebSocket (RFC 6455), for callers in a browser. It carries the same pinned TLS as a socket
+//! does, so neither it nor any proxy on the way is trusted.
+
+use std::io;
+
+use futures::{Sink, SinkExt, Stream, StreamExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+
+/// No message is longer. With the buffers on its way, a connection holds about six times this.
+const MESSAGE_BYTES: usize = 16 << 10;
+
+/// Gives a stream, and the future that moves its bytes in and out as messages until either end closes.
+fn as_bytes<Incoming: AsRef<[u8]>, Error>(
+    mut incoming: impl Stream<Item = Result<Incoming, Error>> + Unpin,
+    mut outgoing: impl Sink<Vec<u8>, Error = Error> + Unpin,
+) -> (DuplexStream, impl Future<Output = ()>) {
+    let (ours, theirs) = tokio::io::duplex(MESSAGE_BYTES);
+    let (mut from, mut to) = tokio::io::split(theirs);
+    let receive = async move {
+        while let Some(Ok(message)) = incoming.next().await
+            && to.write_all(message.as_ref()).await.is_ok()
+        {}
+    };
+    let send = async move {
+        let mut piece = vec![0; MESSAGE_BYTES];
+        while let Ok(bytes @ 1..) = from.read(&mut piece).await
+            && outgoing.send(piece[..bytes].to_vec()).await.is_ok()
+        {}
+        outgoing.close().await.ok();
+    };
+    (ours, async {
+        tokio::select! {
+            () = receive => {}
+            () = send => {}
+        }
+    })
+}
+
+/// Answers a browser's request to open a WebSocket.
+#[cfg(not(target_family = "wasm"))]
+pub async fn accept(socket: tokio::net::TcpStream) -> io::Result<(DuplexStream, impl Future<Output = ()>)> {
+    use futures::{TryStreamExt, future::ready};
+    use tokio_tungstenite::tungstenite::{Error, Message, protocol::WebSocketConfig};
+
+    let limits = WebSocketConfig::default()
+        .read_buffer_size(MESSAGE_BYTES / 4)
+        .write_buffer_size(0)
+        .max_write_buffer_size(2 * MESSAGE_BYTES)
+        .max_frame_size(Some(MESSAGE_BYTES))
+        .max_message_size(Some(MESSAGE_BYTES));
+    let socket = tokio_tungstenite::accept_async_with_config(socket, Some(limits)).await;
+    let (outgoing, incoming) = socket.map_err(io::Error::other)?.split();
+    // Anything but data ends the stream, so a caller cannot keep us busy with pings or empty messages.
+    let incoming = incoming.and_then(|message| match message {
+        Message::Binary(bytes) if !bytes.is_empty() => ready(Ok(bytes)),
+        _ => ready(Err(Error::ConnectionClosed)),
+    });
+    Ok(as_bytes(incoming, outgoing.with(|bytes: Vec<u8>| ready(Ok(Message::binary(bytes))))))
+}
+
+/// Opens one. A failure shows as the end of the stream.
+#[cfg(target_family = "wasm")]
+pub fn connect(url: &str) -> io::Result<DuplexStream> {
+    use futures::{TryStreamExt, future::ready};
+    use gloo_net::websocket::{Message, futures::WebSocket};
+
+    let (outgoing, incoming) = WebSocket::open(url).map_err(|it| io::Error::other(it.to_string()))?.split();
+    let incoming = incoming.map_ok(|message| match message {
+        Message::Bytes(bytes) => bytes,
+        Message::Text(text) => text.into(),
+    });
+    let (stream, carry) = as_bytes(incoming, outgoing.with(|bytes| ready(Ok(Message::Bytes(bytes)))));
+    crate::runtime::spawn(carry);
+    Ok(stream)
+}

@@ -1,0 +1,24 @@
+# A client in the browser
+
+The problem: joining took eight steps, of which the first was to install Rust, and each day began in a terminal. A prototype had shown that the client compiles to WebAssembly and can speak the
+pinned TLS through a relay. It lacked the hybrid key exchange, storage and a second night.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| How to reach a server | The same TLS, inside a WebSocket | WebTransport; HTTPS with signed answers | WebTransport pins only certificates of under two weeks. HTTPS would show seeds to whoever ends it, such as an inspecting proxy. |
+| Where the WebSocket ends | On the public port, which tells it from TLS by the first byte | A relay beside each server | It falls under the listener's limits, and there is nothing more to run. Port 443 is left to the operator's web server. |
+| The key exchange | `ring`'s X25519 and the crate `ml-kem`, joined in 40 lines | AWS-LC, as on servers | AWS-LC does not compile for this target. Only the hybrid is offered, so a handshake that ends has used it. |
+| Storage | Files in memory, copied to IndexedDB after each call | Asynchronous storage throughout the client; `localStorage` | The client's code stays as it is. `localStorage` holds 5 MB. A book is sent only once it is stored. |
+| Signing the page | Its hash is a term of the charter | A signed file of its own | Amendments already take five operators, and firms already compare the charter. |
+| `firm ui` | The same sources, with the Rust code outside the page | Serving the built file | That would put 1.8 MB of build output into the repository, or WebAssembly tools into every build. |
+| Python | A wheel of the program, and 70 lines that drive it | Bindings by PyO3, which the prototype used | The commands' JSON and codes are then the one interface, and there is no second copy of the rules about what is booked. |
+
+The file is 1.8 MB. We expected the port of the client to be the hard part. It took one module for timers and tasks, and one for files.
+
+A page opened from disk may share its storage with every other local page, which is why it asks for a password. We made that optional, since a firm that forgets it must type its recovery code.
+
+Our first version sent a book before the browser had stored it. The hostile review showed that a closed tab then forgets a book that may yet be admitted, and that the next
+book reuses its number. It also found that a statement, with names that other firms choose, was opened in the origin that holds the key. It is now a download.
+
+**Not built:** asking to join through the servers. It would let anybody make them store something, so the page writes a request that the firm sends by its own means. The page
+cannot yet take a fresh charter after 300 days without contact: the firm must remove itself from the browser and recover.
