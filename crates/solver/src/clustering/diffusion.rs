@@ -1,9 +1,9 @@
-//! Finds the *core*: the firms among which a short random walk mixes with the largest cell.
+//! Finds the *main cell*: the firms among which a short random walk mixes with the largest cell.
 //!
 //! A few random pieces of that cell start hot, and in each pass a firm's *heat* moves towards the weighted mean of
 //! its neighbours'. In an expander the heat soon becomes the same everywhere. A set with volume `V` and border `B`
 //! gains or loses at most `B / V` of the whole range in a pass, so it stays colder or hotter than the rest. This is
-//! the test of Spielman and Teng's Nibble (2004) and of SybilRank (Cao et al., 2012), with random seeds for
+//! the test of Spielman and Teng's Nibble (2004) and of SybilRank (Cao et al., 2012), with random sources for
 //! trusted ones, and so with a limit on both sides.
 
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction};
@@ -12,15 +12,15 @@ use gridlock_graph::{Graph, Sides};
 use super::weights::{OCTAVE, Weights, exceeds, logarithm, sum};
 
 const HOTTEST: i128 = (1 << 14) - 1;
-/// The seeds are so many random pieces of the largest cell, and to make the heat measurable its largest piece and its
+/// The sources are so many random pieces of the largest cell, and to make the heat measurable its largest piece and its
 /// heaviest. Colluders could make the largest piece a light one.
-pub const RANDOM_SEEDS: usize = 2;
+pub const RANDOM_SOURCES: usize = 2;
 
 /// A median heat under 16 is mostly rounding error.
 const MEASURABLE: i128 = 5 * OCTAVE;
 /// The walk has *mixed* if half of the largest cell is within a factor of 1.2 of the median.
 const FLAT: i128 = OCTAVE / 4;
-/// Then the core is all firms, of any cell, within a factor of 1.4.
+/// Then the main cell is all firms, of any cell, within a factor of 1.4.
 const WIDTH_IF_MIXED: i128 = OCTAVE / 2;
 /// Otherwise it is the largest cell's firms within a factor of 8.
 const WIDTH_OTHERWISE: i128 = 3 * OCTAVE;
@@ -43,20 +43,20 @@ pub fn with_highest(
 }
 
 /// The heat before the first pass.
-pub fn start(is_seed: &Bits) -> Int {
-    Int::constant(is_seed.span(), HOTTEST).when(is_seed)
+pub fn start(is_source: &Bits) -> Int {
+    Int::constant(is_source.span(), HOTTEST).when(is_source)
 }
 
-/// The seeds whose heaviest flow is above the median. Only they start hot along flows: a light firm may have joined
+/// The sources whose heaviest flow is at least the median. Only they start hot along flows: a light firm may have joined
 /// its piece through a debt that carries nothing, and would heat what it is really tied to.
 pub fn heavy(
     machine: &mut Machine,
-    is_seed: &Bits,
+    is_source: &Bits,
     is_in_largest: &Bits,
     flows: &Weights,
 ) -> Result<Bits, Abort> {
     let (median, _) = median(machine, &flows.exponent, &(is_in_largest & flows.exponent.is_nonzero()))?;
-    Ok(is_seed & median.is_below(&flows.exponent))
+    Ok(is_source & !flows.exponent.is_below(&median))
 }
 
 /// One step of a lazy random walk. Each weight must be a power of two.
@@ -76,8 +76,8 @@ pub fn pass(machine: &mut Machine, graph: &Graph, weights: &Weights, heat: &Int)
 /// Takes the last heat along capacities and along flows.
 ///
 /// Capacities show an honest market as it is, however colluders divert its flow. Flows are a circulation, so
-/// debts that can never be set off do not tie anybody to the core.
-pub fn core(
+/// debts that can never be set off do not tie anybody to the main cell.
+pub fn main_cell(
     machine: &mut Machine,
     is_in_largest: &Bits,
     has_flow: &Bits,

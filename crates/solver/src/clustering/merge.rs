@@ -1,7 +1,7 @@
 //! One level of agglomeration: a step of Borůvka's algorithm (1926) in which a cell may decline to move.
 //!
 //! A cell's volume over its border is the number of steps for which a random walk stays in it. Once that is
-//! large, the cell is *sealed* and moves no more. So anything long ends in pieces that are short enough to solve.
+//! large, the cell is *finished* and moves no more. So anything long ends in pieces that are short enough to solve.
 
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::Sides;
@@ -19,19 +19,19 @@ const MAJORITY: i128 = 3 * OCTAVE / 4;
 const COHESIVE: i128 = 3 * OCTAVE / 2;
 /// …if the target is 8 times their size;
 const MUCH_LARGER: i128 = 3 * OCTAVE;
-/// and those of 256 firms that are halfway to being sealed, since one level can multiply a size by ten.
+/// and those of 256 firms that are halfway to being finished, since one level can multiply a size by ten.
 const LARGE: i128 = 9 * OCTAVE;
 /// A cell does not see one whose firms have over 6 times the volume of its own, on average. Otherwise a few firms
 /// with huge debts among themselves would draw their ordinary partners out of the market.
 const MUCH_DENSER: i128 = 11 * OCTAVE / 4;
 /// A link waits while the target has drawn one 16 times as heavy.
 const MUCH_HEAVIER: i128 = 4 * OCTAVE;
-/// A sealed cell takes in only those that have a third of their border with it.
+/// A finished cell takes in only those that have a third of their border with it.
 const WELCOME: i128 = 3 * OCTAVE / 2;
 
 /// Returns the new labels, and the logarithms of each old cell's size and volume.
 ///
-/// `seal` is the logarithm of the ratio of volume to border that seals a cell.
+/// `seal` is the logarithm of the ratio of volume to border that finishes a cell.
 pub fn merge(
     machine: &mut Machine,
     cells: &Cells,
@@ -67,10 +67,10 @@ fn wants_to_move(
 ) -> Result<Bits, Abort> {
     let (border, shared, priority) =
         (&logarithm(&survey.border), &logarithm(&survey.shared), &survey.priority);
-    let is_sealed = border.is_nonzero() & exceeds(volume, border, seal);
-    let [target_is_sealed, target_priority, target_size, target_shared] =
-        survey.of_target(machine, [&Int::from(&is_sealed), priority, size, shared])?;
-    let target_is_sealed = target_is_sealed.bit(0);
+    let is_finished = border.is_nonzero() & exceeds(volume, border, seal);
+    let [target_is_finished, target_priority, target_size, target_shared] =
+        survey.of_target(machine, [&Int::from(&is_finished), priority, size, shared])?;
+    let target_is_finished = target_is_finished.bit(0);
 
     // Priorities never fall along the draws. Of two cells that drew each other, the smaller moves.
     let rank = |parts: [&Int; 3]| Int::unsigned(&parts.map(Int::bits).concat());
@@ -81,11 +81,11 @@ fn wants_to_move(
     ]));
 
     let is_eaten = exceeds(volume, border, COHESIVE) & exceeds(&target_size, size, MUCH_LARGER);
-    let is_nearly_sealed = exceeds(volume, border, seal - OCTAVE) & !size.plus(-LARGE).is_negative();
-    let lacks_majority = (is_eaten | is_nearly_sealed) & exceeds(border, shared, MAJORITY);
-    let is_welcome = target_is_sealed.choose(
+    let is_nearly_finished = exceeds(volume, border, seal - OCTAVE) & !size.plus(-LARGE).is_negative();
+    let lacks_majority = (is_eaten | is_nearly_finished) & exceeds(border, shared, MAJORITY);
+    let is_welcome = target_is_finished.choose(
         &exceeds(shared, border, -WELCOME),
         &(is_junior & !exceeds(&target_shared, shared, MUCH_HEAVIER)),
     );
-    Ok(is_welcome & !is_sealed & !lacks_majority & border.is_nonzero())
+    Ok(is_welcome & !is_finished & !lacks_majority & border.is_nonzero())
 }

@@ -1,9 +1,9 @@
 //! Cuts the economy into cells that an [attempt](crate::solve) can solve, across little weight.
 //!
-//! 1. Cells [`merge`] until they are sealed, which cuts whatever is long into short pieces.
-//! 2. A random walk ([`diffusion`]) finds the *core*, an expander that is one cell however large it is.
+//! 1. Cells [`merge`] until they are finished, which cuts whatever is long into short pieces.
+//! 2. A random walk ([`diffusion`]) finds the *main cell*, an expander that is one cell however large it is.
 //! 3. Firms at a border move to the cell with which they trade most ([`borders`]).
-//! 4. Firms that trade mostly with the core become its *leaves*, among which no long path survives.
+//! 4. Firms that trade mostly with the main cell become its *leaves*, among which no long path survives.
 //!
 //! Every partition is safe. Only the value that is cleared depends on it. `docs/clustering.md` has the bounds.
 
@@ -11,6 +11,8 @@ mod borders;
 mod diffusion;
 mod merge;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod weights;
 
 use gridlock_book::Side::Payable;
@@ -18,7 +20,7 @@ use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Partition, Sides};
 use serde::{Deserialize, Serialize};
 
-use self::borders::{attach_leaves, with_core};
+use self::borders::{attach_leaves, with_main};
 use self::survey::Cells;
 use self::weights::{Measure, OCTAVE, Weights, logarithm};
 
@@ -32,20 +34,20 @@ const LABEL: Key<Vector> = Key::new("clustering: labels");
 const BLEND: Key<Vector> = Key::new("clustering: blended weights");
 /// The logarithm of each cell's size, before the last level.
 const SIZE: Key<Vector> = Key::new("clustering: sizes");
-/// The labels, sizes and volumes at the [`seed_level`].
+/// The labels, sizes and volumes at the [`piece_level`].
 const PIECE: Key<Vector> = Key::new("clustering: pieces");
 const PIECE_VOLUME: Key<Vector> = Key::new("clustering: pieces' volumes");
 const PIECE_SIZE: Key<Vector> = Key::new("clustering: pieces' sizes");
-/// The largest cell, and after the diffusion the core.
-const IS_CORE: Key<Vector> = Key::new("clustering: core");
+/// The largest cell, and after the diffusion the main cell.
+const IS_MAIN: Key<Vector> = Key::new("clustering: main cell");
 const HEAT: Key<Vector> = Key::new("clustering: heat");
 
 /// An account weighs at least a quarter of its capacity, whatever its flow.
 const FLOW_BONUS: i128 = 2 * OCTAVE;
 /// An account that the last partition cut weighs 8 times as much, so that the next cuts elsewhere.
 const CUT_BONUS: i128 = 3 * OCTAVE;
-/// The bits of the uniform number by which firms compete for a seed.
-const SEED_COINS: usize = 16;
+/// The bits of the uniform number by which firms compete for a source.
+const SOURCE_COINS: usize = 16;
 /// A firm sits a round of label propagation out if this many coins show tails, so that two do not swap for ever.
 const REST_COINS: usize = 3;
 /// The bits of the uniform number behind a priority.
@@ -61,7 +63,7 @@ const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
 pub struct ClusterSchedule {
     /// Levels of merging. There must be at least one. Each makes cells about three times as large.
     pub levels: usize,
-    /// A cell is sealed once its volume is `2^(seal / 8)` times its border.
+    /// A cell is finished once its volume is `2^(seal / 8)` times its border.
     pub seal: i128,
     /// Steps of the random walk.
     pub passes: usize,
@@ -95,14 +97,14 @@ pub enum ClusterStage {
         level: usize,
     },
     /// Heats some pieces of the largest cell.
-    Seed,
+    Heat,
     /// A few steps of the random walk.
     Diffuse {
         /// The first of them.
         pass: usize,
     },
-    /// Reads the core off the heat.
-    FindCore,
+    /// Reads the main cell off the heat.
+    FindMain,
     /// A round of label propagation.
     Propagate {
         /// How many came before.
@@ -117,9 +119,9 @@ impl ClusterStage {
     pub fn progress(self, schedule: &ClusterSchedule) -> f64 {
         match self {
             Self::Merge { level } | Self::Sort { level } => 0.6 * level as f64 / schedule.levels as f64,
-            Self::Seed => 0.6,
+            Self::Heat => 0.6,
             Self::Diffuse { pass } => 0.6 + 0.3 * pass as f64 / schedule.passes as f64,
-            Self::FindCore | Self::Propagate { .. } | Self::Finish => 0.9,
+            Self::FindMain | Self::Propagate { .. } | Self::Finish => 0.9,
         }
     }
 }
@@ -155,8 +157,10 @@ impl Clustering<'_, '_, '_> {
         self.machine.schedule_early(&[flow.bits(), capacity.bits()].concat());
         self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label)])?;
         for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity, flow]) {
-            let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
-            weights.store(self.machine, self.state, measure)?;
+            if self.schedule.passes > 0 || !matches!(measure, Measure::Flow) {
+                let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
+                weights.store(self.machine, self.state, measure)?;
+            }
         }
         Ok(ClusterStage::Merge { level: 0 })
     }
@@ -170,9 +174,9 @@ impl Clustering<'_, '_, '_> {
                 self.store_cells(&label)?;
                 ClusterStage::Merge { level }
             }
-            ClusterStage::Seed => self.seed()?,
+            ClusterStage::Heat => self.heat()?,
             ClusterStage::Diffuse { pass } => self.diffuse(pass)?,
-            ClusterStage::FindCore => self.find_core()?,
+            ClusterStage::FindMain => self.find_main()?,
             ClusterStage::Propagate { round } => self.propagate(round)?,
             ClusterStage::Finish => return self.finish().map(|()| None),
         }))
@@ -187,7 +191,7 @@ impl Clustering<'_, '_, '_> {
         let cells = Cells { graph, weights: &weights, label: &label, partition: partition.as_ref() };
         let [merged, size, volume] = merge::merge(self.machine, &cells, &priority, schedule.seal)?;
         self.state.put(self.machine, &[LABEL.with(&merged), SIZE.with(&size)])?;
-        if level == seed_level(graph.firms.len()).min(schedule.levels - 1) {
+        if level == piece_level(graph.firms.len()).min(schedule.levels - 1) {
             self.state.put(
                 self.machine,
                 &[PIECE.with(&label), PIECE_SIZE.with(&size), PIECE_VOLUME.with(&volume)],
@@ -197,11 +201,11 @@ impl Clustering<'_, '_, '_> {
         Ok(if level + 1 < schedule.levels {
             ClusterStage::Sort { level: level + 1 }
         } else {
-            ClusterStage::Seed
+            ClusterStage::Heat
         })
     }
 
-    fn seed(&mut self) -> Result<ClusterStage, Abort> {
+    fn heat(&mut self) -> Result<ClusterStage, Abort> {
         let firms = &self.graph.firms;
         let [size, piece, piece_size, piece_volume] =
             [SIZE, PIECE, PIECE_SIZE, PIECE_VOLUME].map(|key| self.state.take(key, firms));
@@ -209,16 +213,17 @@ impl Clustering<'_, '_, '_> {
         let is_in_largest =
             diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
         if self.schedule.passes == 0 {
-            return self.set_core(&is_in_largest);
+            return self.set_main(&is_in_largest);
         }
-        let lots = (0..diffusion::RANDOM_SEEDS).map(|seed| self.draw("seeds", seed, firms, SEED_COINS));
+        let lots =
+            (0..diffusion::RANDOM_SOURCES).map(|source| self.draw("sources", source, firms, SOURCE_COINS));
         let scores = Vec::from_iter(lots.chain([piece_size, piece_volume]));
-        let is_seed = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
+        let is_source = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
         let flows = Weights::load(self.state, self.graph, Measure::Flow);
-        let is_heavy_seed = diffusion::heavy(self.machine, &is_seed, &is_in_largest, &flows)?;
-        let heats = [is_seed, is_heavy_seed].each_ref().map(diffusion::start);
+        let is_heavy_source = diffusion::heavy(self.machine, &is_source, &is_in_largest, &flows)?;
+        let heats = [is_source, is_heavy_source].each_ref().map(diffusion::start);
         let [first, second] = [0, 1].map(|walk| HEAT.numbered(WALKS[walk] as usize).with(&heats[walk]));
-        self.state.put(self.machine, &[IS_CORE.with(&Int::from(&is_in_largest)), first, second])?;
+        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(&is_in_largest)), first, second])?;
         Ok(ClusterStage::Diffuse { pass: 0 })
     }
 
@@ -236,32 +241,32 @@ impl Clustering<'_, '_, '_> {
         Ok(if end < self.schedule.passes {
             ClusterStage::Diffuse { pass: end }
         } else {
-            ClusterStage::FindCore
+            ClusterStage::FindMain
         })
     }
 
-    fn find_core(&mut self) -> Result<ClusterStage, Abort> {
+    fn find_main(&mut self) -> Result<ClusterStage, Abort> {
         let heats = WALKS.map(|measure| self.state.take(HEAT.numbered(measure as usize), &self.graph.firms));
-        let is_in_largest = self.firms(IS_CORE).bit(0);
+        let is_in_largest = self.firms(IS_MAIN).bit(0);
         let has_flow = Weights::load(self.state, self.graph, Measure::Flow).volume.is_nonzero();
-        let is_core = diffusion::core(self.machine, &is_in_largest, &has_flow, heats)?;
-        self.set_core(&is_core)
+        let is_main = diffusion::main_cell(self.machine, &is_in_largest, &has_flow, heats)?;
+        self.set_main(&is_main)
     }
 
-    fn set_core(&mut self, is_core: &Bits) -> Result<ClusterStage, Abort> {
-        let label = with_core(&self.firms(LABEL), is_core);
-        self.state.put(self.machine, &[IS_CORE.with(&Int::from(is_core)), LABEL.with(&label)])?;
+    fn set_main(&mut self, is_main: &Bits) -> Result<ClusterStage, Abort> {
+        let label = with_main(&self.firms(LABEL), is_main);
+        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(is_main)), LABEL.with(&label)])?;
         Ok(self.before_round(0))
     }
 
     fn propagate(&mut self, round: usize) -> Result<ClusterStage, Abort> {
         let graph = self.graph;
-        let ([label, is_core], priority) =
-            ([LABEL, IS_CORE].map(|key| self.firms(key)), self.priority("propagation", round)?);
+        let ([label, is_main], priority) =
+            ([LABEL, IS_MAIN].map(|key| self.firms(key)), self.priority("propagation", round)?);
         let weights = Weights::load(self.state, graph, Measure::Blend);
         let firms = Cells { graph, weights: &weights, label: &label, partition: None };
         let may_move = self.draw("rests", round, &graph.firms, REST_COINS).is_nonzero();
-        let label = borders::propagate(self.machine, &firms, &priority, &is_core.bit(0), &may_move)?;
+        let label = borders::propagate(self.machine, &firms, &priority, &is_main.bit(0), &may_move)?;
         self.state.put(self.machine, &[LABEL.with(&label)])?;
         Ok(self.before_round(round + 1))
     }
@@ -272,11 +277,11 @@ impl Clustering<'_, '_, '_> {
 
     fn finish(&mut self) -> Result<(), Abort> {
         let graph = self.graph;
-        let [label, is_core] = [LABEL, IS_CORE].map(|key| self.state.take(key, &graph.firms));
+        let [label, is_main] = [LABEL, IS_MAIN].map(|key| self.state.take(key, &graph.firms));
         let weights = Weights::load(self.state, graph, Measure::Capacity);
         let rank = self.draw("ranks", 0, &graph.firms, RANK_COINS);
         let (is_inside, label) =
-            attach_leaves(self.machine, graph, &weights, &label, &is_core.bit(0), &rank)?;
+            attach_leaves(self.machine, graph, &weights, &label, &is_main.bit(0), &rank)?;
         self.machine.schedule_early(label.bits());
         self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&is_inside))])?;
         Weights::retire(self.state);
@@ -307,9 +312,9 @@ impl Clustering<'_, '_, '_> {
     }
 }
 
-/// The cells at the start of this level are the *pieces* from which the seeds are drawn. In a market the seeds then
+/// The cells at the start of this level are the *pieces* from which the sources are drawn. In a market the sources then
 /// have a few hundredths of the volume: enough to be measured, and too little to warm what is barely tied to it.
-fn seed_level(firms: usize) -> usize {
+fn piece_level(firms: usize) -> usize {
     match firms {
         0..=30_000 => 2,
         30_001..=300_000 => 3,

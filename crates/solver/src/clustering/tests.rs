@@ -1,0 +1,137 @@
+//! What the cells are like, on graphs whose right answer is plain.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use gridlock_circuit::{Clear, Opener};
+
+use super::*;
+use crate::test_graphs::{graph, read, secret};
+
+/// A debtor, a creditor, a capacity and a flow.
+type Account = (usize, usize, i64, i64);
+
+const MARKET: Range<usize> = 0..1500;
+const COLLUDERS: Range<usize> = 1500..2100;
+
+/// Each firm's label, and the accounts that stay inside. Checks what every partition must meet.
+fn cut(firms: usize, mut accounts: Vec<Account>, seed: u8) -> (Vec<i64>, Vec<Account>) {
+    accounts.sort_unstable();
+    let mut backend = Clear::new(1 + usize::from(seed) % 3);
+    let opener = &mut Opener::new(&mut backend).unwrap();
+    let graph = graph(opener, firms, &Vec::from_iter(accounts.iter().map(|&(u, v, cents, _)| (u, v, cents))));
+    // Each debtor's accounts are followed by one of padding.
+    let place = |i: usize| i + accounts[i].0;
+    let mut flow = vec![0; accounts.len() + firms];
+    (0..accounts.len()).for_each(|i| flow[place(i)] = accounts[i].3);
+    let capacity = graph.capacity(Payable).clone();
+    let span = capacity.span().clone();
+    let guide = Guide { flow: secret(opener, &span, &flow), capacity, was_cut: Bits::constant(&span, false) };
+
+    let mut state = SecretState::default();
+    let mut clustering = Clustering {
+        machine: &mut Oblivious::new(opener, &graph),
+        state: &mut state,
+        graph: &graph,
+        schedule: &ClusterSchedule::for_firms(firms),
+        coins: Coins { seed: [seed; 32] },
+        number: 1,
+    };
+    let mut stage = Some(clustering.begin(&guide).unwrap());
+    while let Some(next) = stage {
+        stage = clustering.step(next).unwrap();
+    }
+    let label = read(opener, &state.take(CELLS, &graph.firms));
+    let is_inside = read(opener, &state.take(IS_INSIDE, &span));
+    assert_eq!(state.ids(), [], "nothing else is left in the state");
+
+    let inside = (0..accounts.len()).filter(|&i| is_inside[place(i)] == 1);
+    let inside = Vec::from_iter(inside.map(|i| accounts[i]));
+    assert!(inside.iter().all(|&(u, v, ..)| label[u] == label[v]), "an account inside joins two cells");
+    (label, inside)
+}
+
+/// Each firm owes five others at random, and all of it flows.
+fn market(random: &mut fastrand::Rng) -> Vec<Account> {
+    let account = |i: usize| {
+        let cents = random.i64(10_000..100_000);
+        (i / 5, random.usize(MARKET), cents, cents)
+    };
+    (0..5 * MARKET.len()).map(account).collect()
+}
+
+/// The most colluders that the accounts inside join to each other in the market's cell. Also checks that the
+/// market keeps nearly all its accounts.
+fn longest_intruder(accounts: Vec<Account>, seed: u8) -> usize {
+    let is_honest = |&&(u, v, ..): &&Account| MARKET.contains(&u) && MARKET.contains(&v);
+    let honest = accounts.iter().filter(is_honest).count();
+    let (label, inside) = cut(COLLUDERS.end, accounts, seed);
+    assert!(1000 * inside.iter().filter(is_honest).count() >= 999 * honest, "seed {seed}");
+
+    // Colluders owe only later ones, so one pass finds the longest path.
+    let mut length = vec![1; COLLUDERS.end];
+    for &(u, v, ..) in &inside {
+        if COLLUDERS.contains(&u) && COLLUDERS.contains(&v) && label[u] == label[0] {
+            length[v] = length[v].max(length[u] + 1);
+        }
+    }
+    length.into_iter().max().unwrap()
+}
+
+/// Each colluder owes three of the next thirty, so that no short stretch has a small border. Its longest path has
+/// some 70 firms.
+#[test]
+fn a_market_stays_whole_and_a_tube_stays_out_of_it() {
+    for seed in 0..3 {
+        let random = &mut fastrand::Rng::with_seed(seed.into());
+        let mut accounts = market(random);
+        for firm in COLLUDERS.start..COLLUDERS.end - 30 {
+            accounts.extend([(); 3].map(|()| (firm, firm + random.usize(1..=30), 100_000, 100_000)));
+        }
+        for firm in COLLUDERS.step_by(100) {
+            accounts.push((firm, random.usize(MARKET), 100_000, 100_000));
+            accounts.push((random.usize(MARKET), firm, 100_000, 100_000));
+        }
+        let longest = longest_intruder(accounts, seed);
+        assert!(longest <= 20, "seed {seed}: {longest}");
+    }
+}
+
+/// By capacity alone, every link of this chain belongs to the market.
+#[test]
+fn debts_that_carry_nothing_do_not_bring_a_chain_in() {
+    for seed in 0..3 {
+        let random = &mut fastrand::Rng::with_seed(seed.into());
+        let mut accounts = market(random);
+        for firm in COLLUDERS.start..COLLUDERS.end - 1 {
+            accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), 20_000, 0)]);
+        }
+        let longest = longest_intruder(accounts, seed);
+        assert!(longest <= 1 << RANK_COINS, "seed {seed}: {longest}");
+    }
+}
+
+#[test]
+fn a_grid_is_cut_into_small_cells_across_few_accounts() {
+    const SIDE: usize = 60;
+    let mut random = fastrand::Rng::with_seed(1);
+    let neighbours = (0..SIDE * SIDE).flat_map(|firm| [(firm, firm + 1), (firm, firm + SIDE)]);
+    let neighbours = neighbours.filter(|&(u, v)| v < SIDE * SIDE && (v > u + 1 || v % SIDE > 0));
+    let accounts = Vec::from_iter(neighbours.flat_map(|(u, v)| {
+        let cents = random.i64(10_000..100_000);
+        [(u, v, cents, cents), (v, u, cents, cents)]
+    }));
+    let all = accounts.len();
+    let (label, inside) = cut(SIDE * SIDE, accounts, 1);
+    let mut sizes = BTreeMap::new();
+    label.into_iter().for_each(|cell| *sizes.entry(cell).or_insert(0) += 1);
+    assert!(sizes.values().all(|&size| size < SIDE * SIDE / 3), "{sizes:?}");
+    assert!(100 * inside.len() >= 88 * all, "{} of {all}", inside.len());
+}
+
+#[test]
+fn one_firm_and_firms_without_debts_are_cut_too() {
+    for firms in [1, 2, 300] {
+        cut(firms, Vec::new(), 0);
+    }
+}
