@@ -177,16 +177,18 @@ impl Schedule {
                 (series(first, 5, attempt(firms, 4, standard(7), 10)), vec![cut])
             }
             _ if census.is_thin() || census.accounts <= FEW_ACCOUNTS => {
-                let first = attempt(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
-                let seal = if census.is_thin() { cut.seal } else { 25 };
-                (series(first, 5, in_cells(firms, 4, short(6), 10)), vec![ClusterSchedule { seal, ..cut }])
+                let mut first = attempt(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
+                for sweep in &mut first.sweeps[WEIGHTS.len()..] {
+                    (sweep.passes, sweep.looks) = (80, 3);
+                }
+                (series(first, 5, in_cells(4, short(6), 10, 44, 6)), vec![cut])
             }
-            // Here every gate counts. Small cells make up for short attempts, and only the first cut seeks the core.
+            // Here every gate counts. The last attempt only wins back the borders, in cells that are very small.
             _ => {
-                let first = lean_first_attempt(census);
-                let first_cut = ClusterSchedule { seal: 22, ..cut };
-                let second_cut = ClusterSchedule { levels: 6, passes: 0, rounds: 0, ..first_cut };
-                (series(first, 3, in_cells(firms, 1, short(4), 8)), vec![first_cut, second_cut])
+                let mut attempts = series(lean_first_attempt(census), 3, in_cells(1, short(4), 10, 36, 5));
+                attempts[2] = in_cells(1, short(2), 4, 20, 3);
+                let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
+                (attempts, vec![first_cut, ClusterSchedule { levels: 4, seal: 17, passes: 0, rounds: 0 }])
             }
         };
         Self {
@@ -260,12 +262,18 @@ fn lean_first_attempt(census: Census) -> SolveSchedule {
 }
 
 /// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.
-fn in_cells(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
-    let mut sweeps = Sweep::series(sweeps, &[4], 1, firms);
-    for sweep in &mut sweeps {
-        (sweep.passes, sweep.looks) = (44, 3);
-    }
-    SolveSchedule::new(tightenings, epochs, sweeps)
+fn in_cells(
+    tightenings: usize,
+    epochs: Vec<Epoch>,
+    sweeps: usize,
+    passes: usize,
+    wait: usize,
+) -> SolveSchedule {
+    let sweep = |number: usize| {
+        let (weight, head_start) = if number == 0 { (4, 4 * wait) } else { (0, 0) };
+        Sweep { two_way: number == 0, weight, passes, head_start, wait, looks: 3 }
+    };
+    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect())
 }
 
 /// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.
