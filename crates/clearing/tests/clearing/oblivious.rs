@@ -9,6 +9,7 @@ use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
+use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
 
 use crate::common::*;
@@ -302,6 +303,13 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
 #[test]
 fn so_it_does_for_attempts_in_cells() {
     assert_backends_do_not_matter(economies().remove(4), Mode::UntilBalanced { max_blocks: 2 });
+}
+
+/// From 64 firms on, the fixed schedule looks for cells in the same steps in which it descends.
+#[test]
+fn so_it_does_while_the_clustering_runs_beside_an_attempt() {
+    let line = Recipe::plain(Kind::Line, 70, 400, 1).generate();
+    assert_backends_do_not_matter(Books::of(&line).job(Mode::Fixed, false).unwrap(), Mode::Fixed);
 }
 
 fn assert_backends_do_not_matter((job, input): (Job, Vec<u8>), mode: Mode) {

@@ -1,5 +1,7 @@
 //! How much is cleared. `tools/quality.py` does the same at full size, against OR-Tools.
 
+use std::collections::BTreeSet;
+
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::{Audit, Mode};
 use gridlock_economies::generate::{Kind, Recipe};
@@ -54,6 +56,22 @@ fn so_it_does_when_all_debts_are_huge() {
         let row =
             |i: u32| Row::new(i % 5, (i + 1 + i % 2) % 5, dice.u64(MAX_AMOUNT_CENTS / 2..MAX_AMOUNT_CENTS));
         let economy = Economy::numbered((0..60).map(row).collect());
+        let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
+        assert!(!audit.fell_back && audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
+    }
+}
+
+/// Equal capacities make PDHG swing, and a scale that fell regardless would leave it stuck.
+#[test]
+fn so_it_does_when_all_debts_are_equal() {
+    let mut dice = fastrand::Rng::with_seed(1);
+    for firms in 4..12 {
+        let links: BTreeSet<_> = (0..3 * firms).map(|_| (dice.u32(..firms), dice.u32(..firms))).collect();
+        let rows = links
+            .into_iter()
+            .filter(|(from, to)| from != to)
+            .map(|(from, to)| Row::new(from, to, 10_000_000));
+        let economy = Economy::numbered(rows.collect());
         let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
         assert!(!audit.fell_back && audit.total_cents >= best - best / 10_000, "{audit:?} of {best}");
     }

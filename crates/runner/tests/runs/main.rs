@@ -77,6 +77,14 @@ fn a_committee_that_changes_at_every_checkpoint_gives_the_clear_result() {
 }
 
 #[test]
+fn so_it_does_when_the_run_stops_once_it_is_balanced() {
+    change_committee_at_every_checkpoint(
+        &Night::first(FIRMS, Mode::UntilBalanced { max_blocks: 1 }),
+        2 * SHORT,
+    );
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn a_committee_that_changes_as_often_as_it_can_gives_the_clear_result() {
     change_committee_at_every_checkpoint(&Night::first(200, Mode::UNTIL_OPTIMAL), Duration::ZERO);
