@@ -199,7 +199,7 @@ impl Schedule {
             further_attempts: 0,
             bound_iterations: if firms <= 1 << 16 { firms.min(160) } else { 48 },
             certificate_passes: (2 * firms).min(253),
-            refinement_phases: 6,
+            refinement_phases: 8,
             refinement_rounds: (firms / 2).clamp(4, 12),
         }
     }
