@@ -22,8 +22,10 @@ impl Client {
     /// Asks the servers for amendments, and returns once five have answered or the others have failed to. Every
     /// request that is in trouble does the same, so this is only for one who needs [`Self::charter`] first.
     pub async fn follow_amendments(&self) {
-        let ask = |server| self.clone().follow_amendments_of(server);
-        let mut asked: JoinSet<_> = ServerId::ALL.map(ask).into_iter().collect();
+        let mut asked = JoinSet::new();
+        for server in ServerId::ALL {
+            asked.spawn(self.clone().follow_amendments_of(server));
+        }
         let mut answered = 0;
         while answered < QUORUM
             && let Some(outcome) = asked.join_next().await
