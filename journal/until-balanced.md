@@ -20,8 +20,8 @@ It errs towards going on. On a plane some account is cut every time, so such a n
 
 ## When to ask
 
-Asking after every sweep would save an ordinary night one or two of them, and would tell the exact number that it needed. We ask after the eighth, after every fourth from then on, and after each attempt.
-Since the run stops at the first "yes", all that is revealed is one of about ten stages.
+Asking after every sweep would save an ordinary night one or two of them, and would tell the exact number that it needed. We ask after the sixth, after every fourth from then on, and after each attempt.
+Since the run stops at the first "yes", all that is revealed is one of ten to twenty stages.
 
 The next cut is not sought beside the descent in this mode, as it is on the fixed schedule, because an ordinary night would pay for its gates and never use it.
 
@@ -34,3 +34,6 @@ An independent review found it sound, and added a condition that we had missed. 
 public coins alone, and never on a shuffle or on the number of lanes. A test resumes such a run on another backend after every step.
 
 `until-optimal` now begins as this mode does, with at most one further attempt. That makes its ordinary nights cheaper, and means that it reveals these bits too.
+
+It had to stay exact wherever it was. On deep economies of 4,000 firms the old solver needed all four refinements of the default cap on three seeds, and none on two. The new one starts further away, by up to 8e-4,
+and on one seed needed five. So a refinement has eight phases in place of six, and starts from PDHG's own flow, which fits the prices better than the swept one. All five seeds then need three.

@@ -7,7 +7,8 @@
 //!    2011). It ends close to the optimum, but not balanced.
 //! 3. `sweeps` restore feasibility, along forests of wide arcs of low reduced cost.
 //!
-//! The first attempt starts from `pair_netting`, which also follows the last. Then come long `rings`.
+//! A night makes one attempt on the whole economy, and then some in the cells that `clustering` finds (`attempts`).
+//! `pair_netting` and long `rings` come before the first and after the last.
 //! `exact` can go on from there by ε-relaxation (Bertsekas, 1986), with a dual certificate of optimality.
 //!
 //! This crate is outside the trusted core. It is lent an [`Oblivious`](gridlock_graph::Oblivious) and never

@@ -217,15 +217,14 @@ impl Solver<'_, '_> {
         Ok(SolverStage::Conclude { attempts })
     }
 
-    /// Also leaves a flow and prices for the exact method to start from. The prices fit PDHG's own flow, which is
-    /// therefore the better start unless the best flow is as good.
+    /// Also leaves PDHG's flow and prices for the exact method to start from. The best flow fits those prices less
+    /// well, and took as many refinements or more.
     fn conclude(&mut self, attempts: u32) -> Result<Next, Abort> {
         let (graph, best) = (self.graph, self.flow());
         let best = rings::clear(self.machine, graph, graph.capacity(Payable), &best, rings::LAST_PORTS)?;
         self.state.put(self.machine, &[BEST.with(&best)])?;
         let (rough, price) = self.retire_attempts();
-        let start = Int::choose(&self.fell_back().fill(best.span()), &rough, &best);
-        Exact::start(self.machine, start, &price).store(self.machine, self.state)?;
+        Exact::start(self.machine, rough, &price).store(self.machine, self.state)?;
         Ok(Next::Feasible { further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32) })
     }
 
