@@ -30,7 +30,7 @@ Long rings come after either netting. They only add, and only lower what is owed
 | Sort all accounts by their unordered pair | about 2,000, and 1,500 layers (estimate) | A second join, with openings |
 | The firm marks its pairs in its book | about 300 (estimate) | A hostile firm could mark nothing, and the promise is "whatever anybody books". A new format. |
 | Compare all of a firm's payables with all its receivables | Quadratic in a hub's accounts | |
-| **Merge each firm's two sides** | **960, and 590 layers** (40,000 firms) | Opens nothing |
+| **Merge each firm's two sides** | **720, and 500 layers**, each time (400,000 firms) | Opens nothing |
 
 The join already confirms nothing on a side that is not in order of counterparty. So both sides are sorted, and Batcher's merge puts each debt next to the one back. The network is set once
 from the keys, which are firms' numbers of 19 bits and not their tags of 64. Both firms of a pair do the same sum, so no result has to be exchanged.

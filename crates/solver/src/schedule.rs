@@ -197,7 +197,11 @@ impl Schedule {
             checks: Vec::new(),
             further: attempt(firms, 4, standard(7), 12),
             further_attempts: 0,
-            bound_iterations: if firms <= 1 << 16 { firms.min(160) } else { 48 },
+            bound_iterations: match firms {
+                0..=8192 => firms.min(240),
+                8193..=65_536 => 160,
+                _ => 48,
+            },
             certificate_passes: (2 * firms).min(253),
             refinement_phases: 8,
             refinement_rounds: (firms / 2).clamp(4, 12),
