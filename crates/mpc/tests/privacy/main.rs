@@ -9,6 +9,8 @@
 
 mod distinguisher;
 mod nights;
+mod rank;
+mod timing;
 mod world;
 
 use std::sync::LazyLock;

@@ -15,9 +15,9 @@ const SLOTS_A_SIDE: u64 = 16;
 pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 
 /// Either no invoices at all, or full books in which everybody owes everybody large sums.
-fn economy(is_busy: bool) -> (Job, Vec<u8>) {
+pub fn economy(is_busy: bool, slots_a_side: u64) -> (Job, Vec<u8>) {
     let (mut entries, mut dice) = (vec![Vec::new(); FIRMS as usize], Prg::new(&[1; 32]));
-    for invoice in 0..u64::from(is_busy) * FIRMS * SLOTS_A_SIDE {
+    for invoice in 0..u64::from(is_busy) * FIRMS * slots_a_side {
         let (debtor, noise) = (invoice % FIRMS, dice.words(2));
         let creditor = (debtor + 1 + invoice / FIRMS % (FIRMS - 1)) % FIRMS;
         let (reference, amount_cents) = (ReferenceTag(noise[0]), noise[1] & MAX_AMOUNT_CENTS);
@@ -26,7 +26,7 @@ fn economy(is_busy: bool) -> (Job, Vec<u8>) {
             entries[owner as usize].push(Entry { side, counterparty: tag(other), reference, amount_cents });
         }
     }
-    let padding = Padding { min_slots_a_side: SLOTS_A_SIDE as u32, hide_partners: true };
+    let padding = Padding { min_slots_a_side: slots_a_side as u32, hide_partners: true };
     let books: Vec<Book> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
     let firm = |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm), book.shape);
     let job = Job {
@@ -35,7 +35,6 @@ fn economy(is_busy: bool) -> (Job, Vec<u8>) {
         audited: true,
         coins: Coins::default(),
     };
-    assert_eq!(job.slots(), SLOTS);
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }
 
@@ -65,7 +64,8 @@ impl Checkpoint {
 /// descent's first window, and the third distributes, checks and seals the result. Unless the night is
 /// `whole`, the rest of the solver is worked out in the clear and handed to the third as a checkpoint.
 pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole: bool) -> World {
-    let ((job, input), mut world) = (economy(is_busy), World::new(keyring));
+    let ((job, input), mut world) = (economy(is_busy, SLOTS_A_SIDE), World::new(keyring));
+    assert_eq!(job.slots(), SLOTS);
     let [first, mut second, third] = committees.map(|committee| {
         let mut harness = Harness::new(1);
         (harness.committee, harness.tuning.workers) = (committee, 1);

@@ -43,7 +43,17 @@ impl Keyring {
         Seed::from_bytes([0; 32]).derive(&label)
     }
 
-    fn seeds(&self, object: &str) -> Seeds {
+    pub fn attempt_key(&self, attempt: usize, key_use: KeyUse, holders: &[ServerId]) -> Seed {
+        let kind = match (key_use, holders.len()) {
+            (KeyUse::Hops, _) => Kind::Hop,
+            (KeyUse::Masks, 2) => Kind::ZeroSharing,
+            (KeyUse::Masks, 3) => Kind::Mask,
+            (KeyUse::Masks, _) => Kind::Blinding,
+        };
+        self.key(kind, &format!("attempt {attempt}"), holders)
+    }
+
+    pub fn seeds(&self, object: &str) -> Seeds {
         Seeds::collect(|pair| Some(self.key(Kind::Seeds, object, &pair.holders().collect::<Vec<_>>())))
             .unwrap()
     }
@@ -109,15 +119,7 @@ impl World {
     ) -> T {
         self.attempts += 1;
         let (keyring, attempt, logs) = (&self.keyring, self.attempts, Logs::default());
-        let key = |key_use, holders: &[ServerId]| {
-            let kind = match (key_use, holders.len()) {
-                (KeyUse::Hops, _) => Kind::Hop,
-                (KeyUse::Masks, 2) => Kind::ZeroSharing,
-                (KeyUse::Masks, 3) => Kind::Mask,
-                (KeyUse::Masks, _) => Kind::Blinding,
-            };
-            keyring.key(kind, &format!("attempt {attempt}"), holders)
-        };
+        let key = |key_use, holders: &[ServerId]| keyring.attempt_key(attempt, key_use, holders);
         let outcomes: [_; Committee::SIZE] = harness.run_with(
             |me, inner| {
                 harness.member_with_keys(me, Arc::new(Watched { inner, me, logs: logs.clone() }), key)
@@ -155,7 +157,7 @@ impl PartyIndex<'_> {
     }
 }
 
-fn label() -> Label {
+pub fn label() -> Label {
     Label::new("a sealed value", &[])
 }
 

@@ -1,0 +1,237 @@
+//! Runs one operation on the real code, and lays out what a coalition is sent as a matrix.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
+use gridlock_kernels::planes::xor;
+use gridlock_mpc::{Committee, Member, PLANES, Step, Tuning};
+use gridlock_mpc_harness::{And, Exchange, Fate, Harness, KeyUse, Message};
+use gridlock_sharing::{Label, Pair, Seed, ServerId, planes_of};
+
+use super::matrix::Matrix;
+use crate::world::{Keyring, Kind, label};
+
+const LANES: usize = 2;
+const LAYERS: usize = 2;
+const CHUNK_WORDS: usize = 32;
+/// The words of a column, so that each member is king of a chunk on the channel of each open worker.
+const WORDS: usize = LANES * Committee::SIZE * CHUNK_WORDS;
+
+/// A route of eight rows.
+const DESTINATIONS: [u8; 8] = [3, 0, 6, 7, 5, 1, 2, 4];
+/// The tables that one run sends along the route. Each is a sample.
+const PASSES: usize = 64;
+/// The width of each, which tells its messages from those of the route's set-up.
+const TABLE_COLUMNS: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Width {
+    /// Members send straight to each other.
+    Narrow,
+    /// Through kings.
+    Wide,
+    /// Through the kings of several open workers.
+    InPieces,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Operation {
+    /// Two layers in each of two lanes, on the same inputs.
+    Gates(Width),
+    /// The reshares with which those are checked. They are linear if the inputs' shares are zero.
+    CheckOfGates,
+    /// Gates, and the opening of `xy + z`, where the secret `z` is `xy`.
+    Opening(Width),
+    /// Gates, and the sealing of `xy`.
+    Seal(Width),
+    /// A pass along a route or its inverse.
+    Exchange { is_inverse: bool },
+}
+
+impl Operation {
+    pub fn opens(self) -> bool {
+        matches!(self, Self::Opening(_) | Self::Seal(_))
+    }
+}
+
+pub struct Experiment {
+    pub committee: Committee,
+    pub coalition: Pair,
+    pub operation: Operation,
+    pub leak: Option<Kind>,
+}
+
+impl Experiment {
+    /// `keys` numbers the keys that the coalition lacks, and `secrets` the inputs. The coalition's own keys and
+    /// shares are always the same.
+    pub fn view(&self, keys: u64, secrets: u64) -> Matrix {
+        let keyring = Keyring { coalition: self.coalition.members().into(), leak: self.leak, draw: keys };
+        let messages = self.run(&keyring, secrets);
+        match self.operation {
+            Operation::Gates(_) => by_position(&messages, &[Step::And]),
+            Operation::CheckOfGates => {
+                last_words(&messages, &[Step::BatchGram, Step::MergeCrossTerm, Step::ShrinkGram])
+            }
+            Operation::Opening(_) | Operation::Seal(_) => {
+                by_position(&messages, &[Step::And, Step::OpenShares, Step::OpenWide])
+            }
+            Operation::Exchange { .. } => by_pass(&messages),
+        }
+    }
+
+    /// All that honest members send to the coalition, link by link. What one sends to both counts once.
+    fn run(&self, keyring: &Keyring, secrets: u64) -> Vec<Message> {
+        let (log, coalition) = (Arc::new(Mutex::new(Vec::new())), self.coalition);
+        let sink = log.clone();
+        let mut harness = Harness::new(LANES).tap(move |message| {
+            if coalition.contains(message.to) && !coalition.contains(message.from) {
+                sink.lock().unwrap().push(message.clone());
+            }
+            Fate::Deliver
+        });
+        (harness.committee, harness.tuning) = (self.committee, self.tuning());
+        let key = |key_use, holders: &[ServerId]| match key_use {
+            KeyUse::Masks => keyring.attempt_key(0, key_use, holders),
+            KeyUse::Hops => Keyring::default().attempt_key(0, key_use, holders),
+        };
+        let outcomes = harness.run_with(
+            |me, transport| harness.member_with_keys(me, transport, key),
+            |me, member| self.script(me, member, keyring, secrets),
+        );
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+        let mut messages = std::mem::take(&mut *log.lock().unwrap());
+        messages.sort_by_key(|message| (message.channel, message.from, message.to, message.index));
+        let mut first_receivers = HashMap::new();
+        messages.retain(|Message { channel, from, to, tag, payload, .. }| {
+            first_receivers.entry((*channel, *from, *tag, payload.clone())).or_insert(*to) == to
+        });
+        messages
+    }
+
+    fn tuning(&self) -> Tuning {
+        let narrow = Tuning { workers: 1, term_layers: 1, ..Tuning::for_lanes(LANES) };
+        let wide = Tuning { one_trip_words: 0, direct_words: 0, chunk_words: CHUNK_WORDS, ..narrow };
+        match self.operation {
+            Operation::Gates(width) | Operation::Opening(width) | Operation::Seal(width) => match width {
+                Width::Narrow => narrow,
+                Width::Wide => wide,
+                Width::InPieces => Tuning { batch_words: WORDS - 1, ..wide },
+            },
+            Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
+            Operation::Exchange { .. } => narrow,
+        }
+    }
+
+    fn script(
+        &self,
+        me: ServerId,
+        member: &mut Member,
+        keyring: &Keyring,
+        secrets: u64,
+    ) -> Result<(), Abort> {
+        let secret = |name: &str, words: usize| {
+            Seed::from_bytes([0; 32]).prg(&Label::new(name, &[&secrets.to_le_bytes()])).words(words)
+        };
+        let share = |name, bits: &[u64]| self.share(me, name, bits);
+        let [x, y] = ["x", "y"].map(|name| secret(name, WORDS));
+        let z = Vec::from_iter(x.iter().zip(&y).map(|(x, y)| x & y));
+        let (x, y) = (share("x", &x), share("y", &y));
+        match self.operation {
+            Operation::Gates(_) => products(member, &x, &y).map(drop),
+            Operation::CheckOfGates => {
+                let zeros = Column::zeros(PLANES, 64 * WORDS);
+                let product = products(member, &zeros, &zeros)?;
+                member.open(&product).map(drop)
+            }
+            Operation::Opening(_) => {
+                let mut sum = products(member, &x, &y)?;
+                xor(sum.words_mut(), share("z", &z).words());
+                member.open(&sum).map(|opened| assert_eq!(opened, [0; WORDS]))
+            }
+            Operation::Seal(_) => {
+                let product = products(member, &x, &y)?;
+                Ok(member.seal(&product, mask(keyring, me, "sealed", WORDS)).map(drop)?)
+            }
+            Operation::Exchange { is_inverse } => {
+                let rows = |column: Column| column.window(0, DESTINATIONS.len());
+                let digit =
+                    |bit: u8| DESTINATIONS.iter().rfold(0, |word, to| word << 1 | u64::from(to >> bit & 1));
+                let destinations = (0..3).map(|bit| rows(share("destination", &[digit(bit)])));
+                let route = member.route(destinations.collect(), Ways::Both)?;
+                let route = if is_inverse { route.inverse() } else { route };
+                let words = secret("tables", PASSES * TABLE_COLUMNS);
+                let tables = words.chunks(TABLE_COLUMNS).map(|table| ColumnBatch {
+                    route,
+                    table: table.iter().map(|&word| rows(share("table", &[word]))).collect(),
+                });
+                member.exchange(tables.collect()).map(drop)
+            }
+        }
+    }
+
+    /// A share of a sealed value whose blob and seeds are fixed, but for the seed that the coalition lacks.
+    /// Its keystream is whatever makes the value `bits`.
+    fn share(&self, me: ServerId, name: &str, bits: &[u64]) -> Column {
+        let (keyring, mut blob) = (Keyring::default(), vec![0; bits.len()]);
+        keyring.seeds(name).seal(&label(), bytemuck::cast_slice_mut(&mut blob));
+        let mut share = mask(&keyring, me, name, bits.len());
+        xor(share.plane_mut(0), &blob);
+        for plane in (0..PLANES).filter(|&plane| self.coalition.weight(me).bit(plane)) {
+            xor(share.plane_mut(plane), bits);
+        }
+        share
+    }
+}
+
+fn mask(keyring: &Keyring, me: ServerId, name: &str, words: usize) -> Column {
+    let mut share = Column::zeros(PLANES, 64 * words);
+    keyring.seeds(name).held_by(me).add_mask(&label(), 0, planes_of(share.words_mut(), 0..8 * words));
+    share
+}
+
+/// Multiplies `x` and `y` in every layer of every lane, and returns the last product.
+fn products(member: &mut Member, x: &Column, y: &Column) -> Result<Column, Abort> {
+    let mut products = Vec::new();
+    for lane in member.lanes() {
+        for _ in 0..LAYERS {
+            products = lane.and(&[(x, y)])?;
+        }
+    }
+    Ok(products.remove(0))
+}
+
+fn words<'a>(messages: &'a [Message], steps: &'a [Step]) -> impl Iterator<Item = Vec<u64>> + 'a {
+    let chosen = messages.iter().filter(|message| steps.contains(&message.tag.step));
+    chosen.map(|message| bytemuck::pod_collect_to_vec(&message.payload))
+}
+
+/// Gates and openings treat all places in a chunk alike and apart, so each place is a sample.
+fn by_position(messages: &[Message], steps: &[Step]) -> Matrix {
+    let all: Vec<u64> = words(messages, steps).flatten().collect();
+    Matrix(all.chunks(CHUNK_WORDS).map(<[u64]>::to_vec).collect())
+}
+
+/// The sums of a check have many lengths. The last word of each stands for the rest.
+fn last_words(messages: &[Message], steps: &[Step]) -> Matrix {
+    Matrix(words(messages, steps).map(|mut words| words.split_off(words.len() - 1)).collect())
+}
+
+/// A permutation mixes the rows of a table, so a sample is a whole pass: the first byte of each of its columns.
+fn by_pass(messages: &[Message]) -> Matrix {
+    let is_table = |message: &&Message| {
+        matches!(message.tag.step, Step::ExchangeHop | Step::ExchangeReturn)
+            && message.payload.len() == 8 * TABLE_COLUMNS
+    };
+    let (messages, mut rows) = (Vec::from_iter(messages.iter().filter(is_table)), Vec::new());
+    for link in messages.chunk_by(|one, other| (one.from, one.to) == (other.from, other.to)) {
+        let passes = link.chunks(link.len() / PASSES);
+        for (message, bit) in
+            (0..link.len() / PASSES).flat_map(|i| (0..8 * TABLE_COLUMNS).map(move |j| (i, j)))
+        {
+            let sample = |pass: &[&Message]| u64::from(pass[message].payload[bit / 8 * 8] >> (bit % 8) & 1);
+            rows.push(vec![passes.clone().fold(0, |word, pass| word << 1 | sample(pass))]);
+        }
+    }
+    Matrix(rows)
+}
