@@ -1,0 +1,242 @@
+//! No coin or verdict gets out while liars can still choose an error that it tests, under any schedule.
+//!
+//! A member's threads only ever wait for the next message of a given link, or for each other. So the honest members are
+//! a Kahn network: delivering a message sooner never keeps another from being sent. The most that liars can learn
+//! while they keep back one message is therefore what they learn if they have sent all the others, and wait. These tests
+//! do that to the real code for each message of each pair of liars, which covers every schedule.
+//!
+//! They need a process to themselves, in order to see when all its threads are stuck.
+
+#![cfg(target_os = "linux")]
+
+mod replay;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use gridlock_circuit::{Abort, Backend, Column};
+use gridlock_kernels::gram::TILE_WORDS;
+use gridlock_mpc::Step::{self, *};
+use gridlock_mpc::{KeyUse, Member, PLANES, Tuning};
+use gridlock_mpc_harness::{And as _, Fate, Harness};
+use gridlock_sharing::{Label, Pair, Seed, ServerId};
+use replay::{Link, Recording, Replay};
+
+static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+/// The channels of the member itself and of the lane's checker.
+const OWN: usize = 0;
+const CHECKER: usize = 2;
+/// The shortest column that is opened through kings. Every sum of the checks is shorter.
+const WIDE_WORDS: usize = 64 * 64 + 1;
+
+const VERDICTS: [Step; 2] = [ClaimOpening, ExchangeVerdict];
+const OPENINGS: [Step; 2] = [OpenWide, OpenError];
+
+#[derive(Clone, Copy, Debug)]
+enum Work {
+    Shuffle,
+    /// Two layers.
+    Gates,
+}
+
+/// Some work, and then an opening.
+#[derive(Clone, Copy, Debug)]
+struct Script {
+    work: &'static [Work],
+    /// If so, gates go through each of the trio's kings, each layer is a batch, and an open worker announces.
+    is_wide: bool,
+}
+
+/// Later work waits for earlier work, and one check may wait for the other. Either could hide a missing barrier.
+const SCRIPTS: [Script; 4] = [
+    Script { work: &[Work::Shuffle], is_wide: true },
+    Script { work: &[Work::Shuffle, Work::Gates], is_wide: false },
+    Script { work: &[Work::Shuffle, Work::Gates], is_wide: true },
+    Script { work: &[Work::Gates, Work::Shuffle], is_wide: false },
+];
+
+impl Script {
+    fn harness(self) -> Harness {
+        let mut harness = Harness::new(1);
+        let tuning = Tuning { workers: 1, direct_words: WIDE_WORDS - 1, ..harness.tuning };
+        harness.tuning = if self.is_wide {
+            Tuning { one_trip_words: 0, chunk_words: TILE_WORDS.div_ceil(3), batch_words: 1, ..tuning }
+        } else {
+            Tuning { chunk_words: WIDE_WORDS.div_ceil(5), ..tuning }
+        };
+        harness
+    }
+
+    fn run(self, member: &mut Member) -> Result<(), Abort> {
+        let zeros = |words: usize| Column::zeros(PLANES, 64 * words);
+        let tile = zeros(TILE_WORDS);
+        for work in self.work {
+            match work {
+                Work::Shuffle => drop(member.shuffle(vec![zeros(1)])?),
+                Work::Gates => (0..2).try_for_each(|_| member.lanes()[0].and(&[(&tile, &tile)]).map(drop))?,
+            }
+        }
+        member.open(&zeros(WIDE_WORDS)).map(drop)
+    }
+
+    fn record(self) -> Arc<Recording> {
+        let recording = Arc::new(Mutex::new(Recording::new()));
+        let sink = recording.clone();
+        let harness = self.harness().tap(move |message| {
+            let link = Link { channel: message.channel, from: message.from, to: message.to };
+            sink.lock().unwrap().entry(link).or_default().push((message.tag, message.payload.clone()));
+            Fate::Deliver
+        });
+        let join = |me, transport| harness.member_with_keys(me, transport, key);
+        assert!(harness.run_with(join, |_, member| self.run(member)).iter().all(Result::is_ok));
+        Arc::new(std::mem::take(&mut recording.lock().unwrap()))
+    }
+}
+
+fn key(key_use: KeyUse, holders: &[ServerId]) -> Seed {
+    Seed::from_bytes([0; 32]).derive(&Label::new(&format!("{key_use:?} {holders:?}"), &[]))
+}
+
+/// Who must wait, before giving a share of a coin, until a message has arrived.
+#[derive(PartialEq)]
+enum Waiting {
+    /// It bears on what all five are told. The first to be told fixes the error, so each waits only for its own.
+    Receiver,
+    /// It bears on what a trio holds, and the others cannot tell when that is fixed.
+    Everyone,
+}
+
+/// The coin that tests the errors of a step, and its channel.
+fn coin_of(step: Step) -> Option<(Step, usize, Waiting)> {
+    Some(match step {
+        And => (BatchWeights, CHECKER, Waiting::Everyone),
+        ExchangeHop | ExchangeReturn => (ExchangeWeights, OWN, Waiting::Everyone),
+        BatchGram => (BatchBlend, CHECKER, Waiting::Receiver),
+        MergeCrossTerm => (MergeCoin, CHECKER, Waiting::Receiver),
+        ShrinkGram => (ShrinkCoin, CHECKER, Waiting::Receiver),
+        OpenWide => (OpenWeights, OWN, Waiting::Receiver),
+        _ => return None,
+    })
+}
+
+/// Whether `sender` must keep its share of `opening` back until `receiver` has a message of `step`.
+fn must_precede(step: Step, receiver: ServerId, opening: Step, sender: ServerId) -> bool {
+    let follows_the_checks = VERDICTS.contains(&opening) || OPENINGS.contains(&opening);
+    match step {
+        And | BatchTranscript | BatchGram | MergeCrossTerm | ShrinkGram => follows_the_checks,
+        ExchangeHop | ExchangeReturn | ExchangeTranscript | ExchangeClaim => follows_the_checks,
+        ClaimTranscript | ExchangeClaimTranscript => follows_the_checks && sender == receiver,
+        ClaimOpening | ExchangeVerdict => OPENINGS.contains(&opening) && sender == receiver,
+        OpenWide => opening == OpenError,
+        OpenTranscript => opening == OpenError && sender == receiver,
+        _ => false,
+    }
+}
+
+/// One step whose message was kept back, and one of which a share got out meanwhile and should not have.
+type Fault = (Step, Step);
+
+struct Attack {
+    script: Script,
+    recording: Arc<Recording>,
+    liars: Pair,
+    skipped: Option<Step>,
+}
+
+impl Attack {
+    /// Each link from a liar to an honest member takes its turn to be the slow one.
+    fn faults(&self) -> BTreeSet<Fault> {
+        let links = self
+            .recording
+            .keys()
+            .filter(|link| self.liars.contains(link.from) && !self.liars.contains(link.to));
+        links.flat_map(|&slow| self.keep_back_each_message_of(slow)).collect()
+    }
+
+    fn keep_back_each_message_of(&self, slow: Link) -> Vec<Fault> {
+        let replay = Replay::new(self.recording.clone(), self.skipped);
+        for (&link, messages) in self.recording.iter().filter(|(link, _)| self.liars.contains(link.from)) {
+            replay.let_through(link, if link == slow { 0 } else { messages.len() });
+        }
+        let Harness { committee, tuning, .. } = self.script.harness();
+        thread::scope(|scope| {
+            for me in committee.members().into_iter().filter(|&me| !self.liars.contains(me)) {
+                let transport = replay.transport(me);
+                let mut member = Member::with_keys(me, committee, tuning, transport, key).unwrap();
+                scope.spawn(move || self.script.run(&mut member).unwrap());
+            }
+            let mut faults = Vec::new();
+            for held in 0..self.recording[&slow].len() {
+                faults.extend(self.sent_too_soon(slow, held, &replay.when_stuck()));
+                replay.let_through(slow, held + 1);
+            }
+            faults
+        })
+    }
+
+    fn sent_too_soon(&self, slow: Link, held: usize, sent: &BTreeMap<Link, usize>) -> Vec<Fault> {
+        let tag = self.recording[&slow][held].0;
+        let round = self.recording[&slow][..held].iter().filter(|(earlier, _)| *earlier == tag).count();
+        let mut faults = Vec::new();
+        for (link, &count) in sent.iter().filter(|(link, _)| !self.liars.contains(link.from)) {
+            let steps = || self.recording[link].iter().map(|(tag, _)| tag.step);
+            let openings =
+                steps().take(count).filter(|&sent| must_precede(tag.step, slow.to, sent, link.from));
+            faults.extend(openings.map(|opening| (tag.step, opening)));
+
+            let Some((coin, channel, waiting)) = coin_of(tag.step) else { continue };
+            // Each coin of its kind tests one round of the step, and the last tests all that are left.
+            let places = Vec::from_iter((0..).zip(steps()).filter(|&(_, step)| step == coin));
+            let is_out = places.get(round).or(places.last()).is_some_and(|&(place, _)| place < count);
+            if is_out && link.channel == channel && (waiting == Waiting::Everyone || link.from == slow.to) {
+                faults.push((tag.step, coin));
+            }
+        }
+        faults
+    }
+}
+
+/// An attack for each two members.
+fn attacks(script: Script, skipped: Option<Step>) -> impl Iterator<Item = Attack> {
+    let (members, recording) = (script.harness().committee.members(), script.record());
+    let pairs = Pair::all().filter(move |pair| pair.members().iter().all(|liar| members.contains(liar)));
+    pairs.map(move |liars| Attack { script, recording: recording.clone(), liars, skipped })
+}
+
+fn assert_has_no_faults(attack: Attack) {
+    assert_eq!(attack.faults(), BTreeSet::new(), "the liars are {} in {:?}", attack.liars, attack.script);
+}
+
+#[test]
+fn no_schedule_lets_a_coin_or_a_verdict_out_too_soon() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    for (pair, script) in (0..).step_by(3).zip(SCRIPTS) {
+        assert_has_no_faults(attacks(script, None).nth(pair).unwrap());
+    }
+}
+
+#[test]
+#[ignore = "ten times the work of the test above"]
+fn no_schedule_does_so_for_any_two_liars() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    SCRIPTS.into_iter().flat_map(|script| attacks(script, None)).for_each(assert_has_no_faults);
+}
+
+/// The first of these is the break that `rushing.rs` exploits.
+#[test]
+fn a_comparison_that_is_left_out_is_found() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    for (skipped, script, fault) in [
+        (ExchangeClaimTranscript, SCRIPTS[0], (ExchangeClaim, ExchangeVerdict)),
+        (ExchangeTranscript, SCRIPTS[0], (ExchangeReturn, ExchangeWeights)),
+        (BatchTranscript, SCRIPTS[1], (And, BatchWeights)),
+    ] {
+        let mut attacks = attacks(script, Some(skipped));
+        assert!(
+            attacks.any(|attack| attack.faults().contains(&fault)),
+            "{skipped:?} seems to serve no purpose"
+        );
+    }
+}
