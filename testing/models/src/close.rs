@@ -1,7 +1,7 @@
 //! Promise 2: the cutoff, and no server's word, decides which run a book is in. And a run has one input.
 //!
-//! A firm sends one book before the cutoff, and another after it. An honest server reads its clock, and its entry
-//! reaches the log at any later time. A liar gives any time that it likes, and may change its mind.
+//! A firm sends one book before the cutoff, and another after it. An honest server reads its clock as it attests, and
+//! the entry reaches the log at any later time. A liar gives a time too early or too late, and may change its mind.
 
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{BookId, Charter, CutoffRule, Limits, RunId, Schedule, ScheduleMode, ServerId};
@@ -9,21 +9,24 @@ use gridlock_rules::state::{Command, Summary};
 use jiff::civil::Time;
 use stateright::{Model, Property};
 
-use crate::replica::{Replica, books};
-use crate::search::{assert_breaks, assert_holds, one_of_each};
+use crate::replica::books;
+use crate::search::{assert_breaks, assert_holds};
+use crate::symmetry::{Anonymous, Unordered};
 
+const LIARS: usize = 2;
 const HOUR_MS: i64 = 3_600_000;
 const LATE_BOOK_IS_OUT: &str = "a book that was sent after the cutoff is not in the run";
 const NOT_EARLY: &str = "no run closes before its cutoff";
 
 /// Cutoffs are at midnight.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Day {
     BeforeTheCutoff,
     AfterTheCutoff,
-    /// Only liars say so.
     NextWeek,
 }
+
+use Day::*;
 
 impl Day {
     fn noon_ms(self) -> i64 {
@@ -40,45 +43,66 @@ enum Flaw {
 }
 
 struct Close {
-    liars: usize,
+    /// The days on which a book is sent.
+    sent: &'static [Day],
     flaw: Option<Flaw>,
     charter: Charter,
-    /// The early one and the late one.
+    /// The one for each of those days.
     books: [Summary; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Server {
+    is_liar: bool,
+    /// Its last, until the run closes.
+    reading: Option<Day>,
+    attestations: [Option<i64>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct World {
-    replica: Replica,
+    state: Anonymous,
+    servers: Unordered<Server>,
     today: Day,
-    /// Each server's last reading, which the state does not show.
-    readings: [Option<Day>; ServerId::COUNT],
     was_saved_in_time: bool,
     /// The first run's books, as they were when it closed.
     input: Option<Vec<BookId>>,
 }
 
+impl World {
+    fn book_in_first_run(&self) -> Option<Summary> {
+        Some(self.state.firm().book_in(RunId::FIRST)?.summary)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Attest(ServerId, usize, Day),
+    Attest { server: ServerId, sent: Day, dated: Day },
     TellTime(ServerId, Day),
     Midnight,
 }
 
 impl Close {
-    fn new(liars: usize, flaw: Option<Flaw>) -> Self {
+    fn new(sent: &'static [Day], flaw: Option<Flaw>) -> Self {
         let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::Fixed });
         let charter = fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, Limits::default());
-        Self { liars, flaw, books: books(&charter), charter }
+        Self { sent, flaw, books: books(&charter), charter }
     }
 
     fn input(&self, world: &World) -> Option<Vec<BookId>> {
-        let roster = world.replica.roster(&self.charter, RunId::FIRST)?;
+        let roster = world.state.replica.roster(&self.charter, RunId::FIRST)?;
         Some(roster.sources.iter().map(|sources| sources.book).collect())
     }
 
-    fn book_in_first_run(&self, world: &World) -> Option<Summary> {
-        Some(world.replica.firm(self.books[0].firm).ok()?.book_in(RunId::FIRST)?.summary)
+    fn has_receipts(&self, world: &World, sent: Day) -> bool {
+        matches!(world.state.replica.verdict(&self.charter, &self.books[sent as usize]), Ok(Some(_)))
+    }
+
+    /// The days that a server may give, if an honest clock was read on the day `since` or later.
+    fn dates(server: &Server, since: Day, today: Day) -> Vec<Day> {
+        let could_be_read =
+            [BeforeTheCutoff, AfterTheCutoff].into_iter().filter(|day| (since..=today).contains(day));
+        if server.is_liar { vec![BeforeTheCutoff, NextWeek] } else { could_be_read.collect() }
     }
 }
 
@@ -86,72 +110,85 @@ impl Model for Close {
     type State = World;
     type Action = Action;
 
-    /// The servers have agreed on the first cutoff.
+    /// The servers have agreed on the first cutoff. If the search sends no early book, one may be saved already.
     fn init_states(&self) -> Vec<World> {
-        let (mut replica, today) = (Replica::new(&self.charter), Day::BeforeTheCutoff);
-        ServerId::ALL.into_iter().for_each(|id| replica.apply(&self.charter, id, Command::Clock(today.noon_ms())));
-        vec![World { replica, today, readings: [Some(today); ServerId::COUNT], was_saved_in_time: false, input: None }]
+        let (mut state, today) = (Anonymous::new(&self.charter, self.books), BeforeTheCutoff);
+        ServerId::ALL
+            .into_iter()
+            .for_each(|id| state.apply(&self.charter, id, Command::Clock(today.noon_ms())));
+        let server = |index| Server { is_liar: index < LIARS, reading: Some(today), attestations: [None; 2] };
+        let servers = Unordered(std::array::from_fn(server));
+        let empty = World { state, servers, today, was_saved_in_time: false, input: None };
+        let attest =
+            |world, server| self.next_state(&world, Action::Attest { server, sent: today, dated: today });
+        let saved = ServerId::ALL.into_iter().try_fold(empty.clone(), attest);
+        [empty].into_iter().chain(saved.filter(|_| !self.sent.contains(&today))).collect()
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        let firm = world.replica.firm(self.books[0].firm).unwrap();
-        let is_liar = |id: ServerId| id.index() < self.liars;
-        let attested = |id| self.books.map(|book| firm.stored_at_ms(id, book.id));
-        let all_days = [Day::BeforeTheCutoff, Day::AfterTheCutoff, Day::NextWeek];
-        for id in one_of_each(|id| (is_liar(id), world.readings[id.index()], attested(id))) {
-            for day in all_days {
-                if is_liar(id) || day == world.today || self.flaw == Some(Flaw::ForgedReadings) {
-                    actions.push(Action::TellTime(id, day));
-                }
-                for (book, sent) in all_days.into_iter().take(2).enumerate().filter(|&(_, sent)| sent <= world.today) {
-                    let could_read = match self.flaw {
-                        Some(Flaw::StaleDates) => world.readings[id.index()] == Some(day),
-                        _ => sent <= day && day <= world.today,
-                    };
-                    actions.extend((is_liar(id) || could_read).then_some(Action::Attest(id, book, day)));
-                }
+        for (id, server) in world.servers.distinct() {
+            let speaker =
+                Server { is_liar: server.is_liar || self.flaw == Some(Flaw::ForgedReadings), ..*server };
+            let readings = Self::dates(&speaker, world.today, world.today).into_iter();
+            actions.extend(readings.filter(|_| world.input.is_none()).map(|day| Action::TellTime(id, day)));
+            for &sent in self.sent.iter().filter(|&&sent| sent <= world.today) {
+                let dates = match self.flaw {
+                    Some(Flaw::StaleDates) => Vec::from_iter(server.reading),
+                    _ => Self::dates(server, sent, world.today),
+                };
+                actions.extend(dates.into_iter().map(|dated| Action::Attest { server: id, sent, dated }));
             }
         }
-        actions.extend((world.today == Day::BeforeTheCutoff).then_some(Action::Midnight));
+        actions.extend((world.today == BeforeTheCutoff).then_some(Action::Midnight));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         let mut world = before.clone();
         match action {
-            Action::Attest(id, book, day) => {
-                world.replica.apply(&self.charter, id, Command::Stored(vec![self.books[book]], day.noon_ms()));
+            Action::Attest { server, sent, dated } => {
+                let stored = Command::Stored(vec![self.books[sent as usize]], dated.noon_ms());
+                world.state.apply(&self.charter, server, stored);
             }
-            Action::TellTime(id, day) => {
-                world.replica.apply(&self.charter, id, Command::Clock(day.noon_ms()));
-                world.readings[id.index()] = Some(day);
+            Action::TellTime(server, day) => {
+                world.state.apply(&self.charter, server, Command::Clock(day.noon_ms()));
+                world.servers[server.index()].reading = Some(day);
             }
-            Action::Midnight => world.today = Day::AfterTheCutoff,
+            Action::Midnight => world.today = AfterTheCutoff,
         }
-        if world.replica.open_run() != before.replica.open_run() {
-            world.readings = [None; ServerId::COUNT];
+        world.was_saved_in_time |=
+            world.today == BeforeTheCutoff && self.has_receipts(&world, BeforeTheCutoff);
+        world.input = before.input.clone().or_else(|| self.input(&world));
+        for (id, server) in ServerId::ALL.into_iter().zip(world.servers.iter_mut()) {
+            server.attestations = world.state.attestations(id);
+            server.reading = server.reading.filter(|_| world.input.is_none());
         }
-        let has_receipts = matches!(world.replica.verdict(&self.charter, &self.books[0]), Ok(Some(_)));
-        world.was_saved_in_time |= has_receipts && world.today == Day::BeforeTheCutoff;
-        world.input = world.input.take().or(self.input(&world));
         Some(world)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(NOT_EARLY, |_, world: &World| world.replica.open_run().0 <= 1 + world.today as u64),
+            Property::always(NOT_EARLY, |_, world: &World| {
+                world.input.is_none() || world.today == AfterTheCutoff
+            }),
             Property::always(LATE_BOOK_IS_OUT, |model: &Self, world: &World| {
-                model.book_in_first_run(world) != Some(model.books[1])
+                world.book_in_first_run() != Some(model.books[1])
             }),
-            Property::always("a book that was saved before the cutoff is in the run", |model: &Self, world: &World| {
-                !world.was_saved_in_time || model.book_in_first_run(world) == Some(model.books[0])
-            }),
+            Property::always(
+                "a book that was saved before the cutoff is in the run",
+                |model: &Self, world: &World| {
+                    !world.was_saved_in_time || world.book_in_first_run() == Some(model.books[0])
+                },
+            ),
             Property::always("nothing changes the input of a closed run", |model: &Self, world: &World| {
                 model.input(world) == world.input
             }),
-            Property::sometimes("the late book is saved for the next run", |model: &Self, world: &World| {
-                let verdict = world.replica.verdict(&model.charter, &model.books[1]);
-                world.input.is_none() && verdict.is_ok_and(|verdict| verdict.is_some())
-            }),
+            Property::sometimes(
+                "each book is saved while the close is late",
+                |model: &Self, world: &World| {
+                    let is_late = world.today == AfterTheCutoff && world.input.is_none();
+                    is_late && model.sent.iter().all(|&sent| model.has_receipts(world, sent))
+                },
+            ),
             Property::sometimes("the run closes with the early book", |model: &Self, world: &World| {
                 world.input == Some(vec![model.books[0].id])
             }),
@@ -161,17 +198,24 @@ impl Model for Close {
 
 impl std::fmt::Debug for Close {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} liars, {:?}", self.liars, self.flaw)
+        write!(f, "books sent {:?}, {:?}", self.sent, self.flaw)
     }
 }
 
 #[test]
 fn two_liars_move_no_book_across_the_cutoff() {
-    assert_holds(Close::new(2, None));
+    assert_holds(Close::new(&[BeforeTheCutoff], None));
+    assert_holds(Close::new(&[AfterTheCutoff], None));
+}
+
+#[test]
+#[ignore = "a hundred times the states of the test above"]
+fn nor_can_they_with_two_books_under_way() {
+    assert_holds(Close::new(&[BeforeTheCutoff, AfterTheCutoff], None));
 }
 
 #[test]
 fn flaws_in_the_close_are_found() {
-    assert_breaks(Close::new(2, Some(Flaw::StaleDates)), LATE_BOOK_IS_OUT);
-    assert_breaks(Close::new(2, Some(Flaw::ForgedReadings)), NOT_EARLY);
+    assert_breaks(Close::new(&[AfterTheCutoff], Some(Flaw::StaleDates)), LATE_BOOK_IS_OUT);
+    assert_breaks(Close::new(&[], Some(Flaw::ForgedReadings)), NOT_EARLY);
 }

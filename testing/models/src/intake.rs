@@ -5,11 +5,12 @@
 
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Charter, Limits, RunId, Schedule, ServerId, WITNESSES};
-use gridlock_rules::state::{Command, Firm, Summary};
+use gridlock_rules::state::{Command, Summary};
 use stateright::{Model, Property};
 
-use crate::replica::{Replica, books};
-use crate::search::{assert_breaks, assert_holds, one_of_each};
+use crate::replica::books;
+use crate::search::{assert_breaks, assert_holds};
+use crate::symmetry::{Anonymous, Unordered};
 
 const MOST_FAULTY: usize = 2;
 const ON_THREE_DISKS: &str = "an admitted book is on three honest disks";
@@ -22,20 +23,15 @@ enum Flaw {
     ErasesPendingBooks,
 }
 
-#[derive(Debug)]
-struct Settings {
+struct Intake {
     liars: usize,
     flaw: Option<Flaw>,
-}
-
-struct Intake {
-    settings: Settings,
     charter: Charter,
     books: [Summary; 2],
     close: Command,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Health {
     Serving,
     Wiped,
@@ -44,18 +40,25 @@ enum Health {
     Lying,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Server {
     health: Health,
     holds: [bool; 2],
+    has_attested: [bool; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct World {
-    replica: Replica,
-    servers: [Server; ServerId::COUNT],
+    state: Anonymous,
+    servers: Unordered<Server>,
     /// For each of two runs, the sequence number of the newest book that was ever admitted for it or an earlier one.
     saved: [u64; 2],
+}
+
+impl World {
+    fn sequences(&self) -> [u64; 2] {
+        [1, 2].map(|run| self.state.firm().book_in(RunId(run)).map_or(0, |book| book.summary.sequence))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,38 +76,27 @@ impl Intake {
     fn new(liars: usize, flaw: Option<Flaw>) -> Self {
         let charter = fixtures::charter(Schedule::on_request(), Limits::default());
         let close = Command::Close(fixtures::early_close(&charter, RunId::FIRST));
-        Self { settings: Settings { liars, flaw }, books: books(&charter), close, charter }
-    }
-
-    fn firm<'a>(&self, world: &'a World) -> &'a Firm {
-        world.replica.firm(self.books[0].firm).unwrap()
+        Self { liars, flaw, books: books(&charter), close, charter }
     }
 
     fn admitted(&self, world: &World) -> [bool; 2] {
-        self.books.map(|book| self.firm(world).book(book.id).is_some())
-    }
-
-    fn attested(&self, world: &World, server: ServerId) -> [bool; 2] {
-        self.books.map(|book| self.firm(world).is_pending_at(server, book.id))
-    }
-
-    fn sequences(&self, world: &World) -> [u64; 2] {
-        [1, 2].map(|run| self.firm(world).book_in(RunId(run)).map_or(0, |book| book.summary.sequence))
+        self.books.map(|book| world.state.firm().book(book.id).is_some())
     }
 
     /// As the server's `reconcile` does, and as soon as it may.
     fn erase_and_recover(&self, world: &mut World) {
         let admitted = self.admitted(world);
         for id in ServerId::ALL {
-            let attested = self.attested(world, id);
             let server = &mut world.servers[id.index()];
-            for book in 0..2 {
-                let is_pending = attested[book] && self.settings.flaw != Some(Flaw::ErasesPendingBooks);
-                server.holds[book] &= admitted[book] || is_pending;
+            server.has_attested = world.state.attestations(id).map(|time| time.is_some());
+            for (book, holds) in server.holds.iter_mut().enumerate() {
+                let is_pending = server.has_attested[book] && self.flaw != Some(Flaw::ErasesPendingBooks);
+                *holds &= admitted[book] || is_pending;
             }
             if let Health::Repairing(backlog) = server.health {
                 let backlog = [0, 1].map(|book| backlog[book] && admitted[book] && !server.holds[book]);
-                server.health = if backlog == [false; 2] { Health::Serving } else { Health::Repairing(backlog) };
+                server.health =
+                    if backlog == [false; 2] { Health::Serving } else { Health::Repairing(backlog) };
             }
         }
     }
@@ -115,15 +107,22 @@ impl Model for Intake {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let health = |index| if index < self.settings.liars { Health::Lying } else { Health::Serving };
-        let servers = std::array::from_fn(|index| Server { health: health(index), holds: [false; 2] });
-        vec![World { replica: Replica::new(&self.charter), servers, saved: [0; 2] }]
+        let health = |index| if index < self.liars { Health::Lying } else { Health::Serving };
+        let servers = std::array::from_fn(|index| Server {
+            health: health(index),
+            holds: [false; 2],
+            has_attested: [false; 2],
+        });
+        vec![World {
+            state: Anonymous::new(&self.charter, self.books),
+            servers: Unordered(servers),
+            saved: [0; 2],
+        }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         let faulty = world.servers.iter().filter(|server| server.health != Health::Serving).count();
-        for id in one_of_each(|id| (world.servers[id.index()], self.attested(world, id))) {
-            let Server { health, holds } = world.servers[id.index()];
+        for (id, &Server { health, holds, .. }) in world.servers.distinct() {
             actions.push(Action::Readmit(id));
             if matches!(health, Health::Serving | Health::Lying) {
                 actions.extend([0, 1].map(|book| Action::Attest(id, book)));
@@ -131,10 +130,11 @@ impl Model for Intake {
             if matches!(health, Health::Serving | Health::Repairing(_)) {
                 let missing = (0..2).filter(|&book| self.admitted(world)[book] && !holds[book]);
                 actions.extend(missing.map(|book| Action::Repair(id, book)));
-                actions.extend((health != Health::Serving || faulty < MOST_FAULTY).then_some(Action::Wipe(id)));
+                actions
+                    .extend((health != Health::Serving || faulty < MOST_FAULTY).then_some(Action::Wipe(id)));
             }
         }
-        actions.extend((world.replica.open_run() == RunId::FIRST).then_some(Action::Close));
+        actions.extend((world.state.replica.open_run() == RunId::FIRST).then_some(Action::Close));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
@@ -143,12 +143,15 @@ impl Model for Intake {
             Action::Attest(id, book) => {
                 let server = &mut world.servers[id.index()];
                 server.holds[book] = server.health != Health::Lying;
-                world.replica.apply(charter, id, Command::Stored(vec![self.books[book]], 0));
+                world.state.apply(charter, id, Command::Stored(vec![self.books[book]], 0));
             }
-            Action::Wipe(id) => world.servers[id.index()] = Server { health: Health::Wiped, holds: [false; 2] },
+            Action::Wipe(id) => {
+                let server = &mut world.servers[id.index()];
+                (server.health, server.holds) = (Health::Wiped, [false; 2]);
+            }
             Action::Readmit(id) => {
-                if self.settings.flaw != Some(Flaw::ReadmissionWithdrawsNothing) {
-                    world.replica.readmit(id);
+                if self.flaw != Some(Flaw::ReadmissionWithdrawsNothing) {
+                    world.state.readmit(id);
                 }
                 if world.servers[id.index()].health == Health::Wiped {
                     world.servers[id.index()].health = Health::Repairing(self.admitted(before));
@@ -156,12 +159,12 @@ impl Model for Intake {
             }
             Action::Repair(id, book) => world.servers[id.index()].holds[book] = true,
             Action::Close => {
-                world.replica.apply(charter, ServerId::ALL[0], self.close.clone());
-                ServerId::ALL[..5].iter().for_each(|&id| world.replica.apply(charter, id, Command::Clock(0)));
+                world.state.apply(charter, ServerId::ALL[0], self.close.clone());
+                ServerId::ALL[..5].iter().for_each(|&id| world.state.apply(charter, id, Command::Clock(0)));
             }
         }
         self.erase_and_recover(&mut world);
-        world.saved = [0, 1].map(|run| world.saved[run].max(self.sequences(&world)[run]));
+        world.saved = [0, 1].map(|run| world.saved[run].max(world.sequences()[run]));
         Some(world)
     }
 
@@ -171,8 +174,8 @@ impl Model for Intake {
                 let holders = |book: usize| world.servers.iter().filter(|server| server.holds[book]).count();
                 (0..2).all(|book| !model.admitted(world)[book] || holders(book) >= WITNESSES)
             }),
-            Property::always("a saved book gives way only to a newer one", |model: &Self, world: &World| {
-                model.sequences(world) == world.saved
+            Property::always("a saved book gives way only to a newer one", |_, world: &World| {
+                world.sequences() == world.saved
             }),
             Property::sometimes("each run has a book of its own", |_, world: &World| world.saved == [1, 2]),
         ]
@@ -181,7 +184,7 @@ impl Model for Intake {
 
 impl std::fmt::Debug for Intake {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.settings.fmt(f)
+        write!(f, "{} liars, {:?}", self.liars, self.flaw)
     }
 }
 

@@ -20,3 +20,4 @@ mod intake;
 mod replica;
 mod run;
 mod search;
+mod symmetry;

@@ -16,7 +16,8 @@ pub struct Replica(Arc<State>);
 impl Replica {
     /// A cooperative of one firm.
     pub fn new(charter: &Charter) -> Self {
-        let (mut replica, enrolment) = (Self(Arc::default()), fixtures::enrolment(charter, vec![fixtures::firm(0, 0).0]));
+        let (mut replica, enrolment) =
+            (Self(Arc::default()), fixtures::enrolment(charter, vec![fixtures::firm(0, 0).0]));
         replica.apply(charter, ServerId::ALL[0], Command::Enrol(enrolment));
         replica
     }
