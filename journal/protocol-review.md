@@ -384,3 +384,33 @@ also keeps a stalling leader cheap. These were weighed on paper only.
 | Sign the vote to skip outside the library | The library would not know of it, and might vote to finalise the same view. |
 
 The clean fix is a call in the library that expires the current view.
+
+# The fifth review
+
+While the solver, the engine and the charter were being rebuilt, one reader who wrote none of it took every change to a protocol, and everything newly opened,
+before it was merged. Each was read as code, by two rushing servers with any firms and former operators. Unless a test is named, an attack was made on paper.
+
+## Findings
+
+| Change | Attack | Fix |
+|---|---|---|
+FINDINGS
+
+## Found sound
+
+| Change | What was tried, and why it fails |
+|---|---|
+| A forest's Euler tour, opened under random names | Parents that form a cycle, by a wrong solver. A guard keeps a parent only if it is strictly higher, so the tour is one cycle on every input. |
+| `Partition::by_label` | Equal labels, to make the sort tie. Each row ends in its own number. |
+| Routes that run backward | Errors in the tags alone or in the probe alone, and errors on the far side of the folded permutation. Each meets the other vector, and σ₁₀, u₁₀ and w₁₀ all move with P. |
+| A coin and a comparison in one trip | Learn the coin from one member while another still waits. The first one's hash left before its share, and all three then abort. |
+| Both verdicts in one trip | Use wrong outputs of one check to put data into the other. Each needs only that its inputs are well formed, and all comparisons come first. |
+| Long openings from three shares | A lone king, with a stand-by. Its two senders share a pad. |
+| The solver's coins, pooled from the books' seeds | Grind one's own seeds; make two pairs' seeds equal; abort and draw again. One honest book fixes the seed that the two lack. |
+| Rings by pointer jumping | Priorities or books that make a route no permutation. Marks are a partial matching for any priorities, and a link needs a mark at both ends. |
+| Netting between pairs | Books out of order, to break the merge. Such a side matches nothing. |
+| Opening whether a night is balanced | Abort after the verdict, to have it drawn again. It follows from the books and the coins' seed alone, and must stay so. |
+| Suspending a firm | Set off twice after readmission; hide a new key in a suspension. The book is still caught up, and signers check for the exact successor. |
+| Older books checked in the background | Have a book erased between its write and its admission, or a seed's record used twice. Both are ordered by one lock, and a record names its book. |
+
+**A wrong finding.** We reported that anybody could learn of a suspension, on the word of a page that called a firm's record public. The code had long asked for an operator's signature.

@@ -2,7 +2,7 @@
 //!
 //! A run takes one checkpoint and then its result, and each attempt seals its own. An honest member attests to what it
 //! has synced, and its vote may reach the log attempts later. Servers 1 and 2 lie: they keep nothing, and may vote for
-//! the true files or for their own, complain, or sign. Operators may ask to abandon the run at any moment.
+//! any attempt's files or for their own, complain, or sign. Operators may ask to abandon the run at any moment.
 
 use std::collections::BTreeSet;
 
@@ -124,11 +124,12 @@ impl Run {
     /// What one server may do while the attempt of `author` computes.
     fn while_computing(&self, active: &ActiveRun, author: Author, server: ServerId) -> Vec<Action> {
         let due = if active.checkpoint.is_none() { Action::Checkpoint } else { Action::Finish };
-        let mut actions = vec![due(server, author)];
-        if is_liar(server) {
-            actions.extend([due(server, self.forgery()), Action::Release(server, author)]);
+        if !is_liar(server) {
+            return vec![due(server, author)];
         }
-        actions
+        let votes = (0..=self.forgery())
+            .flat_map(|any| [Action::Checkpoint(server, any), Action::Finish(server, any)]);
+        votes.chain([Action::Release(server, author)]).collect()
     }
 
     /// Whether the five honest servers would publish a fixed result by themselves.

@@ -1,0 +1,63 @@
+# Ranks, schedules and models
+
+**The problem.** Every review had found something that the tests had not. Two of the worst were of kinds that a program can settle: a mask that was not uniform, which
+is a question of rank, and a liar who waited, which is a question of order. Our tests sampled: a statistical distinguisher, one scripted rushing attack, and seeded
+simulations. [The security argument](../docs/security-argument.md) says what the new checks cover. This is how we chose them.
+
+## A rank test on the real code
+
+| Option | Verdict |
+|---|---|
+| A symbolic model, with one unknown for each keystream bit | We had one for the oblivious permutation. It is exact and covers errors too, but it checks the model. |
+| Run the real code on symbolic words | Every kernel would have to be generic. |
+| Replace AES with unit vectors, and read the matrix off | Needs a hook in the trusted core. |
+| **Run the real code with other keys, and span the image** | No hook, and no knowledge of the protocol. Too few samples can only raise a false alarm. |
+
+The cost would be a run for each dimension, some hundreds for each coalition. But gates and openings treat every place of a column alike, so one run gives 2,048 samples. A
+permutation mixes places, so there each of 64 passes along one route is a sample. Ten operations and up to 20 coalitions take 17 s of CPU. RANKALL
+
+It finds each of 15 missing masks, which we plant by giving the coalition a kind of key. Among them is [break 2](protocol-review.md), the missing blinding. In the code itself it finds
+one keystream for all lanes (rank 50 of 80), and a hand-over with one pad too few.
+
+**A wrong turn.** We first counted equal rows of the matrix once, since a king sends both liars the same answer. Then the test missed the sharing of zero in the check of the gates: without it
+the honest parts are *copies* of one bit. Only a message that one sender gives to both is now dropped.
+
+## Every schedule of a rushing liar
+
+We meant to write this for the model checker too. But the order of comparisons, coins and verdicts lies in how four threads of a member wait for each other, and a model
+would have had to assume just that.
+
+| Option | Verdict |
+|---|---|
+| A model of the threads | Checks what we believe. |
+| Explore the interleavings of the real threads | Far too many, and needless: each thread reads given links in a given order, so they form a Kahn network, and only the most that can be sent matters. |
+| **Replay a recorded attempt, and keep back one message at a time** | All schedules, on the real code. |
+
+The liars' messages are all there from the start, which is more than they could do. The hard part is to know that the honest members are stuck. A timeout would pass falsely on a busy machine,
+and failing the withheld message aborts the member's other threads too soon. So the test reads `/proc` twice: if all threads sleep and none was scheduled in between, nothing more will happen.
+All ten pairs in four scripts take 25 s of CPU.
+
+With a comparison skipped, it finds break 1, and both coins that would come too soon. **Our first script hid one of them**: gates followed the shuffle, so they made everybody wait for it.
+Then the check of the gates did the same. There are now four scripts, one with a shuffle alone.
+
+## The replicated state
+
+We use stateright, on the real `State::apply`. The first version only let the first of several like servers act. It visited 43,881 states for intake with two liars, and with
+lost disks, or for the close, it had not ended after 100 s. The state cannot be permuted from outside. But a readmission takes back all that a server has said, so the
+hash is now that of the state with all seven readmitted, and the sorted list of what each had said.
+
+| Model | States | Planted in the model | Planted in the rules |
+|---|---|---|---|
+| Intake: two liars; a liar and lost disks; lost disks | 1,279; 2,978; 2,912 | Readmission withdraws nothing; pending books are erased | Four attestations admit |
+| Close: an early book; a late one; both | 2,563; 1,244; 546,025 | Stale dates; forged readings | Two clocks date a book |
+| A run of two attempts | RUNSTATES | A server erases what it attested to; seeds go out with the vote | A fixed result can be abandoned; late votes count |
+
+All are found. The largest search takes 80 s and is not run by default, and the others take 10 s together.
+**One planted mistake survived at first.** Late votes do harm only if the liars vote for the old attempt's result too, and our liars knew only the current one and a forgery.
+
+None of these checks found a fault in the system as it was. The faults of [the fifth review](protocol-review.md#the-fifth-review) were all in parts that they do not model:
+the log's snapshots, the evidence against committees, and flow control.
+
+## Timing
+
+TIMING
