@@ -221,7 +221,7 @@ impl Model for Run {
                 let vote = Vote::Checkpoint {
                     checkpoint,
                     stragglers: nobody,
-                    saw_pauses: false,
+                    pausers: nobody,
                     timing: Timing::default(),
                 };
                 self.vote(&mut world, id, vote);
