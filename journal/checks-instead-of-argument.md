@@ -14,7 +14,7 @@ simulations. [The security argument](../docs/security-argument.md) says what the
 | **Run the real code with other keys, and span the image** | No hook, and no knowledge of the protocol. Too few samples can only raise a false alarm. |
 
 The cost would be a run for each dimension, some hundreds for each coalition. But gates and openings treat every place of a column alike, so one run gives 2,048 samples. A
-permutation mixes places, so there each of 64 passes along one route is a sample. Ten operations and up to 20 coalitions take 17 s of CPU. RANKALL
+permutation mixes places, so there each of 64 passes along one route is a sample. Ten operations and up to 20 coalitions take 14 s of CPU. All 21 committees take four minutes, and pass.
 
 It finds each of 15 missing masks, which we plant by giving the coalition a kind of key. Among them is [break 2](protocol-review.md), the missing blinding. In the code itself it finds
 one keystream for all lanes (rank 50 of 80), and a hand-over with one pad too few.
@@ -35,7 +35,7 @@ would have had to assume just that.
 
 The liars' messages are all there from the start, which is more than they could do. The hard part is to know that the honest members are stuck. A timeout would pass falsely on a busy machine,
 and failing the withheld message aborts the member's other threads too soon. So the test reads `/proc` twice: if all threads sleep and none was scheduled in between, nothing more will happen.
-All ten pairs in four scripts take 25 s of CPU.
+All ten pairs in four scripts take 28 s of CPU.
 
 With a comparison skipped, it finds break 1, and both coins that would come too soon. **Our first script hid one of them**: gates followed the shuffle, so they made everybody wait for it.
 Then the check of the gates did the same. There are now four scripts, one with a shuffle alone.
@@ -50,9 +50,9 @@ hash is now that of the state with all seven readmitted, and the sorted list of 
 |---|---|---|---|
 | Intake: two liars; a liar and lost disks; lost disks | 1,279; 2,978; 2,912 | Readmission withdraws nothing; pending books are erased | Four attestations admit |
 | Close: an early book; a late one; both | 2,563; 1,244; 546,025 | Stale dates; forged readings | Two clocks date a book |
-| A run of two attempts | RUNSTATES | A server erases what it attested to; seeds go out with the vote | A fixed result can be abandoned; late votes count |
+| A run of two attempts | 9,796 | A server erases what it attested to; seeds go out with the vote | A fixed result can be abandoned; late votes count |
 
-All are found. The largest search takes 80 s and is not run by default, and the others take 10 s together.
+All are found. The largest search takes 80 s and is not run by default, and the others take 12 s together.
 **One planted mistake survived at first.** Late votes do harm only if the liars vote for the old attempt's result too, and our liars knew only the current one and a forgery.
 
 None of these checks found a fault in the system as it was. The faults of [the fifth review](protocol-review.md#the-fifth-review) were all in parts that they do not model:

@@ -394,7 +394,15 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 
 | Change | Attack | Fix |
 |---|---|---|
-FINDINGS
+| Replacing a server | **A break.** The former operator and two liars are "three peers that list a snapshot". They give a server that slept through the change a true position, with the firms' keys swapped for theirs. It then hands them its seeds of every new book. | Before it restores a snapshot, a server asks afresh, and needs four peers in its own epoch. |
+| | A server that has applied the change, but not yet restarted, serves the former operator new seeds. | It gives peers no seeds in that state. |
+| | A lying leader logs a readmission signed under the old charter, so that a laggard seems to know of the change. | Entries name their epoch. |
+| | In the design: nobody could see when a former operator stops counting as one of the two; its votes outlived it; two keys of one seat made two receipts; a longer retention admitted a book whose missed run was erased. | All were closed before the code was written. |
+| One connection for each peer | A liar grants endless credit and stops reading. Our queue for it then grows without bound. | Credit for what has not left is not believed. |
+| The timetable | One late night of the honest five never expired. Liars could then have `status` name two honest servers for good, and keep that committee out. | Only lies name a server, and a committee that finishes on time is forgiven. |
+| | A complaint that accuses nobody counted against a whole committee, and expired. So liars could spoil 20 committees again every 30 runs. | It counts against the complainant. |
+| | Liars load the honest servers while those measure their links, and so loosen the timetable without bound. | **Open.** It costs time only. |
+| Older books checked in the background | The first start on an older store took every seed for an orphan, and overwrote it. | Fixed before it was merged. |
 
 ## Found sound
 
@@ -410,6 +418,7 @@ FINDINGS
 | Rings by pointer jumping | Priorities or books that make a route no permutation. Marks are a partial matching for any priorities, and a link needs a mark at both ends. |
 | Netting between pairs | Books out of order, to break the merge. Such a side matches nothing. |
 | Opening whether a night is balanced | Abort after the verdict, to have it drawn again. It follows from the books and the coins' seed alone, and must stay so. |
+| The auditor's tighter bound; two routes to complete a permutation | Values that steer a route. Destinations still come from bits alone, and the way back opens nothing. |
 | Suspending a firm | Set off twice after readmission; hide a new key in a suspension. The book is still caught up, and signers check for the exact successor. |
 | Older books checked in the background | Have a book erased between its write and its admission, or a seed's record used twice. Both are ordered by one lock, and a record names its book. |
 

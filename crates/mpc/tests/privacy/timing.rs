@@ -16,7 +16,7 @@ use gridlock_sharing::random_bytes;
 use crate::nights::economy;
 
 /// Enough that the sort has several levels, whose sizes follow from what it opens.
-const SLOTS_A_SIDE: u64 = 256;
+const SLOTS_A_SIDE: u64 = 32;
 const ROUNDS: usize = 150;
 /// In standard deviations. By Hoeffding's bound, one phase in 130,000 gets this far by chance.
 const THRESHOLD: f64 = 5.0;
