@@ -402,7 +402,7 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 | The timetable | One late night of the honest five never expired. Liars could then have `status` name two honest servers for good, and keep that committee out. | Only lies name a server, and a committee that finishes on time is forgiven. |
 | | A complaint that accuses nobody counted against a whole committee, and expired. So liars could spoil 20 committees again every 30 runs. | It counts against the complainant. |
 | | Liars load the honest servers while those measure their links, and so loosen the timetable without bound. | **Open.** It costs time only. |
-| Older books checked in the background | The first start on an older store took every seed for an orphan, and overwrote it. | Fixed before it was merged. |
+| Older books checked in the background | The first start on an older store took every seed for an orphan, and overwrote it. | Such a store is refused. |
 
 ## Found sound
 

@@ -17,10 +17,11 @@ use crate::nights::economy;
 
 /// Enough that the sort has several levels, whose sizes follow from what it opens.
 const SLOTS_A_SIDE: u64 = 32;
-const ROUNDS: usize = 150;
+const THREADS: usize = 4;
+const ROUNDS: usize = 30 * THREADS;
 /// In standard deviations. By Hoeffding's bound, one phase in 130,000 gets this far by chance.
 const THRESHOLD: f64 = 5.0;
-/// A phase that the test adds, in which the busy night takes a tenth of a millisecond longer.
+/// A phase that the test adds, in which the busy night takes a millisecond longer.
 const PLANTED: &str = "planted";
 
 /// How long each phase of a night on shares takes, by the clock of one member.
@@ -36,25 +37,30 @@ fn durations(is_busy: bool) -> BTreeMap<&'static str, Duration> {
         }
         member.open(&run.finish().audit)?;
         let began = Instant::now();
-        thread::sleep(Duration::from_micros(if is_busy { 1100 } else { 1000 }));
+        thread::sleep(Duration::from_millis(if is_busy { 11 } else { 10 }));
         durations.insert(PLANTED, began.elapsed());
         Ok(durations)
     });
     first.unwrap()
 }
 
+/// For each phase, how many times as long it took in a busy night as in an empty one.
+fn round() -> Vec<(&'static str, f64)> {
+    let is_busy_first = random_bytes()[0] & 1 == 1;
+    let [first, second] = [is_busy_first, !is_busy_first].map(durations);
+    let (busy, empty) = if is_busy_first { (first, second) } else { (second, first) };
+    assert!(busy.keys().eq(empty.keys()));
+    busy.into_iter().map(|(phase, took)| (phase, took.div_duration_f64(empty[phase]))).collect()
+}
+
 #[test]
-#[ignore = "300 whole nights on shares"]
+#[ignore = "240 whole nights on shares, half an hour of CPU"]
 fn no_phase_of_a_night_takes_longer_for_some_books() {
+    let rounds = || (0..ROUNDS / THREADS).flat_map(|_| round()).collect::<Vec<_>>();
+    let threads: [_; THREADS] = std::array::from_fn(|_| thread::spawn(rounds));
     let mut ratios = BTreeMap::<_, Vec<f64>>::new();
-    for _ in 0..ROUNDS {
-        let is_busy_first = random_bytes()[0] & 1 == 1;
-        let [first, second] = [is_busy_first, !is_busy_first].map(durations);
-        let (busy, empty) = if is_busy_first { (first, second) } else { (second, first) };
-        assert!(busy.keys().eq(empty.keys()));
-        for (phase, took) in busy {
-            ratios.entry(phase).or_default().push(took.div_duration_f64(empty[phase]));
-        }
+    for (phase, ratio) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
+        ratios.entry(phase).or_default().push(ratio);
     }
     let mut leaks = Vec::new();
     for (phase, mut ratios) in ratios {

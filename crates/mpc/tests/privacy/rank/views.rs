@@ -161,9 +161,8 @@ impl Experiment {
                 let route = member.route(destinations.collect(), Ways::Both)?;
                 let route = if is_inverse { route.inverse() } else { route };
                 let words = secret("tables", PASSES * TABLE_COLUMNS);
-                let tables = words.chunks(TABLE_COLUMNS).map(|table| ColumnBatch {
-                    route,
-                    table: table.iter().map(|&word| rows(share("table", &[word]))).collect(),
+                let tables = words.chunks(TABLE_COLUMNS).map(|table| {
+                    ColumnBatch::new(route, table.iter().map(|&word| rows(share("table", &[word]))).collect())
                 });
                 member.exchange(tables.collect()).map(drop)
             }
