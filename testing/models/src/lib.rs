@@ -10,11 +10,13 @@
 //! | `intake` | Attestations, erasure, lost disks, readmission and repair | 1 |
 //! | `close` | Books and readings of clocks around a cutoff | 2, and one input a run |
 //! | `run` | Committees, checkpoints, aborts, abandonment and release | 4, and one result a run |
+//! | `amendment` | Rival amendments and a replaced operator, at any moment of a run | 1 and 4, across a change |
 //!
 //! Each model can be given a flaw, and a test shows that the search finds it.
 
 #![cfg(test)]
 
+mod amendment;
 mod close;
 mod intake;
 mod replica;

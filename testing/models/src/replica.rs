@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{Charter, ServerId, encode};
+use gridlock_protocol::{Charter, Digest, ServerId, encode};
 use gridlock_rules::state::{Command, State, Summary};
 
 /// Two replicas are the same if their snapshots are.
@@ -24,6 +24,11 @@ impl Replica {
 
     pub fn apply(&mut self, charter: &Charter, author: ServerId, command: Command) {
         Arc::make_mut(&mut self.0).apply(charter, author, command);
+    }
+
+    /// Enacts the amendment that is due, if one is.
+    pub fn end_block(&mut self, charter: &Charter) {
+        Arc::make_mut(&mut self.0).enact(charter, (0, Digest([0; 32])));
     }
 
     pub fn readmit(&mut self, server: ServerId) {
