@@ -51,12 +51,13 @@ hash is now that of the state with all seven readmitted, and the sorted list of 
 | Intake: two liars; a liar and lost disks; lost disks | 1,279; 2,978; 2,912 | Readmission withdraws nothing; pending books are erased | Four attestations admit |
 | Close: an early book; a late one; both | 2,563; 1,244; 546,025 | Stale dates; forged readings | Two clocks date a book |
 | A run of two attempts | 9,796 | A server erases what it attested to; seeds go out with the vote | A fixed result can be abandoned; late votes count |
+| Two rival amendments during a run | 518 | A server keeps the charter that it started with | A former operator's vote stands |
 
-All are found. The largest search takes 80 s and is not run by default, and the others take 12 s together.
+All are found. The largest search takes 80 s and is not run by default, and the others take 15 s together.
 **One planted mistake survived at first.** Late votes do harm only if the liars vote for the old attempt's result too, and our liars knew only the current one and a forgery.
 
 None of these checks found a fault in the system as it was. The faults of [the fifth review](protocol-review.md#the-fifth-review) were all in parts that they do not model:
-the log's snapshots, the evidence against committees, and flow control.
+the log's snapshots, the evidence against committees, flow control, and the bytes of a deposit.
 
 ## Timing
 

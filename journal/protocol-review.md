@@ -398,6 +398,8 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 | | A server that has applied the change, but not yet restarted, serves the former operator new seeds. | It gives peers no seeds in that state. |
 | | A lying leader logs a readmission signed under the old charter, so that a laggard seems to know of the change. | Entries name their epoch. |
 | | In the design: nobody could see when a former operator stops counting as one of the two; its votes outlived it; two keys of one seat made two receipts; a longer retention admitted a book whose missed run was erased. | All were closed before the code was written. |
+| Refreshing the seeds | **A break.** Erased seeds are zeros. A firm deals zeros as its seeds, every server takes its book for erased, and no run begins again. | A deposit with any seed of zero is refused. |
+| | A server that has erased is broken into, and asks one that lags for the old seeds, as if to repair them. | None. Every server counts against the old seeds until all seven have erased. |
 | One connection for each peer | A liar grants endless credit and stops reading. Our queue for it then grows without bound. | Credit for what has not left is not believed. |
 | The timetable | One late night of the honest five never expired. Liars could then have `status` name two honest servers for good, and keep that committee out. | Only lies name a server, and a committee that finishes on time is forgiven. |
 | | A complaint that accuses nobody counted against a whole committee, and expired. So liars could spoil 20 committees again every 30 runs. | It counts against the complainant. |
