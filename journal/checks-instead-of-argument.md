@@ -61,4 +61,5 @@ the log's snapshots, the evidence against committees, flow control, and the byte
 
 ## Timing
 
-TIMING
+The test runs an empty night and a full one of the same shape, in a random order, 120 times, and counts for each phase which was slower. A sign test needs no quiet machine:
+noise can hide a leak, but cannot fake one. A phase with a planted millisecond must be found.
