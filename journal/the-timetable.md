@@ -66,6 +66,20 @@ We did not take the game's 10% and 6 s: if the honest five miss such a limit onc
 | Start a second committee beside one that stalls | No limits to tune, but twice the memory, and it does nothing against a lie at the end of a step. |
 | Cut the join's first step | It shuffles every slot under keys that die with the committee. Cutting the names off gains a quarter. |
 
+## Measured
+
+Seven real processes on one loaded machine, with 240,000 invoices on emulated links of 200 Mbit/s and 3 ms, and a solver with one attempt. These are three nights in a row, once each.
+
+| Night | Minutes | Committees spoilt | Pairs still suspected |
+|---|---|---|---|
+| Healthy | 4.1 | 0 | |
+| Servers 1 and 2 [play for time](../docs/lying-servers.md#running-one), and spoil from halfway on | 18.5 | 18, at about 41 s each once the run was strict | 1+2, 1+3, 6+7 |
+| They go on | 9.0 | 1 | 1+2, 6+7 |
+
+That is the calculation in small: 5 minutes of margin and 9 of spoilt committees, and then the margin and one committee. The first three committees cost 73 s each.
+Before the healthy night the forecast was 5.1 minutes, 25% too much, and 0.8 GiB against 1.2. After the liars' night it was 9.3 minutes, since it followed the latest night whatever had happened in it.
+The memory's constant was raised, and nights with setbacks no longer count. On separate machines, 20 ms apart, a run of 92 GB and 35,600 layers took 23.7 minutes, which is what the model gives with the links' true rate.
+
 ## Mistakes
 
 **The watchdog could be paid in messages.** It credits the busiest channel of each tick. Liars who let twenty lanes through one after another earn twenty times the layers.

@@ -8,15 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Job, Mode};
 
-// These are fitted to counted runs of 12 to 60,000 firms, with up to an account for each slot.
+// These are fitted to counted runs of 12 to 400,000 firms, with up to an account for each slot.
 /// The join and the ending work on slots.
 const GATES_A_SLOT: u64 = 4500;
 /// The solver works on accounts, and a firm costs it as much as so many.
 const ACCOUNTS_A_FIRM: u64 = 6;
 /// The gates for each account, and the layers at a million slots.
 const AN_ITERATION: Estimate = Estimate { and_gates: 118, layers: 89 };
-const A_SWEEP: Estimate = Estimate { and_gates: 530, layers: 820 };
-const A_CLUSTERING: Estimate = Estimate { and_gates: 8800, layers: 3700 };
+const A_SWEEP: Estimate = Estimate { and_gates: 480, layers: 740 };
+const A_LEVEL_OF_CLUSTERING: Estimate = Estimate { and_gates: 1100, layers: 460 };
 const THE_REST: Estimate = Estimate { and_gates: 2500, layers: 5000 };
 
 /// The sums over a run's books that decide its cost. Unlike a [`Job`], it can be kept up to date as books arrive.
@@ -57,7 +57,10 @@ impl Outline {
         let parts = [
             (AN_ITERATION, attempts.iter().map(|attempt| attempt.iterations()).sum()),
             (A_SWEEP, schedule.checks.first().copied().unwrap_or_else(sweeps)),
-            (A_CLUSTERING, attempts.len() - 1),
+            (
+                A_LEVEL_OF_CLUSTERING,
+                (1..attempts.len() as u32).map(|number| schedule.clustering(number).levels).sum(),
+            ),
             (THE_REST, 1),
         ];
         let sum = |figure: fn(Estimate) -> u64| {
