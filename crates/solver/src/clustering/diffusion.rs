@@ -6,10 +6,15 @@
 //! the test of Spielman and Teng's Nibble (2004) and of SybilRank (Cao et al., 2012), with random sources for
 //! trusted ones, and so with a limit on both sides.
 
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction};
-use gridlock_graph::{Graph, Sides};
+use gridlock_graph::{Graph, Sides, opposite};
 
-use super::weights::{OCTAVE, Weights, exceeds, logarithm, sum};
+use super::weights::{OCTAVE, Weights, exceeds, logarithm};
+
+/// The sides along which each walk moves. The first finds bottlenecks. The other two follow debts one way only,
+/// so that debts to honest firms, which are easy to get confirmed and may never be set off, tie nobody in.
+pub const WALKS: [&[Side]; 3] = [&Side::BOTH, &[Payable], &[Receivable]];
 
 const HOTTEST: i128 = (1 << 14) - 1;
 /// The sources are so many random pieces of the largest cell, and to make the heat measurable its largest piece and its
@@ -24,8 +29,8 @@ const FLAT: i128 = OCTAVE / 4;
 const WIDTH_IF_MIXED: i128 = OCTAVE / 2;
 /// Otherwise it is the largest cell's firms within a factor of 8.
 const WIDTH_OTHERWISE: i128 = 3 * OCTAVE;
-/// In either case a firm must be a sixth as warm along flows as along capacities, each relative to its median.
-const FLOW_LAG: i128 = 5 * OCTAVE / 2;
+/// In either case a firm must be a sixth as warm in the one-way walks, each relative to its median.
+const ONE_WAY_LAG: i128 = 5 * OCTAVE / 2;
 
 /// For each of the `scores`, marks the firms that have the same `label` as the `eligible` firm with the highest.
 pub fn with_highest(
@@ -43,68 +48,86 @@ pub fn with_highest(
 }
 
 /// The heat before the first pass.
-pub fn start(is_source: &Bits) -> Int {
-    Int::constant(is_source.span(), HOTTEST).when(is_source)
-}
-
-/// The sources whose heaviest flow is at least the median. Only they start hot along flows: a light firm may have joined
-/// its piece through a debt that carries nothing, and would heat what it is really tied to.
-pub fn heavy(
+///
+/// Light firms stay cold: one may have joined its piece through a one-way debt, and would heat what it is really
+/// tied to.
+pub fn start(
     machine: &mut Machine,
     is_source: &Bits,
     is_in_largest: &Bits,
-    flows: &Weights,
-) -> Result<Bits, Abort> {
-    let (median, _) = median(machine, &flows.exponent, &(is_in_largest & flows.exponent.is_nonzero()))?;
-    Ok(is_source & !flows.exponent.is_below(&median))
+    weights: &Weights,
+) -> Result<Int, Abort> {
+    let median = Median::of(machine, &weights.exponent, is_in_largest)?.value;
+    Ok(Int::constant(is_source.span(), HOTTEST).when(&(is_source & !weights.exponent.is_below(&median))))
 }
 
-/// One step of a lazy random walk. Each weight must be a power of two.
-pub fn pass(machine: &mut Machine, graph: &Graph, weights: &Weights, heat: &Int) -> Result<Int, Abort> {
-    let far_end = graph.neighbours(machine, heat.bits())?;
-    let gap = Sides::from_fn(|side| heat.with_bits(&far_end[side]) - graph.accounts(side).spread(heat));
-    let pull = sum(graph, |side| {
-        Int::select(weights.accounts[side].bits().iter().enumerate().map(|(i, is)| (is, &gap[side] << i)))
-    });
-    // Dividing by the next power of two above the volume spares a division, and leaves the walk lazy.
-    let least_length = weights.accounts.0[0].bits().len();
-    let further = (&weights.volume >> least_length).bit_length();
-    let doubled = (&pull >> (least_length - 1)).shifted_right(&further, heat.bits().len() + 2);
-    Ok(heat.plus_rounded(&doubled, 1).assume_range(0..=HOTTEST))
-}
-
-/// Takes the last heat along capacities and along flows.
-///
-/// Capacities show an honest market as it is, however colluders divert its flow. Flows are a circulation, so
-/// debts that can never be set off do not tie anybody to the main cell.
-pub fn main_cell(
+/// So many steps of a lazy random walk for each of the [`WALKS`]. Each weight must be a power of two.
+pub fn spread(
     machine: &mut Machine,
-    is_in_largest: &Bits,
-    has_flow: &Bits,
-    heats: [Int; 2],
-) -> Result<Bits, Abort> {
-    let [heat, flow_heat] = heats.each_ref().map(logarithm);
-    let (flow_median, _) = median(machine, &flow_heat, &(is_in_largest & has_flow))?;
-    machine.schedule_early(flow_median.bits());
-    let (median, size) = median(machine, &heat, is_in_largest)?;
+    graph: &Graph,
+    weights: &Weights,
+    mut heats: [Int; 3],
+    passes: usize,
+) -> Result<[Int; 3], Abort> {
+    let total = |sides: &[Side], part: &dyn Fn(Side) -> Int| {
+        let sums = sides.iter().map(|&side| graph.accounts(side).sum(&part(side)));
+        sums.reduce(|all, one| all + one).expect("a walk has a side")
+    };
+    // Dividing by the next power of two above the volume spares a division, and leaves the walk lazy.
+    let lengths = WALKS.map(|sides| total(sides, &|side| weights.accounts[side].clone()).bit_length());
+    for _ in 0..passes {
+        for ((heat, sides), length) in heats.iter_mut().zip(WALKS).zip(&lengths) {
+            let own = Sides::from_fn(|side| graph.accounts(side).spread(heat));
+            let told =
+                |side| if sides.contains(&opposite(side)) { own[side].bits().to_vec() } else { Vec::new() };
+            let far_end = graph.swap(machine, &Sides::from_fn(told))?;
+            let pull = total(sides, &|side| {
+                let gap = heat.with_bits(&far_end[side]) - &own[side];
+                Int::select(weights.accounts[side].bits().iter().enumerate().map(|(i, is)| (is, &gap << i)))
+            });
+            let doubled = (&pull << 1).shifted_right(length, heat.bits().len() + 2);
+            *heat = heat.plus_rounded(&doubled, 1).assume_range(0..=HOTTEST);
+        }
+    }
+    Ok(heats)
+}
+
+/// Takes the last heat of each of the [`WALKS`].
+pub fn main_cell(machine: &mut Machine, is_in_largest: &Bits, heats: [Int; 3]) -> Result<Bits, Abort> {
+    let [heat, forward, backward] = heats.each_ref().map(logarithm);
+    [&forward, &backward].iter().for_each(|heat| machine.schedule_early(heat.bits()));
+    let Median { value: median, members } = Median::of(machine, &heat, is_in_largest)?;
 
     let excess = &heat - &median;
     let distance = excess.abs();
     let is_within = |width: i128| distance.plus(-width - 1).is_negative();
     let flat = machine.total(&Int::from(&(is_within(FLAT) & is_in_largest)))?;
-    let is_mixed = is_half(&flat, &size).fill(heat.span());
-    let is_near = is_mixed.choose(&is_within(WIDTH_IF_MIXED), &(is_within(WIDTH_OTHERWISE) & is_in_largest));
-    let is_fed = exceeds(&(flow_heat - flow_median), &excess.when(&excess.is_negative()), -FLOW_LAG);
-    Ok(median.plus(-MEASURABLE).is_negative().choose(is_in_largest, &(is_near & is_fed)))
+    let is_mixed = is_half(&flat, &members).fill(heat.span());
+    let mut is_main =
+        is_mixed.choose(&is_within(WIDTH_IF_MIXED), &(is_within(WIDTH_OTHERWISE) & is_in_largest));
+    for one_way in [forward, backward] {
+        machine.schedule_early(std::slice::from_ref(&is_main));
+        let one_way_excess = &one_way - Median::of(machine, &one_way, is_in_largest)?.value;
+        is_main = is_main & exceeds(&one_way_excess, &excess.when(&excess.is_negative()), -ONE_WAY_LAG);
+    }
+    Ok(median.plus(-MEASURABLE).is_negative().choose(is_in_largest, &is_main))
 }
 
-/// The median of the members' values, for every firm, and the number of members as a scalar.
-fn median(machine: &mut Machine, values: &Int, is_member: &Bits) -> Result<(Int, Int), Abort> {
-    let mut is_at_least = values.one_hot(is_member);
-    (1..is_at_least.len()).rev().for_each(|i| is_at_least[i - 1] = &is_at_least[i - 1] ^ &is_at_least[i]);
-    let counts = machine.totals(&Vec::from_iter(is_at_least.iter().map(Int::from)))?;
-    let thermometer = Vec::from_iter(counts[1..].iter().map(|count| is_half(count, &counts[0])));
-    Ok((Int::reading(&thermometer).fill(values.span()), counts[0].clone()))
+struct Median {
+    /// For every firm.
+    value: Int,
+    /// A scalar: how many values there were.
+    members: Int,
+}
+
+impl Median {
+    fn of(machine: &mut Machine, values: &Int, is_member: &Bits) -> Result<Self, Abort> {
+        let mut is_at_least = values.one_hot(is_member);
+        (1..is_at_least.len()).rev().for_each(|i| is_at_least[i - 1] = &is_at_least[i - 1] ^ &is_at_least[i]);
+        let counts = machine.totals(&Vec::from_iter(is_at_least.iter().map(Int::from)))?;
+        let thermometer = Vec::from_iter(counts[1..].iter().map(|count| is_half(count, &counts[0])));
+        Ok(Self { value: Int::reading(&thermometer).fill(values.span()), members: counts[0].clone() })
+    }
 }
 
 fn is_half(part: &Int, whole: &Int) -> Bits {

@@ -55,8 +55,6 @@ const PRIORITY_COINS: usize = 12;
 /// The bits of a leaf's rank.
 const RANK_COINS: usize = 3;
 const PASSES_PER_STEP: usize = 4;
-/// The measures along which heat spreads.
-const WALKS: [Measure; 2] = [Measure::Capacity, Measure::Flow];
 
 /// The counts for one partition.
 #[derive(Clone, Copy)]
@@ -154,13 +152,11 @@ impl Clustering<'_, '_, '_> {
         let blend = (&flow + bonus(FLOW_BONUS, &flow.is_nonzero())).max(&capacity)
             + bonus(CUT_BONUS, &(capacity.is_nonzero() & &guide.was_cut));
         let label = Int::positions(&self.graph.firms);
-        self.machine.schedule_early(&[flow.bits(), capacity.bits()].concat());
+        self.machine.schedule_early(capacity.bits());
         self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label)])?;
-        for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity, flow]) {
-            if self.schedule.passes > 0 || !matches!(measure, Measure::Flow) {
-                let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
-                weights.store(self.machine, self.state, measure)?;
-            }
+        for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity]) {
+            let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
+            weights.store(self.machine, self.state, measure)?;
         }
         Ok(ClusterStage::Merge { level: 0 })
     }
@@ -219,25 +215,18 @@ impl Clustering<'_, '_, '_> {
             (0..diffusion::RANDOM_SOURCES).map(|source| self.draw("sources", source, firms, SOURCE_COINS));
         let scores = Vec::from_iter(lots.chain([piece_size, piece_volume]));
         let is_source = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
-        let flows = Weights::load(self.state, self.graph, Measure::Flow);
-        let is_heavy_source = diffusion::heavy(self.machine, &is_source, &is_in_largest, &flows)?;
-        let heats = [is_source, is_heavy_source].each_ref().map(diffusion::start);
-        let [first, second] = [0, 1].map(|walk| HEAT.numbered(WALKS[walk] as usize).with(&heats[walk]));
-        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(&is_in_largest)), first, second])?;
+        let weights = Weights::load(self.state, self.graph, Measure::Capacity);
+        let heat = diffusion::start(self.machine, &is_source, &is_in_largest, &weights)?;
+        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(&is_in_largest))])?;
+        self.store_heats(&diffusion::WALKS.map(|_| heat.clone()))?;
         Ok(ClusterStage::Diffuse { pass: 0 })
     }
 
     fn diffuse(&mut self, first: usize) -> Result<ClusterStage, Abort> {
         let end = self.schedule.passes.min(first + PASSES_PER_STEP);
-        let weights = WALKS.map(|measure| Weights::load(self.state, self.graph, measure));
-        let keys = WALKS.map(|measure| HEAT.numbered(measure as usize));
-        let mut heats = keys.map(|key| self.firms(key));
-        for _ in first..end {
-            for (heat, weights) in heats.iter_mut().zip(&weights) {
-                *heat = diffusion::pass(self.machine, self.graph, weights, heat)?;
-            }
-        }
-        self.state.put(self.machine, &[keys[0].with(&heats[0]), keys[1].with(&heats[1])])?;
+        let (weights, heats) = (Weights::load(self.state, self.graph, Measure::Capacity), self.take_heats());
+        let heats = diffusion::spread(self.machine, self.graph, &weights, heats, end - first)?;
+        self.store_heats(&heats)?;
         Ok(if end < self.schedule.passes {
             ClusterStage::Diffuse { pass: end }
         } else {
@@ -246,10 +235,8 @@ impl Clustering<'_, '_, '_> {
     }
 
     fn find_main(&mut self) -> Result<ClusterStage, Abort> {
-        let heats = WALKS.map(|measure| self.state.take(HEAT.numbered(measure as usize), &self.graph.firms));
-        let is_in_largest = self.firms(IS_MAIN).bit(0);
-        let has_flow = Weights::load(self.state, self.graph, Measure::Flow).volume.is_nonzero();
-        let is_main = diffusion::main_cell(self.machine, &is_in_largest, &has_flow, heats)?;
+        let (heats, is_in_largest) = (self.take_heats(), self.firms(IS_MAIN).bit(0));
+        let is_main = diffusion::main_cell(self.machine, &is_in_largest, heats)?;
         self.set_main(&is_main)
     }
 
@@ -287,6 +274,14 @@ impl Clustering<'_, '_, '_> {
         Weights::retire(self.state);
         self.state.remove(BLEND);
         self.store_cells(&label)
+    }
+
+    fn store_heats(&mut self, heats: &[Int; 3]) -> Result<(), Abort> {
+        self.state.put(self.machine, &[0, 1, 2].map(|walk| HEAT.numbered(walk).with(&heats[walk])))
+    }
+
+    fn take_heats(&mut self) -> [Int; 3] {
+        [0, 1, 2].map(|walk| self.state.take(HEAT.numbered(walk), &self.graph.firms))
     }
 
     fn store_cells(&mut self, label: &Int) -> Result<(), Abort> {

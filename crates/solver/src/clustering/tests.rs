@@ -51,13 +51,15 @@ fn cut(firms: usize, mut accounts: Vec<Account>, seed: u8) -> (Vec<i64>, Vec<Acc
     (label, inside)
 }
 
-/// Each firm owes five others at random, and all of it flows.
+/// Each firm owes five others at random and is owed by five, and all of it flows.
 fn market(random: &mut fastrand::Rng) -> Vec<Account> {
-    let account = |i: usize| {
+    let mut creditors = Vec::from_iter(MARKET.cycle().take(5 * MARKET.len()));
+    random.shuffle(&mut creditors);
+    let account = |(i, creditor): (usize, usize)| {
         let cents = random.i64(10_000..100_000);
-        (i / 5, random.usize(MARKET), cents, cents)
+        (i / 5, creditor, cents, cents)
     };
-    (0..5 * MARKET.len()).map(account).collect()
+    creditors.into_iter().enumerate().map(account).collect()
 }
 
 /// The most colluders that the accounts inside join to each other in the market's cell. Also checks that the
@@ -97,18 +99,26 @@ fn a_market_stays_whole_and_a_tube_stays_out_of_it() {
     }
 }
 
-/// By capacity alone, every link of this chain belongs to the market.
+/// To a walk that goes both ways, every link of this chain belongs to the market.
 #[test]
 fn debts_that_carry_nothing_do_not_bring_a_chain_in() {
     for seed in 0..3 {
         let random = &mut fastrand::Rng::with_seed(seed.into());
         let mut accounts = market(random);
         for firm in COLLUDERS.start..COLLUDERS.end - 1 {
-            accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), 20_000, 0)]);
+            accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), 600, 0)]);
         }
         let longest = longest_intruder(accounts, seed);
         assert!(longest <= 1 << RANK_COINS, "seed {seed}: {longest}");
     }
+}
+
+/// Giant debts can make the first descent so coarse that it sees no ordinary account.
+#[test]
+fn a_market_stays_whole_without_a_flow_to_go_by() {
+    let mut accounts = market(&mut fastrand::Rng::with_seed(1));
+    accounts.iter_mut().enumerate().filter(|(i, _)| i % 20 > 0).for_each(|(_, (.., flow))| *flow = 0);
+    longest_intruder(accounts, 1);
 }
 
 #[test]

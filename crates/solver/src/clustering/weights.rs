@@ -38,19 +38,17 @@ pub enum Measure {
     Blend,
     /// Its capacity, rounded down to a power of two.
     Capacity,
-    /// Its flow, rounded down to a power of two.
-    Flow,
 }
 
 impl Measure {
-    pub const ALL: [Self; 3] = [Self::Blend, Self::Capacity, Self::Flow];
+    pub const ALL: [Self; 2] = [Self::Blend, Self::Capacity];
 
     /// The bits of a weight, and how many of those after the leading one may be set.
     /// An account that is too light for them counts for nothing at that firm.
     fn precision(self) -> (usize, usize) {
         match self {
             Self::Blend => (12, FRACTION_BITS),
-            Self::Capacity | Self::Flow => (8, 0),
+            Self::Capacity => (8, 0),
         }
     }
 }
@@ -125,7 +123,7 @@ impl Weights {
 }
 
 /// The sum over each firm's accounts on both sides.
-pub fn sum(graph: &Graph, accounts: impl Fn(Side) -> Int) -> Int {
+fn sum(graph: &Graph, accounts: impl Fn(Side) -> Int) -> Int {
     let [payables, receivables] = Side::BOTH.map(|side| graph.accounts(side).sum(&accounts(side)));
     payables + receivables
 }
