@@ -43,6 +43,8 @@ const SHORTEST_PROBE_BYTES: usize = 16 * PROBE_PIECE_BYTES;
 const ROUND_TRIPS_EVERY: Duration = Duration::from_secs(30);
 const GROWTH: usize = 4;
 const RATES_EVERY: Duration = Duration::from_secs(3600);
+/// Arriving books share the link, so a rate that was measured beside them is measured again after this long without one.
+const LULL: Duration = Duration::from_secs(10);
 
 /// One figure for one peer. Less is better.
 type Figure = (Duration, ServerId);
@@ -52,10 +54,15 @@ struct Probe<'a> {
     round_trips_at: Option<Instant>,
     /// When rates were last measured, and with how many bytes.
     rates: Option<(Instant, usize)>,
+    were_books_arriving: bool,
+    /// The open run's slots, and since when it has had that many.
+    open_run: (u64, Instant),
 }
 
 pub(crate) fn run(cx: &Context) {
-    let (mut probe, mut probed) = (Probe { cx, round_trips_at: None, rates: None }, None);
+    let open_run = (0, Instant::now());
+    let mut probe = Probe { cx, round_trips_at: None, rates: None, were_books_arriving: false, open_run };
+    let mut probed = None;
     while cx.pause() {
         let Some(state) = cx.host.state() else { continue };
         match state.active() {
@@ -83,17 +90,22 @@ impl Probe<'_> {
     }
 
     fn between_runs(&mut self) {
-        let (bytes, before) = (probe_bytes(self.cx.host.outlook().0.slots), *self.cx.links.lock());
+        let slots = self.cx.host.outlook().0.slots;
+        if slots != self.open_run.0 {
+            self.open_run = (slots, Instant::now());
+        }
+        let (bytes, before) = (probe_bytes(slots), *self.cx.links.lock());
         let is_due = self.round_trips_at.is_none_or(|at| at.elapsed() > ROUND_TRIPS_EVERY);
         if bytes == 0 || is_due && self.measure_round_trips().is_none() {
             return;
         }
         let have_moved = !before.is_about(*self.cx.links.lock());
-        if self
-            .rates
-            .is_none_or(|(at, earlier)| have_moved || bytes >= GROWTH * earlier || at.elapsed() > RATES_EVERY)
-        {
+        let is_stale =
+            |(at, earlier): (Instant, usize)| bytes >= GROWTH * earlier || at.elapsed() > RATES_EVERY;
+        let is_lull = self.open_run.1.elapsed() > LULL;
+        if have_moved || self.rates.is_none_or(is_stale) || self.were_books_arriving && is_lull {
             self.measure_rates(bytes);
+            self.were_books_arriving = !is_lull;
         }
     }
 
