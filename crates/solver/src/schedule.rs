@@ -262,7 +262,8 @@ fn attempt(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) 
 fn lean_first_attempt(census: Census) -> SolveSchedule {
     let is_dense = census.accounts > MANY_ACCOUNTS.max(24 * census.firms);
     let first = attempt(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
-    SolveSchedule { clip_bits: FIRST_CLIP_BITS, ..first }
+    // It has no epoch to spare. The attempts in cells wait instead.
+    SolveSchedule { clip_bits: FIRST_CLIP_BITS, most_delay_bits: 0, ..first }
 }
 
 /// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.

@@ -41,6 +41,9 @@ const STEP_BITS: usize = 11;
 /// The scale waits for a cell whose largest imbalance has more than this many bits, in units of the next window.
 /// That is half of the window's reach.
 const PENDING_BITS: i128 = 13;
+/// It does not wait for a firm with more accounts than this on one side. The small errors of so many add up to
+/// more than one window, and they can remove it together.
+const HUB_ACCOUNTS: usize = 512;
 
 /// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Pdhg {
@@ -104,7 +107,7 @@ impl Pdhg {
         if let Some(epoch) = schedule.epoch_of(iteration) {
             machine.schedule_early(pdhg.flow.bits());
             let most_delay = if iteration > 0 { schedule.most_delay_bits } else { 0 };
-            pdhg.unit = pdhg.next_unit(machine, partition, epoch, most_delay)?;
+            pdhg.unit = pdhg.next_unit(machine, graph, partition, epoch, most_delay)?;
             Window::begin(machine, state, graph, &pdhg, epoch, class.as_ref())?;
         }
         state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow), UNIT.with(&pdhg.unit)])
@@ -140,6 +143,7 @@ impl Pdhg {
     fn next_unit(
         &self,
         machine: &mut Machine,
+        graph: &Graph,
         partition: &Partition,
         epoch: &Epoch,
         most_delay: usize,
@@ -152,7 +156,10 @@ impl Pdhg {
         }
         let coarsest = self.unit.min(&scheduled.plus(most_delay as i128));
         machine.schedule_early(&[coarsest.bits(), scheduled.bits()].concat());
-        let needed = self.imbalance_bits(machine, partition)?.plus(-PENDING_BITS);
+        let is_hub =
+            graph.any(|side| Bits::marking(&graph.accounts(side).select(|place, _| place == HUB_ACCOUNTS)));
+        let pending = partition.union(machine, &self.inflow.magnitude().when(&!is_hub))?;
+        let needed = pending.bit_length().plus(-PENDING_BITS);
         Ok(needed.min(&coarsest).max(&scheduled))
     }
 
