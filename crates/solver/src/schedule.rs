@@ -188,7 +188,10 @@ impl Schedule {
                 let mut attempts = series(lean_first_attempt(census), 3, in_cells(1, short(4), 10, 36, 5));
                 attempts[2] = in_cells(1, short(2), 4, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
-                (attempts, vec![first_cut, ClusterSchedule { levels: 4, seal: 17, passes: 0, rounds: 0 }])
+                (
+                    attempts,
+                    vec![first_cut, ClusterSchedule { levels: 4, retention: 17, passes: 0, rounds: 0 }],
+                )
             }
         };
         Self {

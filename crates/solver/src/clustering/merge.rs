@@ -31,12 +31,12 @@ const WELCOME: i128 = 3 * OCTAVE / 2;
 
 /// Returns the new labels, and the logarithms of each old cell's size and volume.
 ///
-/// `seal` is the logarithm of the ratio of volume to border that finishes a cell.
+/// `retention` is the logarithm of the ratio of volume to border that finishes a cell.
 pub fn merge(
     machine: &mut Machine,
     cells: &Cells,
     priority: &Sides<Int>,
-    seal: i128,
+    retention: i128,
 ) -> Result<[Int; 3], Abort> {
     let [size, volume] = cells.size_and_volume(machine)?.each_ref().map(logarithm);
     let density = (&volume - &size).positive_part();
@@ -47,7 +47,7 @@ pub fn merge(
     });
     let survey = Survey::take(machine, cells, priority, &is_seen)?;
 
-    let mut is_placed = !wants_to_move(machine, &survey, &size, &volume, seal)?;
+    let mut is_placed = !wants_to_move(machine, &survey, &size, &volume, retention)?;
     let mut label = cells.label.clone();
     for _ in 0..HOPS {
         let [target_is_placed, target_label] = survey.of_target(machine, [&Int::from(&is_placed), &label])?;
@@ -63,11 +63,11 @@ fn wants_to_move(
     survey: &Survey,
     size: &Int,
     volume: &Int,
-    seal: i128,
+    retention: i128,
 ) -> Result<Bits, Abort> {
     let (border, shared, priority) =
         (&logarithm(&survey.border), &logarithm(&survey.shared), &survey.priority);
-    let is_finished = border.is_nonzero() & exceeds(volume, border, seal);
+    let is_finished = border.is_nonzero() & exceeds(volume, border, retention);
     let [target_is_finished, target_priority, target_size, target_shared] =
         survey.of_target(machine, [&Int::from(&is_finished), priority, size, shared])?;
     let target_is_finished = target_is_finished.bit(0);
@@ -81,7 +81,7 @@ fn wants_to_move(
     ]));
 
     let is_eaten = exceeds(volume, border, COHESIVE) & exceeds(&target_size, size, MUCH_LARGER);
-    let is_nearly_finished = exceeds(volume, border, seal - OCTAVE) & !size.plus(-LARGE).is_negative();
+    let is_nearly_finished = exceeds(volume, border, retention - OCTAVE) & !size.plus(-LARGE).is_negative();
     let lacks_majority = (is_eaten | is_nearly_finished) & exceeds(border, shared, MAJORITY);
     let is_welcome = target_is_finished.choose(
         &exceeds(shared, border, -WELCOME),

@@ -61,8 +61,8 @@ const PASSES_PER_STEP: usize = 4;
 pub struct ClusterSchedule {
     /// Levels of merging. There must be at least one. Each makes cells about three times as large.
     pub levels: usize,
-    /// A cell is finished once its volume is `2^(seal / 8)` times its border.
-    pub seal: i128,
+    /// A cell is finished once a random walk stays in it for `2^(retention / 8)` steps: its volume over its border.
+    pub retention: i128,
     /// Steps of the random walk.
     pub passes: usize,
     /// Rounds of label propagation.
@@ -77,7 +77,7 @@ impl ClusterSchedule {
             256..=2047 => (6, 16, 1),
             _ => (8, 20, 2),
         };
-        Self { levels, seal: 29, passes, rounds }
+        Self { levels, retention: 29, passes, rounds }
     }
 }
 
@@ -185,7 +185,7 @@ impl Clustering<'_, '_, '_> {
         let load = || Partition::load(self.machine, self.state, CELLS, &graph.firms);
         let partition = (level > 0).then(load).transpose()?;
         let cells = Cells { graph, weights: &weights, label: &label, partition: partition.as_ref() };
-        let [merged, size, volume] = merge::merge(self.machine, &cells, &priority, schedule.seal)?;
+        let [merged, size, volume] = merge::merge(self.machine, &cells, &priority, schedule.retention)?;
         self.state.put(self.machine, &[LABEL.with(&merged), SIZE.with(&size)])?;
         if level == piece_level(graph.firms.len()).min(schedule.levels - 1) {
             self.state.put(
