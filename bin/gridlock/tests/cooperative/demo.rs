@@ -99,6 +99,22 @@ fn the_demo_equals_the_rehearsal_while_servers_are_killed_and_wiped_from_outside
     assert!(is_all_stopped(&cluster));
 }
 
+/// The smaller economies above clear alike under all coins.
+#[test]
+#[ignore = "takes minutes"]
+fn the_seed_repeats_a_run_whose_result_depends_on_it() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    gridlock(dir, "generate --economy plane --firms 200 --invoices 1500 --out e.csv");
+    let rehearse = |seed: &str| {
+        gridlock(dir, &format!("rehearse --invoices e.csv --out clear.csv --seed {seed}"));
+        read(dir, "clear.csv")
+    };
+    assert_ne!(rehearse("1"), rehearse("2"), "this economy shows nothing");
+    let report = json(&gridlock(dir, "demo --invoices e.csv --out shared.csv --json"));
+    assert_eq!(read(dir, "shared.csv"), rehearse(report["seed"].as_str().unwrap()));
+}
+
 #[test]
 fn no_server_outlives_a_demo_that_is_killed() {
     let dir = &TempDir::new().unwrap();
