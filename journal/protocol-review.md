@@ -403,7 +403,9 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 | One connection for each peer | A liar grants endless credit and stops reading. Our queue for it then grows without bound. | Credit for what has not left is not believed. |
 | The timetable | One late night of the honest five never expired. Liars could then have `status` name two honest servers for good, and keep that committee out. | Only lies name a server, and a committee that finishes on time is forgiven. |
 | | A complaint that accuses nobody counted against a whole committee, and expired. So liars could spoil 20 committees again every 30 runs. | It counts against the complainant. |
-| | Liars load the honest servers while those measure their links, and so loosen the timetable without bound. | **Open.** It costs time only. |
+| | Liars load the honest servers while those measure their links, or merely send them nothing, and so loosen the timetable. | **Open.** It costs time only. |
+| The firm in a browser | A book was sent before the browser had stored it. After a crash, the forgotten book could overtake the next. | It is stored first. |
+| | One caller floods an operator's web server, whose address all browsers share. A WebSocket's buffers are outside the budget. | **Open**, and documented, with limits for that web server. |
 | Older books checked in the background | The first start on an older store took every seed for an orphan, and overwrote it. | Such a store is refused. |
 
 ## Found sound
