@@ -62,4 +62,17 @@ the log's snapshots, the evidence against committees, flow control, and the byte
 ## Timing
 
 The test runs an empty night and a full one of the same shape, in a random order, 120 times, and counts for each phase which was slower. A sign test needs no quiet machine:
-noise can hide a leak, but cannot fake one. A phase with a planted millisecond must be found.
+noise can hide a leak, but cannot fake one. A planted phase that takes a tenth longer must be found.
+
+We ran it once, for four firms with 32 slots a side, on a machine with nine times more runnable threads than cores. It took 47 minutes of CPU. No phase scored above 1.6 standard deviations, where 5 is a leak.
+
+| Phase | Full ÷ empty | Not excluded |
+|---|---|---|
+| Descent | 0.99 | 0.89 to 1.10 |
+| Settlement | 1.00 | 0.92 to 1.09 |
+| Join, rings, upper bound | 0.99 to 1.01 | 0.85 to 1.15 |
+| Pair netting, distribution, final check | 1.04 to 1.07 | 0.73 to 1.50 |
+| Carry forward, which is under a millisecond | 1.27 | 0.39 to 2.50 |
+
+**So it excludes only large differences, and that run failed.** We had planted one millisecond in ten, and the noise hid it. We now plant 50 in 500, and have checked that this is found, but
+have not run the nights again. A quiet machine should do far better.

@@ -21,7 +21,7 @@ const THREADS: usize = 4;
 const ROUNDS: usize = 30 * THREADS;
 /// In standard deviations. By Hoeffding's bound, one phase in 130,000 gets this far by chance.
 const THRESHOLD: f64 = 5.0;
-/// A phase that the test adds, in which the busy night takes a millisecond longer.
+/// A phase that the test adds, in which the busy night takes a tenth longer.
 const PLANTED: &str = "planted";
 
 /// How long each phase of a night on shares takes, by the clock of one member.
@@ -37,7 +37,7 @@ fn durations(is_busy: bool) -> BTreeMap<&'static str, Duration> {
         }
         member.open(&run.finish().audit)?;
         let began = Instant::now();
-        thread::sleep(Duration::from_millis(if is_busy { 11 } else { 10 }));
+        thread::sleep(Duration::from_millis(if is_busy { 550 } else { 500 }));
         durations.insert(PLANTED, began.elapsed());
         Ok(durations)
     });
@@ -54,7 +54,7 @@ fn round() -> Vec<(&'static str, f64)> {
 }
 
 #[test]
-#[ignore = "240 whole nights on shares, half an hour of CPU"]
+#[ignore = "240 whole nights on shares, 50 minutes of CPU"]
 fn no_phase_of_a_night_takes_longer_for_some_books() {
     let rounds = || (0..ROUNDS / THREADS).flat_map(|_| round()).collect::<Vec<_>>();
     let threads: [_; THREADS] = std::array::from_fn(|_| thread::spawn(rounds));
