@@ -20,7 +20,10 @@ const LEAST_MARGIN: f64 = 0.1;
 const MARGIN_OF_A_SHORT_NIGHT: f64 = 0.5;
 /// On a first night, work may take this many times its link time.
 const FIRST_NIGHT_PACE: f64 = 1.5;
-/// Its links count as no better than these, which leaves room for processors of half the usual speed.
+/// A run begins with the join, whose sort keeps the processors busy for longer than the links. It gets this many.
+const FIRST_JOIN_PACE: f64 = 4.0;
+const END_OF_THE_JOIN_PPM: u32 = 200_000;
+/// On a first night, links count as no better than these, which leaves room for processors of half the usual speed.
 const FIRST_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 3300 };
 /// A small run may be on machines that have other work, and is short anyway.
 const FIRST_SMALL_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 40_000, round_trip_us: 10_000 };
@@ -45,6 +48,10 @@ impl Timetable {
     pub fn time_for(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
         duration(match self.model(links) {
             Some(night) => self.seconds_after(night, section_at(progress_ppm), work, links),
+            None if progress_ppm < END_OF_THE_JOIN_PPM => {
+                let of_the_join = FIRST_JOIN_PACE * links.worse(FIRST_NIGHT_LINKS).seconds(work);
+                of_the_join.max(self.first_night_seconds(work, links))
+            }
             None => self.first_night_seconds(work, links),
         })
     }
