@@ -44,3 +44,8 @@ The review of the code then broke it. A server that slept through a replacement 
 the firms' keys swapped. It would rejoin, pass for healthy, and hand over its seeds of every *new* book. We had seen the false snapshot, and thought that a check of its position and a line in the runbook would do.
 Now four peers must say afresh that they are in its epoch. The review wanted them also not to have applied a replacement; we did not follow that, since the fifth signature may have to come from a server that needs a snapshot first.
 It also found that an old process's readmission could be replayed into the new log, and so make a server look informed. Entries now name their epoch.
+
+## Measured
+
+With two of seven servers down, a third moved ten times in a row, on one machine. The command returned in 0.2 s at most, and five servers served again 6 to 9 s after it began.
+The test of that on real processes failed once, on a machine with a load of 700 on 32 cores: the five had not been readmitted 60 s after their restart. We take that for starvation, and have not proved it.

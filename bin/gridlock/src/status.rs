@@ -139,6 +139,14 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
             "Until all but one of them serve, the former operator counts as one of the two faulty.".into(),
         );
     }
+    if let Some(run) = status.refreshed {
+        let has_erased = |other: &&&Status| other.refreshed >= Some(run) && other.has_erased_old_seeds;
+        let erased = statuses.iter().filter(has_erased).count();
+        lines.push(format!("The seeds were refreshed with run {run}, and {erased} of 7 servers say that they have erased the old ones."));
+    }
+    if status.is_refresh_due {
+        lines.push("A refresh of the seeds is due, at the end of a run.".into());
+    }
     if let Some(open) = status.open_run {
         let closes =
             status.next_cutoff.map_or("when five operators ask".into(), |cutoff| format!("at {}", cutoff.at));
@@ -159,6 +167,8 @@ fn agree(one: &Status, other: &Status) -> bool {
             status.published,
             status.abandoned,
             &status.unaware_of_replacement,
+            status.refreshed,
+            status.is_refresh_due,
             run,
         )
     }

@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use gridlock_book::{Book, BookError, Entry, FirmTag, Line, Padding, Shape, Side, read_book, read_statement};
 use gridlock_protocol::{
-    BookBody, BookHeader, BookId, Charter, Deposit, Digest, Invalid, RunId, SecretKey, ServerId,
+    BookBody, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, RunId, SecretKey, ServerId,
     SignedHeader, StatementBundle,
 };
 use gridlock_sharing::{Label, Pair, Seed, Seeds};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+
+/// The purpose for which a firm's key derives the seed from which a book's 21 come.
+const MASTER: &str = "gridlock v1 book seeds";
 
 /// A firm and its current key.
 #[derive(Clone, Debug)]
@@ -24,9 +27,13 @@ pub struct Owner {
 impl Owner {
     /// The seeds of the book with this salt, if it was sealed under this key.
     pub fn seeds(&self, salt: Digest) -> Seeds {
-        let master = Seed::from_bytes(*self.key.derive("gridlock v1 book seeds", &salt.0));
-        Seeds::derive(&master, &Label::new("book", &[]))
+        seeds_from(&self.key.derive(MASTER, &salt.0))
     }
+}
+
+/// A book's seeds, from the one that its header has in [escrow](BookHeader::escrow).
+pub(crate) fn seeds_from(master: &[u8; 32]) -> Seeds {
+    Seeds::derive(&Seed::from_bytes(*master), &Label::new("book", &[]))
 }
 
 /// A book in the clear.
@@ -81,6 +88,8 @@ impl SealedBook {
         let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
 
         let seeds = owner.seeds(salt);
+        let mut escrow = *owner.key.derive(MASTER, &salt.0);
+        seeds.seal(&Escrow::label(), &mut escrow);
         let body = BookBody::seal(firm, salt, &seeds, slots, backup);
         let [commitments, blob, backup] = body.digests();
         let header = BookHeader {
@@ -91,6 +100,7 @@ impl SealedBook {
             shape,
             backup_bytes,
             salt,
+            escrow,
             commitments,
             blob,
             backup,
@@ -135,7 +145,7 @@ impl SealedBook {
             return Err(Invalid::Mismatch.into());
         }
         let shape = self.header().shape;
-        let lines = read_statement(shape, &bundle.unseal(&self.seeds))?;
+        let lines = read_statement(shape, &bundle.unseal(&self.seeds, shape.statement_bytes()))?;
         let total = |lines: &[Line]| lines.iter().map(|line| u128::from(line.setoff_cents)).sum::<u128>();
         let (payables, receivables) = lines.split_at(shape.slots_on(Side::Payable));
         let mut slots = self.body.blob.clone();

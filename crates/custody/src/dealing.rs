@@ -27,6 +27,8 @@ pub enum Purpose {
     Release(RunId),
     /// They go to the auditor.
     Audit(RunId),
+    /// They never leave their holders. The seeds of all that a refresh covers derive from them.
+    Refresh(RunId),
 }
 
 /// This server's seeds of one dealing.
@@ -60,6 +62,7 @@ impl Purpose {
     fn commit(self, pair: Pair, seed: &Seed) -> Commitment {
         let (owner, object) = match self {
             Self::Checkpoints(run) => (&b"checkpoints"[..], run.0.to_le_bytes()),
+            Self::Refresh(run) => (&b"refresh"[..], run.0.to_le_bytes()),
             Self::Release(run) => Publication::release_context(run),
             Self::Audit(run) => Publication::audit_context(run),
         };

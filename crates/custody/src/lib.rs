@@ -6,7 +6,7 @@
 //! to one rule, that no server gets a seed of a pair that it is in. Public hash commitments fix every seed,
 //! so a seed from a single untrusted source can be checked.
 //!
-//! | | The seeds of a book | The seeds of a checkpoint, result or audit |
+//! | | The seeds of a book | The seeds of a checkpoint, result, audit or refresh |
 //! |---|---|---|
 //! | Dealt by | its firm, in a [`Deposit`](gridlock_protocol::Deposit) | the committee: [`deal`] |
 //! | Checked against | the firm's signed header | a [`SeedsRef`], which the log fixes |

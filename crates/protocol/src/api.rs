@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Enactment, Endorsed,
-    Enrolment, Invalid, Member, Night, PublicKey, Receipt, Rescheduling, RunId, ScheduleMode, SecretKey,
-    Signable, Signature, StatementBundle, Status, VERSION, decode,
+    Enrolment, Escrow, Invalid, Member, Night, PublicKey, Receipt, Refresh, Rescheduling, RunId,
+    ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -37,6 +37,8 @@ pub enum Request {
     /// Anyone who knows so many amendments. Answered by [`Response::Enactments`]. A server that is
     /// catching up gives those that it has, but does not say that there are none.
     Enactments(u32),
+    /// Five operators ask for new seeds. Answered by [`Response::RefreshDue`] once the log has that.
+    Refresh(Endorsed<Refresh>),
 }
 
 impl Request {
@@ -91,6 +93,10 @@ pub enum Response {
     Nights(Vec<Night>),
     /// Certified enactments, in order. See [`Request::Enactments`] and [`Request::Amend`].
     Enactments(Vec<Endorsed<Enactment>>),
+    /// See [`Request::Refresh`].
+    RefreshDue,
+    /// See [`Question::Escrow`].
+    Escrow(Box<Escrow>),
 }
 
 impl Response {
@@ -146,19 +152,23 @@ impl Signable for Lookup {
 pub enum Question {
     /// Where does this firm stand?
     Account(FirmTag),
-    /// One of the firm's books, as it was deposited with this server, seeds and all.
+    /// One of the firm's books, as it was deposited with this server, seeds and all unless they are erased.
     Book(FirmTag, BookId),
     /// The firm's statement from a published run.
     Statement(FirmTag, RunId),
     /// This server's share of a published run's audit.
     Audit(RunId),
+    /// This server's part of the seeds of one of the firm's books, which a refresh has erased.
+    Escrow(FirmTag, BookId),
 }
 
 impl Question {
     /// The firm whose current key must have signed, or `None` where it is the auditor's.
     pub fn firm(&self) -> Option<FirmTag> {
         match *self {
-            Self::Account(firm) | Self::Book(firm, _) | Self::Statement(firm, _) => Some(firm),
+            Self::Account(firm) | Self::Book(firm, _) | Self::Escrow(firm, _) | Self::Statement(firm, _) => {
+                Some(firm)
+            }
             Self::Audit(_) => None,
         }
     }

@@ -108,6 +108,8 @@ pub struct Limits {
     /// The most blocks by which an `until-balanced` or `until-optimal` run goes on beyond the fixed schedule.
     /// Each costs a little over half of a fixed run, and colluding firms can make a run use them all.
     pub max_further_blocks: u32,
+    /// The seeds of all that is kept are refreshed at the end of every so many runs.
+    pub refresh_every_runs: u32,
 }
 
 impl Limits {
@@ -138,6 +140,7 @@ impl Default for Limits {
             enrolment_signatures: WITNESSES as u8,
             // About four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
             max_further_blocks: 4,
+            refresh_every_runs: 30,
         }
     }
 }
@@ -204,6 +207,7 @@ impl Terms {
             limits.max_book_slots,
             limits.max_run_slots,
             limits.max_books_a_run,
+            limits.refresh_every_runs,
         ];
         require(!counts.contains(&0), CharterError::ZeroLimit)
     }

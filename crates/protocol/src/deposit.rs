@@ -30,6 +30,9 @@ pub struct BookHeader {
     pub backup_bytes: u64,
     /// Unique to this book. With the firm's key it gives the seeds.
     pub salt: Digest,
+    /// The seed from which they derive, sealed under them and [`Escrow::label`](crate::Escrow::label). Servers keep
+    /// it through every refresh, in case the firm loses its key.
+    pub escrow: [u8; 32],
     /// The hash of the seeds' commitments.
     pub commitments: Digest,
     /// The hash of the sealed slots.
@@ -64,9 +67,10 @@ impl BookHeader {
         if self.shape.is_valid() && fits && self.sequence > 0 { Ok(()) } else { Err(Invalid::Shape) }
     }
 
-    /// Whether `seed` is the one that `pair` lacks, by the commitments of this book's body.
+    /// Whether `seed` is the one that `pair` lacks, by the commitments of this book's body. Zero never is, or a
+    /// firm could pass its book off as refreshed, and no run could read it.
     pub fn admits(&self, body: &BookBody, pair: Pair, seed: &Seed) -> bool {
-        body.commitments.admits(&self.firm.0.to_le_bytes(), &self.salt.0, pair, seed)
+        !seed.is_zero() && body.commitments.admits(&self.firm.0.to_le_bytes(), &self.salt.0, pair, seed)
     }
 }
 
@@ -152,7 +156,7 @@ pub struct Deposit {
     pub signed: SignedHeader,
     /// The body.
     pub body: Arc<BookBody>,
-    /// This server's 15 seeds.
+    /// This server's 15 seeds, until a refresh has [erased](HeldSeeds::erased) them.
     #[serde(serialize_with = "gridlock_sharing::outgoing::for_owner")]
     pub seeds: HeldSeeds,
 }
@@ -165,6 +169,16 @@ impl Deposit {
         header.check()?;
         self.body.check(header)?;
         self.check_seeds(server)
+    }
+
+    /// The same for a book that a server has kept, whose seeds may be erased.
+    pub fn check_kept(&self, server: ServerId) -> Result<(), Invalid> {
+        if self.seeds.is_erased() { self.body.check(&self.signed.header) } else { self.check(server) }
+    }
+
+    /// The deposit as it is kept after a refresh.
+    pub fn without_seeds(self) -> Self {
+        Self { seeds: HeldSeeds::erased(self.seeds.server()), ..self }
     }
 
     /// Checks only that the seeds are those that the header commits to for `server`.

@@ -18,6 +18,7 @@ mod keys;
 mod merkle;
 mod publication;
 mod receipt;
+mod refresh;
 mod schedule;
 mod status;
 
@@ -36,8 +37,9 @@ pub use self::{
     enrolment::{Enrolment, FirmId, Member},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},
-    publication::{AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
+    publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
+    refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
     status::{Forecast, Health, Night, RunStatus, Status},
 };

@@ -7,7 +7,9 @@ use gridlock_sharing::{Commitments, HeldSeeds, Label, Pair, Seeds};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
-use crate::{BookId, Charter, Digest, Endorsed, Invalid, MerklePath, QUORUM, RunId, Signable};
+use crate::{
+    BookId, Charter, Digest, Endorsed, Escrow, Invalid, MerklePath, QUORUM, Refresh, RunId, Signable,
+};
 
 /// The one result of a run. A server signs it only after the log has committed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +101,8 @@ pub struct Slice {
     pub firm: FirmTag,
     /// The book that it had in the run.
     pub book: BookId,
-    /// The statement, sealed under the book's seeds and again under the release seeds.
+    /// The statement, sealed under the book's seeds and again under the release seeds. If the book has been
+    /// refreshed, those are its latest seeds, and the [links](Refresh::follow) that lead to them follow.
     #[serde(with = "serde_bytes")]
     pub sealed: Vec<u8>,
 }
@@ -145,9 +148,10 @@ impl StatementBundle {
         publication.check_release(&self.release)
     }
 
-    /// The statement's bytes, given the seeds of the book that the slice names.
-    pub fn unseal(&self, book_seeds: &Seeds) -> Vec<u8> {
+    /// The statement's bytes, given their number and the firm's own seeds of the book that the slice names.
+    pub fn unseal(&self, book_seeds: &Seeds, statement_bytes: usize) -> Vec<u8> {
         let (attempt, mut bytes) = (&self.certificate.message.attempt, self.slice.sealed.clone());
+        let book_seeds = Refresh::follow(book_seeds, &bytes.split_off(statement_bytes.min(bytes.len())));
         self.release.unseal(&Publication::release_label(attempt, self.slice.firm), &mut bytes);
         book_seeds.unseal(&Publication::statement_label(attempt), &mut bytes);
         bytes
@@ -184,26 +188,50 @@ pub struct AuditShare {
     pub certificate: Certificate,
     /// The sealed audit.
     pub audit: SealedAudit,
-    /// The server's 15 audit seeds.
-    #[serde(serialize_with = "gridlock_sharing::outgoing::for_auditor")]
-    pub seeds: HeldSeeds,
+    /// The server's part of the audit seeds.
+    pub seeds: AuditSeeds,
+}
+
+/// What one server has of an audit's seeds.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum AuditSeeds {
+    /// Its 15.
+    Held(#[serde(serialize_with = "gridlock_sharing::outgoing::for_auditor")] HeldSeeds),
+    /// A refresh has erased those.
+    InEscrow(Escrow),
 }
 
 impl AuditShare {
-    /// Checks all of it against the charter.
+    /// Checks all of it against the charter, but for an escrow, which [`Self::combine`] checks.
     pub fn verify(&self, charter: &Charter) -> Result<(), Invalid> {
         let publication = self.certificate.check(charter)?;
         if self.audit.digest() != publication.audit {
             return Err(Invalid::Contents);
         }
         let (owner, object) = Publication::audit_context(publication.run);
-        if self.seeds.matches(owner, &object, &self.audit.commitments) { Ok(()) } else { Err(Invalid::Seed) }
+        match &self.seeds {
+            AuditSeeds::Held(seeds) if !seeds.matches(owner, &object, &self.audit.commitments) => {
+                Err(Invalid::Seed)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The audit's bytes, once verified shares of one run hold all 21 seeds between them.
     pub fn combine(shares: &[Self]) -> Option<Vec<u8>> {
-        let seed_of = |pair: Pair| shares.iter().find_map(|share| share.seeds.get(pair)).cloned();
-        let (seeds, first) = (Seeds::collect(seed_of)?, shares.first()?);
+        let (first, mut held, mut in_escrow) = (shares.first()?, Vec::new(), Vec::new());
+        for share in shares {
+            match &share.seeds {
+                AuditSeeds::Held(seeds) => held.push(seeds),
+                AuditSeeds::InEscrow(escrow) => in_escrow.push(escrow),
+            }
+        }
+        let (owner, object) = Publication::audit_context(first.certificate.message.run);
+        let are_committed = |seeds: &Seeds| seeds.commit(owner, &object) == first.audit.commitments;
+        let seeds = Seeds::collect(|pair: Pair| held.iter().find_map(|seeds| seeds.get(pair)).cloned())
+            .or_else(|| {
+                Escrow::open(&in_escrow, |bytes| Some(Seeds::from_bytes(bytes)).filter(are_committed))
+            })?;
         let mut bytes = first.audit.blob.clone();
         seeds.unseal(&Publication::audit_label(&first.certificate.message.attempt), &mut bytes);
         Some(bytes)

@@ -32,6 +32,12 @@ pub struct Status {
     pub calendar_revision: u64,
     /// The servers that have yet to start again since an operator was replaced.
     pub unaware_of_replacement: Vec<ServerId>,
+    /// The latest run that ended with a refresh of the seeds.
+    pub refreshed: Option<RunId>,
+    /// Whether this server has erased the books' seeds from before that.
+    pub has_erased_old_seeds: bool,
+    /// Whether the open run or an earlier one is to end with another.
+    pub is_refresh_due: bool,
     /// The latest run whose statements it hands out.
     pub published: Option<RunId>,
     /// The latest run that the operators gave up.

@@ -35,9 +35,13 @@ fn endorsed<T: Signable>(message: T, signers: impl IntoIterator<Item = u8>) -> E
 }
 
 fn deposit(server: ServerId) -> Deposit {
+    deposit_under(&seeds(1), server)
+}
+
+fn deposit_under(seeds: &Seeds, server: ServerId) -> Deposit {
     let Book { shape, bytes, .. } = Book::lay_out(&[], Padding::default()).unwrap();
     let salt = Digest([3; 32]);
-    let body = BookBody::seal(FIRM, salt, &seeds(1), bytes, b"annex".into());
+    let body = BookBody::seal(FIRM, salt, seeds, bytes, b"annex".into());
     let [commitments, blob, backup] = body.digests();
     let header = BookHeader {
         epoch: 0,
@@ -47,12 +51,13 @@ fn deposit(server: ServerId) -> Deposit {
         shape,
         backup_bytes: 5,
         salt,
+        escrow: [4; 32],
         commitments,
         blob,
         backup,
     };
     let signed = SignedHeader { signature: key(9).sign(charter().id(), &header), header };
-    Deposit { signed, body: body.into(), seeds: seeds(1).held_by(server) }
+    Deposit { signed, body: body.into(), seeds: seeds.held_by(server) }
 }
 
 fn receipt(server: ServerId, run: u64) -> Receipt {
@@ -216,7 +221,7 @@ fn saved_means_five_servers_and_one_run() {
 #[test]
 fn no_byte_of_a_statement_can_be_changed() {
     let (charter, bundle) = (charter(), result().0);
-    assert_eq!((bundle.verify(&charter), bundle.unseal(&seeds(1))), (Ok(()), b"statement".into()));
+    assert_eq!((bundle.verify(&charter), bundle.unseal(&seeds(1), 9)), (Ok(()), b"statement".into()));
     let bytes = encode(&bundle);
     for at in 0..bytes.len() {
         let mut altered = bytes.clone();
@@ -234,13 +239,13 @@ fn an_audit_takes_three_servers() {
     let share = |server| AuditShare {
         certificate: certificate.clone(),
         audit: audit.clone(),
-        seeds: seeds(3).held_by(server),
+        seeds: AuditSeeds::Held(seeds(3).held_by(server)),
     };
     let mut shares = ServerId::ALL.map(share);
     assert!(shares.iter().all(|share| share.verify(&charter()).is_ok()));
     assert_eq!([&shares[..2], &shares[4..]].map(AuditShare::combine), [None, Some(b"audit".into())]);
     shares[0].audit.blob[0] ^= 1;
-    shares[1].seeds = seeds(4).held_by(ServerId::ALL[1]);
+    shares[1].seeds = AuditSeeds::Held(seeds(4).held_by(ServerId::ALL[1]));
     assert_eq!([0, 1].map(|i| shares[i].verify(&charter())), [Err(Invalid::Contents), Err(Invalid::Seed)]);
 }
 
@@ -345,4 +350,37 @@ fn a_former_operator_vouches_only_for_the_runs_of_its_time() {
     };
     assert!(saved(6).verify(&amended).is_ok() && saved(7).verify(&amended).is_err());
     assert!(receipt(ServerId::ALL[6], 6).verify(&amended).is_err());
+}
+
+#[test]
+fn three_honest_parts_open_an_escrow_whatever_two_liars_add() {
+    let mut sealed = vec![7; 32];
+    seeds(1).seal(&Escrow::label(), &mut sealed);
+    let part = |number: usize, sealed: &[u8], seeds: Seeds| Escrow {
+        sealed: sealed.into(),
+        seeds: seeds.held_by(ServerId::ALL[number]),
+    };
+    let parts = [
+        part(0, &sealed, seeds(2)),
+        part(1, &sealed, seeds(1)),
+        part(2, &sealed, seeds(1)),
+        part(3, &[0; 5], seeds(2)),
+        part(4, &sealed, seeds(1)),
+    ];
+    let open = |count| Escrow::open(&parts.each_ref()[..count], |bytes| (*bytes == [7; 32]).then_some(()));
+    assert_eq!((open(4), open(5)), (None, Some(())));
+}
+
+/// Each seed has an honest holder among any five, so no server is ever left with 15 that pass for erased.
+#[test]
+fn no_server_takes_a_book_with_a_seed_of_zero() {
+    let mut bytes = [1; Seeds::BYTES];
+    bytes[..32].fill(0);
+    let first = gridlock_sharing::Pair::all().next().unwrap();
+    for server in ServerId::ALL {
+        assert_eq!(
+            deposit_under(&Seeds::from_bytes(&bytes), server).check(server).is_ok(),
+            first.contains(server)
+        );
+    }
 }

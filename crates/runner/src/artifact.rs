@@ -1,11 +1,11 @@
-//! The files that make up each checkpoint, result or archive that the log names.
+//! The files that make up each checkpoint, result, archive or refresh that the log names.
 
 use std::{collections::BTreeSet, io};
 
 use gridlock_protocol::Digest;
 use gridlock_rules::run::{Artifact, Outcome};
 
-use crate::{archive, checkpoint, links::Wanted, results, store::RunStore};
+use crate::{archive, checkpoint, links::Wanted, refresh, results, store::RunStore};
 
 /// What an artifact consists of on this server's disk.
 pub(crate) trait OnDisk {
@@ -45,7 +45,11 @@ impl OnDisk for Artifact {
             Self::Archive(list) => {
                 Ok(archive::parts(store, Some(*list))?.iter().map(|part| Wanted::Blob(part.blob)).collect())
             }
+            Self::Refresh(manifest) => Ok(store.read_value::<refresh::Manifest>(*manifest)?.files()),
             Self::Published(outcome) => of_result(outcome),
+            Self::Refreshed(outcome) => {
+                Ok(of_result(outcome)?.into_iter().filter(|file| matches!(file, Wanted::Blob(_))).collect())
+            }
             Self::Unreleased(outcome) => {
                 let release = Wanted::Seeds(results::release_seeds(&outcome.publication).into());
                 Ok([vec![release], of_result(outcome)?].concat())

@@ -13,6 +13,7 @@ use crate::{
     archive,
     checkpoint::{self, SealedPart},
     member::{MemberContext, computing},
+    reseal::Resealed,
     results,
     store::Pin,
 };
@@ -20,7 +21,7 @@ use crate::{
 /// Something that the committee has sealed.
 pub(crate) enum Work {
     Checkpoint(checkpoint::Sealed, Box<SealingSeeds>, Timing),
-    Result(Box<results::Sealed>),
+    Result(Box<results::Sealed>, Option<Box<Resealed>>),
 }
 
 pub(crate) struct CheckpointWriter<'a> {
@@ -53,9 +54,13 @@ impl<'a> CheckpointWriter<'a> {
     fn write(&mut self, work: Work, pin: &mut Pin<'_>) -> io::Result<Vote> {
         let MemberContext { active, attempt, books, watchdog, .. } = self.context;
         match work {
-            Work::Result(sealed) => {
+            Work::Result(sealed, resealed) => {
+                let refresh = resealed.zip(books.roster.to_refresh.as_ref());
+                let refresh =
+                    refresh.map(|(resealed, kept)| resealed.write(kept, &sealed.links, pin)).transpose()?;
                 let mut outcome = sealed.write(active.run, attempt.id, &books.roster, pin)?;
                 outcome.archive = archive::write(self.context.cx, &books.roster.archived, pin)?;
+                outcome.refresh = refresh;
                 Ok(Vote::Finish(outcome.into()))
             }
             Work::Checkpoint(sealed, keys, timing) => {

@@ -20,6 +20,7 @@ use crate::{
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
+    reseal::{BookSeeds, Resealed},
     results,
 };
 
@@ -87,7 +88,7 @@ pub(crate) fn compute(
                 .map_err(|_| context.local_fault())?;
         }
     }
-    writer.send(Work::Result(evaluator.seal_result(run, coins)?.into())).map_err(|_| context.local_fault())
+    writer.send(evaluator.seal_result(run, coins)?).map_err(|_| context.local_fault())
 }
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
@@ -156,16 +157,19 @@ impl Evaluator<'_> {
         })
     }
 
-    fn seal_result(mut self, run: Run, coins: Coins) -> Result<results::Sealed, Complaint> {
+    fn seal_result(mut self, run: Run, coins: Coins) -> Result<Work, Complaint> {
         let MemberContext { cx, active, attempt, books, .. } = self.context;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
         let output = run.finish();
+        let (resealed, next) = self.refresh()?.unzip();
+        let present = next.as_ref().unwrap_or(&books.present);
         let release_seeds = deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
         let audit_seeds = deal(&mut self.control, cx.me, Purpose::Audit(active.run))?;
         let mut seal = |secret, mask| self.member.seal(secret, mask).map_err(|fault| complaint_of(&fault));
-        let masks = results::statement_masks(&books.roster, &books.seeds, &release_seeds.seeds, attempt.id);
-        Ok(results::Sealed {
+        let masks = results::statement_masks(&books.roster, &present.seeds, &release_seeds.seeds, attempt.id);
+        let result = results::Sealed {
+            links: present.links.clone(),
             slices: seal(&output.statements, masks)?,
             audit: seal(&output.audit, results::audit_mask(&audit_seeds.seeds, attempt.id))?,
             release_seeds,
@@ -175,7 +179,23 @@ impl Evaluator<'_> {
             certified: output.certified,
             and_gates,
             layers,
-        })
+        };
+        Ok(Work::Result(result.into(), resealed.map(Box::new)))
+    }
+
+    /// If the run ends with a refresh, seals all that is kept under new seeds. Its own statements then get those.
+    fn refresh(&mut self) -> Result<Option<(Resealed, BookSeeds)>, Complaint> {
+        let MemberContext { cx, active, attempt, books, .. } = self.context;
+        let Some((secrets, kept)) = books.to_reseal.as_ref().zip(books.roster.to_refresh.as_ref()) else {
+            return Ok(None);
+        };
+        // No other night has a step like this one. The watchdog still holds it to the bytes that it sends.
+        self.context.watchdog.lock().begin_step(None);
+        let (began, seeds) = (Instant::now(), deal(&mut self.control, cx.me, Purpose::Refresh(active.run))?);
+        let sealed = secrets.seal(&mut self.member, seeds, attempt.id, kept, &books.present);
+        let sealed = sealed.map_err(|fault| complaint_of(&fault))?;
+        tracing::info!(books = kept.len(), took = ?began.elapsed(), "sealed all that is kept under new seeds");
+        Ok(Some(sealed))
     }
 
     fn blame(&self, error: &gridlock_clearing::Error) -> Complaint {

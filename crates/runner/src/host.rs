@@ -28,14 +28,16 @@ pub trait Host: Send + Sync {
     /// Who is in the run in progress.
     fn roster(&self, run: RunId) -> io::Result<Roster>;
 
-    /// A book that the roster names, checked against its header.
+    /// A book that the roster names, checked against its header. No refresh has covered it.
     fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook>;
 }
 
-/// The part of a deposit that the circuit reads.
+/// The part of a deposit that a run reads.
 pub struct HeldBook {
     /// The sealed slots.
     pub blob: Vec<u8>,
+    /// See [`BookHeader::escrow`](gridlock_protocol::BookHeader::escrow).
+    pub escrow: [u8; 32],
     /// This server's 15 seeds.
     pub seeds: HeldSeeds,
 }

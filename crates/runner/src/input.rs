@@ -6,17 +6,17 @@ use std::{
     io::{self, ErrorKind},
 };
 
-use gridlock_book::Shape;
 use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
-use gridlock_protocol::{BookHeader, Publication, RunId};
+use gridlock_protocol::{Publication, RunId};
 use gridlock_rules::run::{Roster, RunState, Sources};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds, planes_of};
 use rayon::prelude::*;
 
 use crate::{
     context::Context,
-    host::{HeldBook, Host},
+    refresh::{KeptBooks, SealedBook},
+    reseal::{self, BookSeeds},
     results::OpenResult,
     shares::{self, cut},
 };
@@ -26,30 +26,70 @@ pub(crate) struct Books {
     pub run: RunId,
     pub roster: Roster,
     /// Those of each firm's book. They are read with the first input or checkpoint.
-    pub seeds: Vec<HeldSeeds>,
+    pub present: BookSeeds,
     /// This server's share of the seed of the solver's coins, which follows from those.
     pub coin_seed: Column,
+    /// Read with them, if the run ends with a refresh.
+    pub to_reseal: Option<reseal::Secrets>,
+    is_read: bool,
 }
 
 impl Books {
-    pub fn new(cx: &Context, run: RunId) -> io::Result<Self> {
-        Ok(Self { run, roster: cx.host.roster(run)?, seeds: Vec::new(), coin_seed: shares::zeros(256) })
+    pub fn of(run: RunId, roster: Roster) -> Self {
+        Self {
+            run,
+            roster,
+            present: BookSeeds::default(),
+            coin_seed: shares::zeros(256),
+            to_reseal: None,
+            is_read: false,
+        }
     }
 
-    pub fn keep_seeds(&mut self, cx: &Context, seeds: Vec<HeldSeeds>) {
-        let share = HeldSeeds::pool(cx.me, &seeds, &Publication::seed_label(self.run));
+    /// Gives this server's share of the input, and keeps what the end of the run needs.
+    pub fn read_input(&mut self, cx: &Context, state: &RunState) -> io::Result<Column> {
+        let kept = KeptBooks::open(&*cx.host, &cx.store, state, &self.roster)?;
+        let (input, present) = share(cx, state, &kept, &self.roster)?;
+        self.keep(cx, state, &kept, present).map(|()| input)
+    }
+
+    /// Only the latter, for a server that joins at a checkpoint.
+    pub fn read_seeds(&mut self, cx: &Context, state: &RunState) -> io::Result<()> {
+        if self.is_read {
+            return Ok(());
+        }
+        let kept = KeptBooks::open(&*cx.host, &cx.store, state, &self.roster)?;
+        let firms = (&self.roster.job.firms, &self.roster.sources).into_par_iter();
+        let present = firms.map(|(firm, sources)| kept.get(firm.tag, sources.book).map(seeds_of));
+        self.keep(cx, state, &kept, present.collect::<io::Result<_>>()?)
+    }
+
+    fn keep(
+        &mut self,
+        cx: &Context,
+        state: &RunState,
+        kept: &KeptBooks<'_>,
+        present: Vec<Present>,
+    ) -> io::Result<()> {
+        if let Some(books) = self.roster.to_refresh.as_ref().filter(|_| self.to_reseal.is_none()) {
+            self.to_reseal = Some(reseal::Secrets::share(&cx.store, state, kept, books)?);
+        }
+        (self.present.seeds, self.present.links) = present.into_iter().unzip();
+        let share = HeldSeeds::pool(cx.me, &self.present.seeds, &Publication::seed_label(self.run));
         for (plane, share) in planes_of(self.coin_seed.words_mut(), 0..32).into_iter().zip(share) {
             plane.copy_from_slice(&share);
         }
-        self.seeds = seeds;
-    }
-
-    pub fn read_seeds(&mut self, cx: &Context) -> io::Result<()> {
-        if self.seeds.is_empty() {
-            self.keep_seeds(cx, book_seeds(&*cx.host, &self.roster)?);
-        }
+        self.is_read = true;
         Ok(())
     }
+}
+
+/// One book's part of [`BookSeeds`].
+type Present = (HeldSeeds, Vec<u8>);
+
+fn seeds_of(book: SealedBook<'_>) -> Present {
+    let links = book.links().into();
+    (book.seeds, links)
 }
 
 /// A published run that some firm's input draws on.
@@ -60,7 +100,12 @@ struct Earlier<'a> {
 }
 
 /// The input, and the seeds of each firm's book, which will mask its statement.
-pub(crate) fn share(cx: &Context, state: &RunState, roster: &Roster) -> io::Result<(Column, Vec<HeldSeeds>)> {
+fn share(
+    cx: &Context,
+    state: &RunState,
+    kept: &KeptBooks<'_>,
+    roster: &Roster,
+) -> io::Result<(Column, Vec<Present>)> {
     let runs: BTreeSet<RunId> = roster.sources.iter().flat_map(|it| it.earlier.iter().copied()).collect();
     let open = |run| {
         let published = state.published().get(&run).ok_or_else(|| misfit("a run that is no longer kept"))?;
@@ -76,26 +121,20 @@ pub(crate) fn share(cx: &Context, state: &RunState, roster: &Roster) -> io::Resu
     let mut input = shares::zeros(8 * lengths.clone().sum::<usize>());
     let seeds = (&roster.job.firms, &roster.sources, shares::split(&mut input, lengths))
         .into_par_iter()
-        .map(|(firm, sources, planes)| share_of_firm(cx, &earlier, firm, sources, planes))
+        .map(|(firm, sources, planes)| share_of_firm(kept, &earlier, firm, sources, planes))
         .collect::<io::Result<_>>()?;
     Ok((input, seeds))
 }
 
-/// The seeds alone, for a server that joins at a checkpoint.
-fn book_seeds(host: &dyn Host, roster: &Roster) -> io::Result<Vec<HeldSeeds>> {
-    let firms = (&roster.job.firms, &roster.sources).into_par_iter();
-    firms.map(|(firm, sources)| Ok(host.book(firm.tag, sources.book)?.seeds)).collect()
-}
-
 fn share_of_firm(
-    cx: &Context,
+    kept: &KeptBooks<'_>,
     earlier: &BTreeMap<RunId, Earlier<'_>>,
     firm: &Participant,
     sources: &Sources,
     mut planes: Planes<'_>,
-) -> io::Result<HeldSeeds> {
-    let book = cx.host.book(firm.tag, sources.book)?;
-    add_book(&book, firm.shape, &mut planes)?;
+) -> io::Result<Present> {
+    let book = kept.get(firm.tag, sources.book)?;
+    book.add_slots(cut(&mut planes, firm.shape.book_bytes()))?;
     let shapes = match &firm.history {
         History::New { missed } => missed.as_slice(),
         History::Standing => std::slice::from_ref(&firm.shape),
@@ -108,32 +147,26 @@ fn share_of_firm(
         let found = result.slice(firm.tag)?;
         let mut slice = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
         let old_book;
-        let seeds = match firm.history {
-            History::Standing if slice.book == sources.book => &book.seeds,
+        let its_book = match firm.history {
+            History::Standing if slice.book == sources.book => &book,
             History::Standing => return Err(misfit("a standing book that was not in the last run")),
             History::New { .. } => {
-                old_book = cx.host.book(firm.tag, slice.book)?;
-                add_book(&old_book, shape, &mut planes)?;
-                &old_book.seeds
+                old_book = kept.get(firm.tag, slice.book)?;
+                old_book.add_slots(cut(&mut planes, shape.book_bytes()))?;
+                &old_book
             }
         };
-        if slice.sealed.len() != shape.statement_bytes() {
-            return Err(misfit("a statement of another shape"));
+        // As many links lead to the seeds that mask it as to those that we hold, so they are the same.
+        if slice.sealed.len() != shape.statement_bytes() + its_book.links().len() {
+            return Err(misfit("a statement of another shape, or under other seeds"));
         }
+        slice.sealed.truncate(shape.statement_bytes());
         // Without the release pad, which is public by now, a slice is sealed just as a book is.
         release.unseal(&Publication::release_label(attempt, firm.tag), &mut slice.sealed);
         let planes = cut(&mut planes, shape.statement_bytes());
-        seeds.add_share(&Publication::statement_label(attempt), &slice.sealed, planes);
+        its_book.seeds.add_share(&Publication::statement_label(attempt), &slice.sealed, planes);
     }
-    Ok(book.seeds)
-}
-
-fn add_book(book: &HeldBook, shape: Shape, planes: &mut Planes<'_>) -> io::Result<()> {
-    if book.blob.len() != shape.book_bytes() {
-        return Err(misfit("a book of another shape"));
-    }
-    book.seeds.add_share(&BookHeader::blob_label(), &book.blob, cut(planes, shape.book_bytes()));
-    Ok(())
+    Ok(seeds_of(book))
 }
 
 fn misfit(what: &str) -> io::Error {

@@ -22,6 +22,7 @@
 //! | `compute`, `intervals`, `checkpoint_writer`, `watchdog` | Evaluates the circuit, stores checkpoints, and detects silent or slow members |
 //! | `links`, `link_probe` | The committee's TLS connections, and how far apart and how fast they are |
 //! | `input`, `checkpoint`, `results`, `shares`, `dealing` | What is unsealed and sealed, and under which seeds |
+//! | `reseal`, `refresh` | Sealing all that is kept under new seeds, and reading it from there |
 //! | `archive` | The statements that outlive their runs |
 //! | `store`, `artifact`, `file_sync`, `repair` | Files, and making them match the log |
 //! | `host`, `context`, `status`, `forecast` | What it gets from the server, what all its threads share, and what it tells operators |
@@ -47,7 +48,9 @@ mod link_probe;
 mod links;
 mod member;
 mod middleware;
+mod refresh;
 mod repair;
+mod reseal;
 mod results;
 #[cfg(test)]
 mod scale;
@@ -73,7 +76,8 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    AuditShare, Charter, Forecast, Refusal, RunId, RunStatus, SecretKey, ServerId, StatementBundle,
+    AuditShare, BookId, Charter, Escrow, Forecast, Refusal, RunId, RunStatus, SecretKey, ServerId,
+    StatementBundle,
 };
 use gridlock_rules::run::{Published, RunState};
 
@@ -92,6 +96,7 @@ pub use self::{
     store::RunStore,
 };
 pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
+pub use refresh::PART_BYTES as REFRESH_PART_BYTES;
 
 /// How a runner is set up.
 pub struct Config {
@@ -182,7 +187,7 @@ impl Runner {
 
     /// A firm's statement, with all that it takes to check it. This reads the disk.
     pub fn statement(&self, run: RunId, firm: FirmTag) -> Result<StatementBundle, Refusal> {
-        match self.read(run, |published| results::statement(&self.cx.store, published, firm)) {
+        match self.read(run, |_, published| results::statement(&self.cx.store, published, firm)) {
             Err(Refusal::NotKept) => {
                 let state = self.cx.host.state().ok_or(Refusal::NotYet)?;
                 let copying =
@@ -197,7 +202,20 @@ impl Runner {
 
     /// This server's share of a run's audit. The caller must have made sure that the auditor asks.
     pub fn audit(&self, run: RunId) -> Result<AuditShare, Refusal> {
-        self.read(run, |published| results::audit_share(&self.cx.store, published))
+        self.read(run, |state, published| {
+            results::audit_share(
+                &self.cx.store,
+                published,
+                refresh::escrow_of_audit(&self.cx.store, state, run)?,
+            )
+        })
+    }
+
+    /// This server's part of a refreshed book's escrow. The caller must have made sure that its firm asks.
+    pub fn escrow(&self, firm: FirmTag, book: BookId) -> Result<Escrow, Refusal> {
+        let state = self.cx.host.state().ok_or(Refusal::NotYet)?;
+        refresh::escrow_of_book(&self.cx.store, &state, (firm, book))
+            .map_err(|_| Refusal::Unavailable("it is still copying the last refresh from its peers".into()))
     }
 
     /// Whether the last checkpoint and all kept results are on this server's disk.
@@ -215,10 +233,14 @@ impl Runner {
         forecast::of_the_open_run(&self.cx)
     }
 
-    fn read<T>(&self, run: RunId, read: impl FnOnce(&Published) -> io::Result<T>) -> Result<T, Refusal> {
+    fn read<T>(
+        &self,
+        run: RunId,
+        read: impl FnOnce(&RunState, &Published) -> io::Result<T>,
+    ) -> Result<T, Refusal> {
         let state = self.cx.host.state().ok_or_else(|| Refusal::Unavailable("it is catching up".into()))?;
         match state.published().get(&run) {
-            Some(published) => read(published).map_err(|error| {
+            Some(published) => read(&state, published).map_err(|error| {
                 tracing::debug!(%run, %error, "cannot read a result");
                 Refusal::Unavailable("it is still copying that result from its peers".into())
             }),

@@ -15,8 +15,8 @@ use gridlock_circuit::Column;
 use gridlock_clearing::{Audit, Coins};
 use gridlock_custody::{Purpose, SealingSeeds, SeedsRef};
 use gridlock_protocol::{
-    AuditShare, Digest, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice, StatementBundle,
-    encode,
+    AuditSeeds, AuditShare, Digest, Escrow, MerklePath, MerkleTree, Publication, RunId, SealedAudit, Slice,
+    StatementBundle, encode,
 };
 use gridlock_rules::run::{BlobRef, Outcome, Published, Roster};
 use gridlock_sharing::{HeldSeeds, planes_of};
@@ -46,6 +46,8 @@ pub struct ResultManifest {
 /// A result that the committee has sealed, on its way to the disk.
 pub(crate) struct Sealed {
     pub slices: Vec<u8>,
+    /// For each firm, what follows its statement in its slice.
+    pub links: Vec<Vec<u8>>,
     pub audit: Vec<u8>,
     pub release_seeds: SealingSeeds,
     pub audit_seeds: SealingSeeds,
@@ -88,12 +90,13 @@ pub(crate) fn release_seeds(publication: &Publication) -> SeedsRef {
 impl Sealed {
     /// Syncs it to the disk, and returns what to attest to.
     pub fn write(
-        self,
+        mut self,
         run: RunId,
         attempt: Digest,
         roster: &Roster,
         pin: &mut Pin<'_>,
     ) -> io::Result<Outcome> {
+        self.attach_links(roster);
         let index = self.index(roster);
         let tree = MerkleTree::new(index.iter().map(|row| row.leaf).collect());
         for keys in [&self.release_seeds, &self.audit_seeds] {
@@ -118,16 +121,35 @@ impl Sealed {
             certified: self.certified,
         };
         let manifest = pin.write_blob(&encode(&manifest))?;
-        Ok(Outcome { publication, manifest, archive: None, and_gates: self.and_gates, layers: self.layers })
+        Ok(Outcome {
+            publication,
+            manifest,
+            archive: None,
+            refresh: None,
+            and_gates: self.and_gates,
+            layers: self.layers,
+        })
+    }
+
+    fn attach_links(&mut self, roster: &Roster) {
+        if self.links.iter().all(Vec::is_empty) {
+            return;
+        }
+        let mut rest = self.slices.as_slice();
+        let statements =
+            roster.job.firms.iter().filter_map(|firm| rest.split_off(..firm.shape.statement_bytes()));
+        let slices: Vec<&[u8]> =
+            statements.zip(&self.links).flat_map(|(sealed, links)| [sealed, links]).collect();
+        self.slices = slices.concat();
     }
 
     fn index(&self, roster: &Roster) -> Vec<Row> {
         let mut rest = self.slices.as_slice();
         let mut pieces = Vec::with_capacity(roster.sources.len());
-        for (firm, sources) in roster.job.firms.iter().zip(&roster.sources) {
+        for ((firm, sources), links) in roster.job.firms.iter().zip(&roster.sources).zip(&self.links) {
             let offset = (self.slices.len() - rest.len()) as u64;
             let slice;
-            (slice, rest) = rest.split_at(firm.shape.statement_bytes());
+            (slice, rest) = rest.split_at(firm.shape.statement_bytes() + links.len());
             pieces.push((firm.tag, sources.book, offset, slice));
         }
         let row = |(firm, book, offset, slice): (_, _, _, &[u8])| Row {
@@ -226,8 +248,18 @@ pub(crate) fn statement(
     Ok(OpenResult::open(store, &published.outcome)?.slice_with_path(firm)?.map(bundle))
 }
 
-pub(crate) fn audit_share(store: &RunStore, published: &Published) -> io::Result<AuditShare> {
+/// `escrow` has the audit's seeds if they have been refreshed.
+pub(crate) fn audit_share(
+    store: &RunStore,
+    published: &Published,
+    escrow: Option<Escrow>,
+) -> io::Result<AuditShare> {
     let manifest: ResultManifest = store.read_value(published.outcome.manifest)?;
-    let seeds = store.seeds.for_auditor(published.outcome.publication.run, &manifest.audit)?;
+    let seeds = match escrow {
+        Some(escrow) => AuditSeeds::InEscrow(escrow),
+        None => {
+            AuditSeeds::Held(store.seeds.for_auditor(published.outcome.publication.run, &manifest.audit)?)
+        }
+    };
     Ok(AuditShare { certificate: published.certificate.clone(), audit: manifest.audit, seeds })
 }

@@ -19,7 +19,7 @@ use crate::{
     attempt,
     checkpoint::{CheckpointManifest, SealedPart, Start},
     context::Context,
-    input::{self, Books},
+    input::Books,
     member,
 };
 
@@ -46,7 +46,7 @@ pub(crate) fn run(cx: &Context) {
                 member::complain(cx, active, RunFault::Restarted.by(cx.me));
                 Ok(())
             }
-            RunStage::Computing(_) => stand_by(cx, active, &mut books),
+            RunStage::Computing(_) => stand_by(cx, &state, active, &mut books),
             RunStage::Releasing(release) => release_to_log(cx, active, release),
         };
         cx.report.set_obstacle(outcome.as_ref().err());
@@ -81,8 +81,8 @@ fn take_part(
 }
 
 /// Offers to take over whenever the committee is too slow and we hold its last checkpoint.
-fn stand_by(cx: &Context, active: &ActiveRun, books: &mut Option<Books>) -> io::Result<()> {
-    load(cx, active.run, books)?.read_seeds(cx)?;
+fn stand_by(cx: &Context, state: &RunState, active: &ActiveRun, books: &mut Option<Books>) -> io::Result<()> {
+    load(cx, active.run, books)?.read_seeds(cx, state)?;
     cx.report.set_obstacle(None);
     let mut offer = None;
     while let Some((now, attempt)) = member::computing(cx, active) {
@@ -102,7 +102,7 @@ fn load<'a>(cx: &Context, run: RunId, books: &'a mut Option<Books>) -> io::Resul
     books.take_if(|books| books.run != run);
     match books {
         Some(books) => Ok(books),
-        None => Ok(books.insert(Books::new(cx, run)?)),
+        None => Ok(books.insert(Books::of(run, cx.host.roster(run)?))),
     }
 }
 
@@ -117,12 +117,10 @@ fn get_ready(
         require(cx, &source, "old statements are still being fetched")?;
     }
     let Some(checkpoint) = active.checkpoint else {
-        let (input, seeds) = input::share(cx, state, &books.roster)?;
-        books.keep_seeds(cx, seeds);
-        return Ok((Start::Input(input), Vec::new()));
+        return Ok((Start::Input(books.read_input(cx, state)?), Vec::new()));
     };
     require(cx, &Artifact::Checkpoint(checkpoint.manifest), "the last checkpoint is still being fetched")?;
-    books.read_seeds(cx)?;
+    books.read_seeds(cx, state)?;
     let manifest: CheckpointManifest = cx.store.read_value(checkpoint.manifest)?;
     Ok((manifest.unseal(&cx.store)?, manifest.parts))
 }
@@ -160,9 +158,10 @@ fn release_to_log(cx: &Context, active: &ActiveRun, release: &Release) -> io::Re
     if release.signatures.contains_key(&cx.me) {
         return Ok(());
     }
-    require(cx, &Artifact::Unreleased((*release.outcome).clone()), "the result is still being fetched")?;
-    if let Some(archive) = release.outcome.archive {
-        require(cx, &Artifact::Archive(archive), "old statements are still being fetched")?;
+    let result = Artifact::Unreleased((*release.outcome).clone());
+    require(cx, &result, "the result is still being fetched")?;
+    for successor in result.successors() {
+        require(cx, &successor, "old statements or refreshed books are still being fetched")?;
     }
     let publication = &release.outcome.publication;
     let seeds = cx.store.seeds.for_release(publication)?;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
-    Abandonment, Account, Amendment, AuditShare, Charter, Digest, EarlyClose, Endorsed, Enrolment, Forecast,
-    Health, Member, Night, QUORUM, Question, Refusal, Request, Rescheduling, Response, RunId, RunStatus,
-    SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
+    Abandonment, Account, Amendment, AuditShare, BookId, Charter, Digest, EarlyClose, Endorsed, Enrolment,
+    Escrow, Forecast, Health, Member, Night, QUORUM, Question, Refresh, Refusal, Request, Rescheduling,
+    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
 };
-use gridlock_runner::ARCHIVE_PART_BYTES;
+use gridlock_runner::{ARCHIVE_PART_BYTES, REFRESH_PART_BYTES};
 
+use crate::books::as_kept;
 use crate::node::Node;
 use crate::rate_limit::Spending;
 use gridlock_rules::state::{Command, State};
@@ -31,6 +32,8 @@ pub trait Runs: Send + Sync {
     fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>>;
     /// This server's share of the audit of a run that is published and kept.
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>>;
+    /// This server's part of the escrow of a book that is kept and refreshed.
+    fn escrow(&self, firm: FirmTag, book: BookId) -> BoxFuture<'static, Result<Escrow, Refusal>>;
     /// The run in progress, or else the last one.
     fn status(&self) -> Option<RunStatus>;
     /// What this server has seen of past runs.
@@ -87,6 +90,7 @@ impl Api {
             Request::Close(request) => self.close(request).await,
             Request::Abandon(request) => self.abandon(request).await,
             Request::Reschedule(request) => self.reschedule(request).await,
+            Request::Refresh(request) => self.refresh(request).await,
             Request::Member(lookup) => {
                 let core = &self.node.core;
                 let firm = lookup.verify(&core.enacted(), 1).map_err(|_| Refusal::Unauthorised)?.firm;
@@ -115,7 +119,15 @@ impl Api {
             Question::Book(firm, id) => {
                 let bytes = state().firm(firm)?.book(id).ok_or(Refusal::NotKept)?.summary.bytes();
                 let turn = turn_to_read(bytes).await?;
-                Ok(Response::Book(Box::new(turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?)))
+                let deposit = turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?;
+                Ok(Response::Book(Box::new(as_kept(&state(), (firm, id), deposit))))
+            }
+            Question::Escrow(firm, id) => {
+                let book = *state().firm(firm)?.book(id).ok_or(Refusal::NotKept)?;
+                // A firm asks once an honest server has said that the seeds are erased, so we are behind.
+                state().is_refreshed(&book).then_some(()).ok_or(Refusal::NotYet)?;
+                let _turn = turn_to_read(book.summary.bytes().max(REFRESH_PART_BYTES as u64)).await?;
+                Ok(Response::Escrow(Box::new(self.runs.escrow(firm, id).await?)))
             }
             Question::Statement(firm, run) => {
                 let bytes = {
@@ -232,6 +244,20 @@ impl Api {
         if is_granted { Ok(Response::Rescheduled) } else { Err(Refusal::CannotReschedule) }
     }
 
+    async fn refresh(&self, request: &Endorsed<Refresh>) -> Result<Response, Refusal> {
+        let (core, state) = (&self.node.core, &self.node.core.replica.state);
+        let wish = *request.verify(&core.charter, QUORUM)?;
+        if wish.after > state.read().runs().refreshed() {
+            return Err(Refusal::NotPublished);
+        }
+        if state.read().would_refresh(wish) {
+            self.submit_once(wish.digest(core.charter.id()), || Command::Refresh(request.clone()))?;
+            let is_due = state.when(|state| !state.would_refresh(wish));
+            core.platform.within(LOG_TIMEOUT, is_due).await.ok_or(Refusal::NotYet)?;
+        }
+        Ok(Response::RefreshDue)
+    }
+
     /// Firms send seeds on the word that there are none, so only a server that is up to date gives it.
     fn enactments_after(&self, known: u32) -> Result<Response, Refusal> {
         let enactments = self.node.amendments.certified.read().enactments_after(known);
@@ -293,8 +319,12 @@ impl Api {
         let (run, books_missing, log_height) =
             (self.runs.status(), books.missing() as u64, core.log.height());
         let forecast = self.runs.forecast();
+        let erased_for = books.erased_for();
         let state = core.replica.state.read();
         Status {
+            refreshed: state.runs().refreshed(),
+            has_erased_old_seeds: erased_for == state.runs().refreshed(),
+            is_refresh_due: state.is_refresh_due(&core.enacted()),
             health,
             version: env!("CARGO_PKG_VERSION").into(),
             peers,

@@ -6,8 +6,8 @@
 //! | Recipient | Form | Which seeds |
 //! |---|---|---|
 //! | Another server, in a repair or a dealing | [`ForPeer`] | Those of the pairs that it is not in |
-//! | The firm that dealt them | [`for_owner`] | All 15 of its book |
-//! | The auditor | [`for_auditor`] | All 15 of an audit |
+//! | The firm that dealt them | [`for_owner`] | All 15 of its book, or those derived for it by a refresh |
+//! | The auditor | [`for_auditor`] | All 15 of an audit, or likewise |
 //! | The replicated log, and so everybody | [`HeldSeeds::for_release`] | All 15 release seeds of a fixed result |
 //! | The server's own disk | [`ForDisk`] | All 15 |
 //!

@@ -24,6 +24,14 @@ pub fn planes_of(words: &mut [u64], bytes: Range<usize>) -> Planes<'_> {
 pub struct Seeds(pub(crate) [Seed; Pair::COUNT]);
 
 impl Seeds {
+    /// The length of all 21, end to end.
+    pub const BYTES: usize = 32 * Pair::COUNT;
+
+    /// The seeds whose bytes [`HeldSeeds::add_share_of_seeds`] shares.
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        Self(std::array::from_fn(|pair| Seed(bytes.as_chunks().0[pair])))
+    }
+
     /// Fresh seeds from the operating system.
     pub fn deal() -> Self {
         Self::derive(&Seed::random(), &Label::new("dealt seeds", &[]))
@@ -81,6 +89,34 @@ impl HeldSeeds {
     /// Collects the seeds that `server` should hold, unless one is missing.
     pub fn collect(server: ServerId, seed_of: impl FnMut(Pair) -> Option<Seed>) -> Option<Self> {
         Some(Self { server, seeds: collect(server.held_pairs(), seed_of)? })
+    }
+
+    /// What stands in the place of seeds that a refresh has erased. Written over them, it destroys them.
+    pub fn erased(server: ServerId) -> Self {
+        Self { server, seeds: std::array::from_fn(|_| Seed([0; 32])) }
+    }
+
+    /// Whether these are [`Self::erased`].
+    pub fn is_erased(&self) -> bool {
+        self.seeds.iter().all(Seed::is_zero)
+    }
+
+    /// An independent set for each label. Each pair's seed comes from that pair's alone, so all its holders
+    /// derive the same, and nobody else can.
+    pub fn derive(&self, label: &Label) -> Self {
+        Self { server: self.server, seeds: self.seeds.each_ref().map(|seed| seed.derive(label)) }
+    }
+
+    /// XORs this server's share of all 21 seeds themselves into `planes`, each [`Seeds::BYTES`] long. A pair's
+    /// seed is known outside the pair, so it is shared as its keystream is, by the polynomial that vanishes on it.
+    pub fn add_share_of_seeds(&self, mut planes: Planes<'_>) {
+        assert!(planes.iter().all(|plane| plane.len() == Seeds::BYTES));
+        for (pair, seed) in self.iter() {
+            let weight = pair.weight(self.server);
+            for (_, plane) in planes.iter_mut().enumerate().filter(|&(m, _)| weight.bit(m)) {
+                xor(&mut plane[32 * pair.index()..][..32], &seed.0);
+            }
+        }
     }
 
     /// Whose they are. Check this on seeds that came from outside.

@@ -34,6 +34,11 @@ impl Seed {
         Self(bytes)
     }
 
+    /// Whether it is what stands in the place of an erased one.
+    pub fn is_zero(&self) -> bool {
+        self.0 == [0; 32]
+    }
+
     /// Feeds the seed to a hash, which does not give it back.
     pub fn hash_into(&self, hasher: &mut blake3::Hasher) {
         hasher.update(&self.0);

@@ -1,4 +1,4 @@
-//! The charter is amended and an operator replaced, among all the other faults.
+//! The charter is amended, an operator replaced and the seeds refreshed, among all the other faults.
 
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ async fn replace(world: &Arc<World>, charter: &Arc<Charter>, is_lost: bool) -> A
     amended
 }
 
-/// Retention rises and falls, a server moves, and one seat changes hands twice.
+/// Retention and the time between refreshes rise and fall, a server moves, and one seat changes hands twice.
 async fn be_amenders(world: &Arc<World>) {
     let (rng, mut charter) = (&world.rng, world.charter.clone());
     for step in 0..5 {
@@ -52,6 +52,7 @@ async fn be_amenders(world: &Arc<World>) {
         } else {
             let wish = fixtures::amendment(&charter, |terms| {
                 terms.limits.statement_retention_runs = 1 + rng.below(4) as u32;
+                terms.limits.refresh_every_runs = 1 + rng.below(5) as u32;
                 terms.operators[0].address = format!("nowhere:{}", rng.below(2));
             });
             amend(world, &charter, wish).await
@@ -85,12 +86,24 @@ fn trial(seed: u64) {
         }
         settle(world).await;
         assert!(world.honest().all(|server| world.api(server).unwrap().node.core.charter.epoch() == 2));
+        // The last replacement's refresh may have waited for a book that had left out an earlier run.
+        settle(world).await;
+        let state = world.api(world.honest().next().unwrap()).unwrap().node.core.replica.state.read().clone();
+        assert!(
+            state.runs().refreshed() >= Some(world.newest_charter().replacements().last().unwrap().open_run)
+        );
     });
 }
 
 #[test]
 fn a_few_seeds() {
     assert_eq!(failures(0..4, cores(), trial), [0; 0]);
+}
+
+/// This is the first seed whose liar has that seat.
+#[test]
+fn the_operator_who_is_replaced_is_a_liar() {
+    trial(25);
 }
 
 #[test]

@@ -180,11 +180,18 @@ impl Checker {
         }
     }
 
-    /// A server at rest has on its disk every book that the replicated state needs, whole, and no other.
+    /// A server at rest has on its disk every book that the replicated state needs, whole, and no other. It has
+    /// the seeds of exactly those that no refresh has covered.
     pub fn has_the_right_books(&self, world: &World, node: &Node) -> bool {
         let (me, state) = (node.core.me, node.core.replica.state.read());
         let [_, disk, _] = world.disks(me);
-        let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(|deposit| deposit.check(me).is_ok());
+        let is_as_it_should_be = |deposit: &Deposit| {
+            let header = &deposit.signed.header;
+            let book = state.firm(header.firm).ok().and_then(|firm| firm.book(header.id()));
+            let is_refreshed = book.is_some_and(|book| state.is_refreshed(book));
+            deposit.check_kept(me).is_ok() && deposit.seeds.is_erased() == is_refreshed
+        };
+        let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(is_as_it_should_be);
         let headers: Option<Vec<_>> =
             disk.lock().records.values().map(|it| Some(whole(it)?.signed.header)).collect();
         let Some(mut headers) = headers else { return false };
@@ -214,5 +221,6 @@ impl Checker {
 pub fn has_the_right_files(world: &World, node: &Node) -> bool {
     let ([.., disk], due) = (world.disks(node.core.me), node.core.replica.runs.read().artifacts());
     let count = disk.lock().records.len();
-    count == due.len() && due.iter().all(|artifact| model::file_on(&disk, artifact.manifest()).is_some())
+    count == due.iter().map(|artifact| artifact.manifest()).collect::<BTreeSet<_>>().len()
+        && due.iter().all(|artifact| model::file_on(&disk, artifact.manifest()).is_some())
 }

@@ -54,6 +54,7 @@ const LIMITS: Limits = Limits {
     max_books_a_run: 100,
     enrolment_signatures: 3,
     max_further_blocks: 4,
+    refresh_every_runs: u32::MAX,
 };
 
 /// Runs `story` in a new world, and gives a hash of all that happened.

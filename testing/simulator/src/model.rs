@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, ready};
 use gridlock_book::FirmTag;
-use gridlock_protocol::{AuditShare, Digest, Refusal, RunId, RunStatus, StatementBundle, decode, encode};
+use gridlock_protocol::{
+    AuditShare, BookId, Digest, Escrow, Refusal, RunId, RunStatus, StatementBundle, decode, encode,
+};
 use gridlock_rules::run::{
     ActiveRun, Artifact, Attempt, BlobRef, Checkpoint, MEMBERS, Nonce, Outcome, Roster, RunFault, RunStage,
     Servers, Timing, Vote,
@@ -63,7 +65,8 @@ pub fn result(run: RunId, roster: &Roster) -> Digest {
 
 pub fn digest(roster: &Roster) -> Digest {
     let sources: Vec<_> = roster.sources.iter().map(|sources| (sources.book, &sources.earlier)).collect();
-    Digest::of("roster", &(&roster.job, sources))
+    let to_refresh = roster.to_refresh.iter().flatten().map(|book| (book.key, book.slot_bytes));
+    Digest::of("roster", &(&roster.job, sources, to_refresh.collect::<Vec<_>>()))
 }
 
 fn key(file: BlobRef) -> Vec<u8> {
@@ -136,7 +139,12 @@ impl Model {
         self.pinned.lock().get_or_insert_default().push(manifest);
         self.files.write(Batch::put(key(manifest), bytes)).await.unwrap();
         if number > checkpoints_of(active.run) {
-            return Vote::Finish(Outcome { manifest, ..*fixtures::outcome(active.run, state) }.into());
+            // The one file stands for the refresh too.
+            let refreshes = self.node.roster(active.run).is_ok_and(|roster| roster.to_refresh.is_some());
+            let refresh = refreshes.then_some(manifest);
+            return Vote::Finish(
+                Outcome { manifest, refresh, ..*fixtures::outcome(active.run, state) }.into(),
+            );
         }
         let stragglers: Servers = world.network_faults.lock().slow.iter().copied().collect();
         Vote::Checkpoint {
@@ -155,16 +163,28 @@ impl Model {
 
     fn holds_input(&self, roster: &Roster) -> bool {
         let (node, state) = (&self.node, self.node.state().unwrap());
-        roster.job.firms.iter().zip(&roster.sources).all(|(firm, sources)| {
-            let holds = |book| node.book(firm.tag, book).is_ok();
-            let holds_earlier = |run: &RunId| {
-                let published = state.published().get(run).expect("a run was erased too early");
-                let book = node.core.replica.state.read().firm(firm.tag).unwrap().book_in(*run).copied();
-                holds(book.expect("a book was erased too early").summary.id)
-                    && self.read(published.outcome.manifest).is_some()
-            };
-            sources.earlier.iter().all(holds_earlier) && holds(sources.book)
-        })
+        let holds_book = |(firm, id)| {
+            let replicated = node.core.replica.state.read();
+            let book = replicated.firm(firm).unwrap().book(id).copied().expect("a book was erased too early");
+            if replicated.is_refreshed(&book) {
+                assert!(roster.reads_the_last_refresh);
+                return self.read(state.last_refresh().unwrap()).is_some();
+            }
+            drop(replicated);
+            node.book(firm, id).is_ok()
+        };
+        roster.to_refresh.iter().flatten().all(|book| holds_book(book.key))
+            && roster.job.firms.iter().zip(&roster.sources).all(|(firm, sources)| {
+                let holds = |book| holds_book((firm.tag, book));
+                let holds_earlier = |run: &RunId| {
+                    assert!(Some(*run) >= state.refreshed(), "a statement is needed whose seeds are erased");
+                    let published = state.published().get(run).expect("a run was erased too early");
+                    let book = node.core.replica.state.read().firm(firm.tag).unwrap().book_in(*run).copied();
+                    holds(book.expect("a book was erased too early").summary.id)
+                        && self.read(published.outcome.manifest).is_some()
+                };
+                sources.earlier.iter().all(holds_earlier) && holds(sources.book)
+            })
     }
 
     /// Makes the disk match the log.
@@ -203,6 +223,10 @@ impl Runs for NoResults {
     }
 
     fn audit(&self, _: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {
+        ready(Err(Refusal::NotYet)).boxed()
+    }
+
+    fn escrow(&self, _: FirmTag, _: BookId) -> BoxFuture<'static, Result<Escrow, Refusal>> {
         ready(Err(Refusal::NotYet)).boxed()
     }
 

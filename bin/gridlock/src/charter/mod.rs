@@ -13,7 +13,7 @@ use anyhow::{Context, anyhow};
 use gridlock_clearing::Audit;
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Charter, EarlyClose, Endorsed, Rescheduling, RunId, SecretKey, Status, WITNESSES,
+    Abandonment, Charter, EarlyClose, Endorsed, Refresh, Rescheduling, RunId, SecretKey, Status, WITNESSES,
 };
 use jiff::Timestamp;
 use serde_json::{Value, json};
@@ -52,6 +52,8 @@ enum Command {
     Abandon(Abandon),
     /// Propose to put the calendar right: give the open run another of the charter's cutoffs.
     Reschedule(Reschedule),
+    /// Propose to seal all that is kept under new seeds, at the end of the open run.
+    Refresh(Signing),
     /// Sign a proposal. The signature that completes it also submits it.
     Sign(proposal::Sign),
     /// Make the auditor's key, and print its public half.
@@ -145,6 +147,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             Command::Close(args) => close(args).await,
             Command::Abandon(args) => abandon(args).await,
             Command::Reschedule(args) => reschedule(args).await,
+            Command::Refresh(signing) => refresh(signing).await,
             Command::Sign(args) => proposal::sign(args).await,
             Command::AuditorKey { out } => founding::auditor_key(&out),
             Command::Audit(args) => audit(args).await,
@@ -182,6 +185,13 @@ async fn reschedule(Reschedule { after, signing }: Reschedule) -> anyhow::Result
     let calendar = witnessed(&client, |status| Some((status.open_run?, status.calendar_revision))).await;
     let (run, revision) = calendar.context("fewer than three servers answer: see `gridlock status`")?;
     signing.begin(&client, Proposal::Reschedule(Endorsed::new(Rescheduling { run, revision, cutoff }))).await
+}
+
+async fn refresh(signing: Signing) -> anyhow::Result<Report> {
+    let client = signing.charter.connect().await?;
+    let after = witnessed(&client, |status| Some(status.refreshed)).await;
+    let after = after.context("fewer than three servers answer: see `gridlock status`")?;
+    signing.begin(&client, Proposal::Refresh(Endorsed::new(Refresh { after }))).await
 }
 
 /// The third highest value that the servers name, which two malicious servers cannot raise.

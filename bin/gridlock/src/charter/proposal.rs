@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Rescheduling,
-    ScheduleMode, SecretKey, VERSION,
+    Abandonment, Amendment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Refresh,
+    Rescheduling, ScheduleMode, SecretKey, VERSION,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -55,6 +55,7 @@ pub enum Proposal {
     Reschedule(Endorsed<Rescheduling>),
     Suspension(Endorsed<Enrolment>),
     Amend(Box<Endorsed<Amendment>>),
+    Refresh(Endorsed<Refresh>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,6 +153,7 @@ impl Proposal {
             Self::Enrol(batches) => batches.iter_mut().try_for_each(|batch| batch.endorse(charter, key)),
             Self::Suspension(batch) => batch.endorse(charter, key),
             Self::Amend(wish) => wish.endorse(charter, key),
+            Self::Refresh(wish) => wish.endorse(charter, key),
             Self::Close(wish) => wish.endorse(charter, key),
             Self::Abandon(wish) => wish.endorse(charter, key),
             Self::Reschedule(wish) => wish.endorse(charter, key),
@@ -171,6 +173,7 @@ impl Proposal {
             // The operator whom it replaced may have signed.
             Self::Amend(wish) if amendment::is_enacted(charter, &wish.message) => Ok(0),
             Self::Amend(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
+            Self::Refresh(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Close(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Abandon(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
             Self::Reschedule(wish) => missing(wish.verify(charter, QUORUM).map(drop)),
@@ -180,6 +183,7 @@ impl Proposal {
     async fn submit(&self, client: &Client) -> anyhow::Result<()> {
         let batches = match self {
             Self::Amend(wish) => return Ok(client.amend(wish).await?),
+            Self::Refresh(wish) => return Ok(client.refresh(wish).await?),
             Self::Close(wish) => return Ok(client.close(wish).await?),
             Self::Abandon(wish) => return Ok(client.abandon(wish).await?),
             Self::Reschedule(wish) => return Ok(client.reschedule(wish).await?),
@@ -209,6 +213,7 @@ impl Proposal {
     fn describe(&self, charter: &Charter) -> String {
         match self {
             Self::Amend(wish) => amendment::describe(charter, &wish.message),
+            Self::Refresh(_) => "Seal all that is kept under new seeds, at the end of the open run.".into(),
             Self::Close(wish) => {
                 let EarlyClose { run, mode } = wish.message;
                 let how = match mode {

@@ -12,7 +12,7 @@ use crate::{PATIENCE, command, read};
 
 impl Workdir<'_> {
     /// Has operators 1 to 5 amend the charter in force, which then is in `new.toml`.
-    fn amend(&self, edit: impl FnOnce(&mut Terms)) {
+    pub fn amend(&self, edit: impl FnOnce(&mut Terms)) {
         let path = self.0.join("new.toml");
         fs::copy(self.0.join("coop/charter.toml"), &path).unwrap();
         self.run("charter update --charter new.toml").unwrap();
@@ -23,7 +23,7 @@ impl Workdir<'_> {
     }
 
     /// Waits until so many servers' statuses satisfy `holds`.
-    fn until(&self, count: usize, holds: impl Fn(&Value) -> bool) {
+    pub fn until(&self, count: usize, holds: impl Fn(&Value) -> bool) {
         let began = std::time::Instant::now();
         loop {
             let servers = self.run(&format!("status {CHARTER}")).unwrap_or_default()["servers"].take();
@@ -35,14 +35,14 @@ impl Workdir<'_> {
         }
     }
 
-    fn send_a_circle(&self) {
+    pub fn send_a_circle(&self) {
         self.send("A", "payable,b,1,100.00\nreceivable,b,2,30.00", "").unwrap();
         self.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
     }
 }
 
 /// Shows the servers' logs if a test fails.
-struct Logs(Cluster);
+pub struct Logs(pub Cluster);
 
 impl Drop for Logs {
     fn drop(&mut self) {
@@ -128,6 +128,8 @@ fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
     assert_eq!(workdir.to_book("A"), [3000, 0]);
     assert_eq!(workdir.to_book("B"), [3000, 0]);
     assert_eq!(workdir.run("firm verify --dir A").unwrap()["saved_books"], 1);
+
+    workdir.until(5, |status| status["refreshed"] == 2 && status["has_erased_old_seeds"] == true);
 
     let former = workdir.run(&format!("charter close {CHARTER} --key former/identity.key --out close.json"));
     assert!(former.unwrap_err().contains("not that of an operator"));

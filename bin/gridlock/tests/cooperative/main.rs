@@ -14,6 +14,7 @@ mod nights;
 #[cfg(target_os = "linux")]
 mod power_cuts;
 mod promises;
+mod refresh;
 mod secrets;
 mod suspension;
 

@@ -69,7 +69,7 @@ fn found_in<'a>(bytes: &[u8], secrets: &'a BTreeSet<Secret>) -> Vec<&'a Secret> 
 }
 
 /// All files end to end, without the empty pages that the store sets aside.
-fn image_of(dir: &Path) -> Vec<u8> {
+pub fn image_of(dir: &Path) -> Vec<u8> {
     let mut image = Vec::new();
     for bytes in files_under(dir).iter().map(|path| fs::read(path).unwrap()) {
         bytes.chunks(4096).filter(|page| **page != [0; 4096]).for_each(|page| image.extend(page));

@@ -17,14 +17,15 @@ use std::{
 use gridlock_net::runtime::{Instant, timeout, timeout_at};
 use gridlock_net::{Link, NetError};
 use gridlock_protocol::{
-    Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Invalid, QUORUM, Question, Receipt,
-    Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion, StatementBundle,
+    Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, QUORUM, Question,
+    Receipt, Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion,
+    StatementBundle, WITNESSES,
 };
 use gridlock_sharing::Seeds;
 use tokio::sync::Semaphore;
 
 use self::fanout::{Fanout, REFUSAL_GRACE, Recipients};
-use crate::{Error, Owner, SealedBook, Trouble};
+use crate::{Error, Owner, SealedBook, Trouble, sealed::seeds_from};
 
 /// How many saved books may still be on their way to slow servers. Peers repair the rest.
 const MAX_LINGERING: u32 = 4096;
@@ -276,7 +277,7 @@ impl Client {
     }
 
     /// Fetches one of a firm's books. One honest server is enough if the book was sealed under the
-    /// firm's present key. Otherwise it takes the seeds of three.
+    /// firm's present key. Otherwise it takes the seeds of three, or after a refresh their escrows.
     pub async fn book(&self, owner: &Owner, id: BookId) -> Result<SealedBook, Error> {
         let mut fanout =
             self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
@@ -285,7 +286,7 @@ impl Client {
             let (server, response) = fanout.next().await?;
             let checked = match response {
                 Response::Book(deposit) if deposit.signed.header.id() == id => {
-                    deposit.check(server).map(|()| deposit)
+                    deposit.check_kept(server).map(|()| deposit)
                 }
                 _ => Err(Invalid::Mismatch),
             };
@@ -301,10 +302,35 @@ impl Client {
                 return Ok(book);
             }
             held.push(seeds);
-            match Seeds::collect(|pair| held.iter().find_map(|seeds| seeds.get(pair)).cloned()) {
+            if held.iter().filter(|seeds| seeds.is_erased()).count() == WITNESSES {
+                return self.with_seeds_from_escrow(owner, book).await;
+            }
+            match Seeds::collect(|pair| {
+                held.iter().filter(|seeds| !seeds.is_erased()).find_map(|seeds| seeds.get(pair)).cloned()
+            }) {
                 Some(seeds) => return Ok(SealedBook { seeds, ..book }),
                 None => fanout.ask_another(),
             }
+        }
+    }
+
+    async fn with_seeds_from_escrow(&self, owner: &Owner, book: SealedBook) -> Result<SealedBook, Error> {
+        let mut fanout = self.ask(Recipients::All, &owner.key, Question::Escrow(owner.tag, book.id()));
+        let mut parts = BTreeMap::new();
+        loop {
+            let (server, response) = fanout.next().await?;
+            if let Response::Escrow(escrow) = response {
+                parts.insert(server, *escrow);
+            }
+            let with_seeds = |master: &_| {
+                Some(SealedBook { seeds: seeds_from(master), ..book.clone() })
+                    .filter(|book| book.check().is_ok())
+            };
+            if let Some(book) = Escrow::open(&parts.values().collect::<Vec<_>>(), with_seeds) {
+                return Ok(book);
+            }
+            // It may have answered from the refresh before the others'.
+            fanout.reject(server, Trouble::Alone);
         }
     }
 

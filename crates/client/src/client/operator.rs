@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
     Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, Night, QUORUM,
-    Question, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
+    Question, Refresh, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
 };
 
 use super::{
@@ -78,6 +78,15 @@ impl Client {
         wish.verify(self.charter(), QUORUM)?;
         let confirms = |response: &Response| matches!(response, Response::Rescheduled);
         self.have_confirmed(Request::Reschedule(wish.clone()), confirms).await
+    }
+
+    /// Asks for a refresh of the seeds, and returns once five servers say that it is due or done.
+    pub async fn refresh(&self, wish: &Endorsed<Refresh>) -> Result<(), Error> {
+        wish.verify(self.charter(), QUORUM)?;
+        self.have_confirmed(Request::Refresh(wish.clone()), |response| {
+            matches!(response, Response::RefreshDue)
+        })
+        .await
     }
 
     async fn have_confirmed(&self, request: Request, confirms: fn(&Response) -> bool) -> Result<(), Error> {

@@ -292,6 +292,7 @@ impl Cooperative {
             Question::Statement(_, run) => {
                 Response::Statement(statement(run.0).ok_or(Refusal::NotInRun)?.clone().into())
             }
+            Question::Escrow(..) => Refusal::NotYet.into(),
             Question::Audit(_) => Refusal::Unauthorised.into(),
         })
     }

@@ -18,6 +18,7 @@ pub const SHORT_MEMORY: Limits = Limits {
     max_books_a_run: 100,
     enrolment_signatures: 3,
     max_further_blocks: 4,
+    refresh_every_runs: u32::MAX,
 };
 
 pub fn open_amounts(firm: &Firm) -> Vec<u64> {

@@ -30,25 +30,29 @@ pub enum Artifact {
     Unreleased(Outcome),
     /// A result that firms can fetch.
     Published(Outcome),
+    /// The same, without its audit seeds, which a later refresh holds in escrow.
+    Refreshed(Outcome),
     /// The statements that outlive their runs.
     Archive(BlobRef),
+    /// What a refresh has sealed, and its seeds.
+    Refresh(BlobRef),
 }
 
 impl Artifact {
     /// The file that lists all others.
     pub fn manifest(&self) -> BlobRef {
         match self {
-            Self::Checkpoint(manifest) | Self::Archive(manifest) => *manifest,
-            Self::Unreleased(outcome) | Self::Published(outcome) => outcome.manifest,
+            Self::Checkpoint(manifest) | Self::Archive(manifest) | Self::Refresh(manifest) => *manifest,
+            Self::Unreleased(outcome) | Self::Published(outcome) | Self::Refreshed(outcome) => {
+                outcome.manifest
+            }
         }
     }
 
-    /// The archive that will replace the present one when this result is published.
-    fn new_archive(&self) -> Option<Self> {
-        match self {
-            Self::Unreleased(outcome) => outcome.archive.map(Self::Archive),
-            _ => None,
-        }
+    /// The archive and the refresh that will replace the present ones when this result is published.
+    pub fn successors(&self) -> Vec<Self> {
+        let Self::Unreleased(outcome) = self else { return Vec::new() };
+        outcome.archive.map(Self::Archive).into_iter().chain(outcome.refresh.map(Self::Refresh)).collect()
     }
 }
 
@@ -65,16 +69,17 @@ impl RunState {
             _ => active.checkpoint.map(|checkpoint| Artifact::Checkpoint(checkpoint.manifest)),
         });
         let last = self.published().values().next_back().map(|run| Artifact::Published(run.outcome.clone()));
-        let archive = active.as_ref().and_then(Artifact::new_archive);
-        [active, last, archive].into_iter().flatten().collect()
+        let successors = active.as_ref().map_or(Vec::new(), Artifact::successors);
+        active.into_iter().chain(last).chain(successors).collect()
     }
 
-    /// The others. A run reads the archive, the oldest result, from which it adds to the archive, and the
+    /// The others. A run reads the last refresh, the archive, the oldest result, from which it adds to the archive, and the
     /// results that books leave out, which are the latest ones.
     pub fn older_artifacts(&self) -> Vec<Artifact> {
         let mut results = self.published().values().rev().skip(1).map(|run| run.outcome.clone());
-        let results = results.next_back().into_iter().chain(results).map(Artifact::Published);
-        self.archive().map(Artifact::Archive).into_iter().chain(results).collect()
+        let results = results.next_back().into_iter().chain(results).map(|outcome| self.result(outcome));
+        let lists = [self.last_refresh().map(Artifact::Refresh), self.archive().map(Artifact::Archive)];
+        lists.into_iter().flatten().chain(results).collect()
     }
 
     /// What the log refers to, and what it still may. Our vote for a checkpoint or result outlives a
@@ -85,8 +90,8 @@ impl RunState {
             Vote::Finish(outcome) => Some(Artifact::Unreleased((**outcome).clone())),
             _ => None,
         });
-        let archive = attested.as_ref().and_then(Artifact::new_archive);
-        self.artifacts().into_iter().chain(attested).chain(archive).collect()
+        let successors = attested.as_ref().map_or(Vec::new(), Artifact::successors);
+        self.artifacts().into_iter().chain(attested).chain(successors).collect()
     }
 
     /// The archive of the last published run.
@@ -97,13 +102,21 @@ impl RunState {
     /// What it takes to write an archive of these statements.
     pub fn archive_sources(&self, wanted: &[(RunId, FirmTag)]) -> Vec<Artifact> {
         let runs = wanted.chunk_by(|a, b| a.0 == b.0).filter_map(|same| self.published().get(&same[0].0));
-        let results = runs.map(|run| Artifact::Published(run.outcome.clone()));
+        let results = runs.map(|run| self.result(run.outcome.clone()));
         self.archive().map(Artifact::Archive).into_iter().chain(results).collect()
     }
 
     /// Whether `me` is a member of the committee that is computing.
     pub fn is_member(&self, me: ServerId) -> bool {
         self.attempt().is_some_and(|attempt| attempt.members().contains(me))
+    }
+
+    fn result(&self, outcome: Outcome) -> Artifact {
+        if Some(outcome.publication.run) < self.refreshed() {
+            Artifact::Refreshed(outcome)
+        } else {
+            Artifact::Published(outcome)
+        }
     }
 
     fn attempt(&self) -> Option<&Attempt> {

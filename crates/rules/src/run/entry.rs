@@ -104,6 +104,8 @@ pub struct Outcome {
     pub manifest: BlobRef,
     /// Lists the statements of erased runs that are still kept, if there are any.
     pub archive: Option<BlobRef>,
+    /// Lists all that was sealed under new seeds, if the run ended with a refresh.
+    pub refresh: Option<BlobRef>,
     /// AND gates in the whole circuit, an exchanged bit counted as two.
     pub and_gates: u64,
     /// Its sequential layers.

@@ -53,7 +53,7 @@ pub use entry::{
 };
 use nights::{Night, Nights};
 pub use release::{Published, Release};
-pub use roster::{Roster, Sources};
+pub use roster::{KeptBook, Roster, Sources};
 pub use selection::Selection;
 pub use servers::{MEMBERS, Servers};
 pub use setbacks::{AbortedAttempt, Setbacks};
@@ -81,6 +81,8 @@ pub struct RunState {
     active: Option<ActiveRun>,
     /// Shared, because a server copies the state after every entry, even a void one.
     published: Arc<BTreeMap<RunId, Published>>,
+    /// The last published run that ended with a refresh, and its [`Outcome::refresh`], which outlives it.
+    refresh: Option<(RunId, BlobRef)>,
     experience: Arc<Experience>,
 }
 
@@ -155,6 +157,7 @@ impl RunState {
             .filter(|it| (it.run, it.attempt_number) == (entry.run, entry.attempt_number))?;
         active.count(charter, from, &entry.vote);
         let published = active.publishable()?;
+        self.refresh = published.outcome.refresh.map(|manifest| (entry.run, manifest)).or(self.refresh);
         Arc::make_mut(&mut self.published).insert(entry.run, published);
         self.end_run();
         Some(entry.run)
@@ -216,6 +219,16 @@ impl RunState {
     /// The run in progress.
     pub fn active(&self) -> Option<&ActiveRun> {
         self.active.as_ref()
+    }
+
+    /// The last published run that ended with a refresh of the seeds.
+    pub fn refreshed(&self) -> Option<RunId> {
+        self.refresh.map(|(run, _)| run)
+    }
+
+    /// The manifest of that refresh.
+    pub fn last_refresh(&self) -> Option<BlobRef> {
+        self.refresh.map(|(_, manifest)| manifest)
     }
 
     /// The published runs that are still kept.

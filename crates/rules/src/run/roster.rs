@@ -16,6 +16,19 @@ pub struct Roster {
     pub archived: Vec<(RunId, FirmTag)>,
     /// For [`Publication::cutoff`](gridlock_protocol::Publication::cutoff).
     pub cutoff: jiff::Timestamp,
+    /// If the run ends with a refresh, the books that it covers, in order of key.
+    pub to_refresh: Option<Vec<KeptBook>>,
+    /// False only if the run needs no book that an earlier refresh covered. Servers need not agree on it.
+    pub reads_the_last_refresh: bool,
+}
+
+/// A book that a refresh covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeptBook {
+    /// Whose, and which.
+    pub key: (FirmTag, BookId),
+    /// The length of its slots if it is in the run. Otherwise it is 0, since no circuit will read them again.
+    pub slot_bytes: usize,
 }
 
 /// Where one firm's input comes from.

@@ -131,7 +131,7 @@ impl Log {
             certified: None,
         };
         let manifest = BlobRef { digest: Digest([4; 32]), bytes: 1 };
-        Box::new(Outcome { publication, manifest, archive: None, and_gates: 0, layers: 0 })
+        Box::new(Outcome { publication, manifest, archive: None, refresh: None, and_gates: 0, layers: 0 })
     }
 
     fn release_to_log(&mut self, from: ServerId, signer: ServerId, seeds: &Seeds) -> Option<RunId> {

@@ -136,6 +136,7 @@ impl State {
         let max_slots = firm.quota(limits);
         let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(MAX_BRIDGED_RUNS.into()));
         let first_bridged = first_bridged.max(charter.oldest_retained(self.published().unwrap_or(RunId(0))));
+        let first_bridged = first_bridged.max(self.first_run_under_kept_seeds(charter));
 
         if book.generation != firm.generation {
             Err(Refusal::Unauthorised)

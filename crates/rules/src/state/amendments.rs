@@ -87,6 +87,7 @@ impl State {
             self.calendar.withdraw(seat);
             self.firms.values_mut().for_each(|firm| _ = firm.void_pending(|_| false));
             self.runs.end_attempt();
+            self.want_refresh();
             self.amendments.unaware = ServerId::ALL.into_iter().filter(|&other| other != seat).collect();
         }
         if terms.schedule != charter.terms().schedule {

@@ -8,6 +8,7 @@ mod amendments;
 mod calendar;
 mod firm;
 mod night;
+mod refresh;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -18,8 +19,8 @@ use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal,
-    Rescheduling, RunId, ServerId,
+    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refresh,
+    Refusal, Rescheduling, RunId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,8 @@ pub enum Command {
     Reschedule(Endorsed<Rescheduling>),
     /// Five operators have signed this.
     Amend(Box<Endorsed<Amendment>>),
+    /// Five operators have signed this.
+    Refresh(Endorsed<Refresh>),
 }
 
 /// What an entry may have changed.
@@ -83,6 +86,7 @@ pub struct State {
     closed: BTreeMap<RunId, ClosedRun>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
     abandoned: BTreeSet<RunId>,
+    refreshes: refresh::Refreshes,
     runs: RunState,
 }
 
@@ -106,6 +110,7 @@ impl Default for State {
             attested: Default::default(),
             closed: BTreeMap::new(),
             abandoned: BTreeSet::new(),
+            refreshes: Default::default(),
             runs: RunState::default(),
         }
     }
@@ -140,7 +145,7 @@ impl State {
                 let closed = self.calendar.count_reading(&charter.terms().schedule, author, now_ms);
                 let Some(cutoff) = closed else { return Changed::Runs };
                 self.amendments.note_close(charter, cutoff.at);
-                self.close(cutoff);
+                self.close(charter, cutoff);
                 self.admit_undecided(charter)
             }
             Command::Reschedule(request) => {
@@ -159,11 +164,15 @@ impl State {
                 self.adopt(charter, *request);
                 Changed::Runs
             }
+            Command::Refresh(request) => {
+                self.request_refresh(charter, &request);
+                Changed::Runs
+            }
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
                     self.erase_old_runs(charter, published);
                     self.count_open_run();
-                    self.begin_next_run();
+                    self.begin_next_run(charter);
                     Changed::Everything
                 }
                 None => Changed::Runs,
@@ -177,7 +186,7 @@ impl State {
                     self.abandoned.insert(run);
                     self.firms.values_mut().for_each(|firm| firm.make_up_for(run));
                     self.count_open_run();
-                    self.begin_next_run();
+                    self.begin_next_run(charter);
                 }
                 Changed::Runs
             }
@@ -270,13 +279,13 @@ impl State {
     }
 
     /// From here on, no book is admitted for this run. That alone fixes its input.
-    fn close(&mut self, cutoff: Cutoff) {
+    fn close(&mut self, charter: &Charter, cutoff: Cutoff) {
         let suspended = self.firms.iter().filter(|(_, firm)| firm.member.is_suspended);
         let suspended = suspended.map(|(&tag, _)| tag).collect();
         self.closed.insert(self.open, ClosedRun { cutoff, suspended });
         self.open = self.open.next();
         self.count_open_run();
-        self.begin_next_run();
+        self.begin_next_run(charter);
     }
 
     fn count_open_run(&mut self) {
@@ -298,8 +307,11 @@ impl State {
     }
 
     /// Each run starts from the statements of the one before, so they take turns.
-    fn begin_next_run(&mut self) {
+    fn begin_next_run(&mut self, charter: &Charter) {
         let next = self.first_undecided();
+        if self.runs.active().is_none() {
+            self.plan_refresh(charter, next);
+        }
         if next < self.open {
             self.runs.begin(next);
         }

@@ -56,7 +56,16 @@ impl State {
         let retained = charter.oldest_retained(run);
         let mut archived: Vec<_> = last_statements.filter(|&(last, _)| last < retained).collect();
         archived.sort_unstable();
+        let to_refresh = self.books_to_refresh(run);
+        let mut read = self
+            .firms
+            .values()
+            .filter(|firm| firm.book_in(run).is_some())
+            .flat_map(|firm| self.books_in_use(firm));
+        let reads_the_last_refresh = to_refresh.is_some() || read.any(|book| self.is_refreshed(book));
         Some(Roster {
+            to_refresh,
+            reads_the_last_refresh,
             job: Job { firms, mode, audited: terms.auditor.is_some(), coins: Coins::default() },
             sources,
             archived,

@@ -86,7 +86,8 @@ impl Cooperative {
     fn publish(&mut self) -> Vec<(bool, Vec<u64>)> {
         let run = self.state.runs().active().unwrap().run;
         let roster = self.state.roster(&self.charter, run).unwrap();
-        let outcome = outcome(run, Digest([0; 32]));
+        let mut outcome = outcome(run, Digest([0; 32]));
+        outcome.refresh = roster.to_refresh.as_ref().map(|_| outcome.manifest);
         for server in ALL.into_iter().cycle() {
             let Some(active) = self.state.runs().active().filter(|active| active.run == run) else { break };
             let vote = match active.stage {
@@ -362,10 +363,10 @@ fn a_record_takes_effect_only_after_the_one_that_it_names() {
 #[test]
 fn the_charter_caps_a_run_that_goes_on_until_it_is_optimal() {
     let mut coop = Cooperative::new();
-    coop.state.close(gridlock_protocol::Cutoff {
-        at: jiff::Timestamp::UNIX_EPOCH,
-        mode: ScheduleMode::UntilOptimal,
-    });
+    coop.state.close(
+        &coop.charter,
+        gridlock_protocol::Cutoff { at: jiff::Timestamp::UNIX_EPOCH, mode: ScheduleMode::UntilOptimal },
+    );
     let charter =
         fixtures::charter(Schedule::on_request(), Limits { max_further_blocks: 7, ..Limits::default() });
     let mode = coop.state.roster(&charter, RunId::FIRST).unwrap().job.mode;
@@ -649,4 +650,62 @@ fn no_three_operators_are_replaced_within_a_year() {
     assert!(!coop.replace_operator_7(10));
     close_on_day(&mut coop, 375);
     assert!(coop.replace_operator_7(10) && !coop.replace_operator_7(11));
+}
+
+impl Cooperative {
+    fn ask_for_a_refresh(&mut self, signers: &[ServerId], after: Option<RunId>) {
+        self.say(&ALL[..1], Command::Refresh(fixtures::endorsed(&self.charter, Refresh { after }, signers)));
+    }
+
+    fn refreshed(&self) -> u64 {
+        self.state.runs().refreshed().map_or(0, |run| run.0)
+    }
+}
+
+#[test]
+fn a_refresh_comes_on_request_on_the_schedule_and_after_a_replacement_and_outlives_an_abandoned_run() {
+    let mut coop = Cooperative::new();
+    let night = |coop: &mut Cooperative| {
+        coop.night();
+        coop.refreshed()
+    };
+    coop.ask_for_a_refresh(&ALL[..4], None);
+    assert_eq!(night(&mut coop), 0);
+    coop.ask_for_a_refresh(&ALL[..5], None);
+    coop.close();
+    assert!(coop.abandon(2));
+    assert_eq!(night(&mut coop), 3);
+    coop.ask_for_a_refresh(&ALL[..5], None);
+    assert!(coop.amend(|terms| terms.limits.refresh_every_runs = 3));
+    assert_eq!([0; 4].map(|_| night(&mut coop)), [3, 3, 6, 6]);
+
+    // Run 8 has begun, so its roster stands, and the former operator may have seeds of a book for run 9.
+    coop.close();
+    assert!(coop.replace_operator_7(8) && coop.amend(|terms| terms.limits.refresh_every_runs = 99));
+    coop.publish();
+    assert_eq!([coop.refreshed(), night(&mut coop), night(&mut coop)], [6, 9, 9]);
+}
+
+#[test]
+fn no_book_is_left_needing_a_statement_from_before_a_refresh() {
+    let mut coop = Cooperative::new();
+    assert_eq!(coop.save(0, 1, 0), Ok(Some(1)));
+    coop.close();
+    coop.ask_for_a_refresh(&ALL[..5], None);
+    coop.close();
+    // This one has yet to catch up on run 1, so run 2 cannot erase its seeds.
+    assert_eq!(coop.save(0, 2, 0), Ok(Some(3)));
+    coop.publish();
+    coop.publish();
+    assert_eq!(coop.refreshed(), 0);
+
+    assert_eq!(coop.save(0, 3, 1), Err(Refusal::TooFarBehind { run: RunId(2) }));
+    coop.close();
+    let covered = coop.state.roster(&coop.charter, RunId(3)).unwrap().to_refresh.unwrap();
+    assert_eq!((covered.len(), covered.iter().filter(|book| book.slot_bytes > 0).count()), (2, 1));
+    assert_eq!(coop.publish(), [(false, vec![1, 2])]);
+    assert!(coop.amend(|terms| terms.limits.statement_retention_runs = 9));
+    assert_eq!(coop.save(0, 3, 1), Err(Refusal::TooFarBehind { run: RunId(2) }));
+    assert_eq!(coop.save(0, 3, 2), Ok(Some(4)));
+    assert_eq!((coop.refreshed(), coop.night()), (3, vec![(false, vec![3])]));
 }

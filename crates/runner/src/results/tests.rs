@@ -20,6 +20,8 @@ pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
     let shape = Book::lay_out(&[], Padding::default()).unwrap().shape;
     let firm = |firm| Participant::up_to_date(tag(firm), shape);
     let roster = Roster {
+        to_refresh: None,
+        reads_the_last_refresh: false,
         archived: Vec::new(),
         cutoff: Default::default(),
         job: Job {
@@ -34,6 +36,7 @@ pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
     let public = SeedsRef { purpose: Purpose::Audit(run), commitments: seeds.commit(&[], &[]) };
     let keys = SealingSeeds { public, seeds: seeds.held_by(ServerId::ALL[0]) };
     let sealed = Sealed {
+        links: vec![Vec::new(); roster.sources.len()],
         slices: vec![0; firms as usize * shape.statement_bytes()],
         audit: Vec::new(),
         release_seeds: keys.clone(),

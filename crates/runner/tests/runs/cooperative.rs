@@ -80,7 +80,7 @@ impl Host for TestHost {
 
     fn book(&self, _: FirmTag, book: BookId) -> io::Result<HeldBook> {
         let StoredBook { blob, seeds, .. } = &self.log.lock().books[&book];
-        Ok(HeldBook { blob: blob.clone(), seeds: seeds.held_by(self.me) })
+        Ok(HeldBook { escrow: [0; 32], blob: blob.clone(), seeds: seeds.held_by(self.me) })
     }
 }
 

@@ -79,6 +79,8 @@ impl Night {
         firms: impl Iterator<Item = (StoredBook, History, Vec<RunId>, Vec<u8>)>,
     ) -> Self {
         let mut roster = Roster {
+            to_refresh: None,
+            reads_the_last_refresh: false,
             archived: Vec::new(),
             job: Job { firms: Vec::new(), mode, audited: true, coins: Coins::default() },
             sources: Vec::new(),
@@ -152,8 +154,8 @@ impl Night {
             bundle.verify(charter).unwrap();
             assert_eq!((bundle.run(), bundle.slice.firm, bundle.slice.book), (self.run, book.tag, book.id));
             assert_eq!(bundle.certificate.message.seed.0, self.roster.job.coins.seed);
-            assert_eq!(bundle.unseal(&book.seeds), expected);
-            assert_ne!(bundle.unseal(&Seeds::deal()), expected);
+            assert_eq!(bundle.unseal(&book.seeds, bundle.slice.sealed.len()), expected);
+            assert_ne!(bundle.unseal(&Seeds::deal(), bundle.slice.sealed.len()), expected);
         }
     }
 }

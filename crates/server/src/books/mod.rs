@@ -7,7 +7,9 @@
 //!
 //! Only the books [in use](gridlock_rules::state::State::books_in_use) are indexed in memory, and only they are
 //! read before a server takes part, so neither grows with the nights. `scrub` looks after the older ones.
+//! After a refresh, `erasure` overwrites the seeds of all that it covered.
 
+mod erasure;
 mod intake;
 mod reconcile;
 pub mod repair;
@@ -21,10 +23,11 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use gridlock_book::FirmTag;
-use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, ServerId, decode, encode};
+use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, ServerId, decode, encode};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+pub use self::erasure::as_kept;
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
 use gridlock_consensus::halt::Halted;
@@ -50,6 +53,8 @@ pub struct Books {
     is_complete: AtomicBool,
     /// Whether the state may have dropped older books since `scrub` last began.
     is_scrub_due: Watched<bool>,
+    /// The last refresh for which this process has erased the older seeds.
+    erased_for: Mutex<Option<RunId>>,
     /// Held while large books are read for a peer, since the largest takes a gigabyte until it is encoded.
     copying: Mutex<()>,
     /// Held while any books are read for this peer.
@@ -131,6 +136,7 @@ impl Books {
             is_ready,
             is_complete,
             is_scrub_due,
+            erased_for: Mutex::default(),
             copying,
             copying_for,
         })
@@ -141,6 +147,7 @@ impl Books {
         let mut tasks = vec![
             ("reconcile", self.clone().reconcile().boxed()),
             ("scrub", self.clone().scrub().boxed()),
+            ("erasure", self.clone().erase_refreshed_seeds().boxed()),
             ("intake", self.clone().log_stored().boxed()),
         ];
         tasks.extend((0..REPAIRERS).map(|_| ("repair", self.clone().repair().boxed())));
@@ -192,7 +199,7 @@ impl Books {
     fn load(&self, key: BookKey) -> Option<Deposit> {
         let is_the_book = |deposit: &Deposit| {
             let header = &deposit.signed.header;
-            (header.firm, header.id()) == key && deposit.check(self.core.me).is_ok()
+            (header.firm, header.id()) == key && deposit.check_kept(self.core.me).is_ok()
         };
         let stored = self.store.get(&store_key(key)).transpose()?;
         let intact = stored.ok().and_then(|bytes| decode(&bytes).ok()).filter(is_the_book);
@@ -229,16 +236,18 @@ impl Books {
         deposits: Vec<(BookKey, Deposit)>,
     ) -> impl Future<Output = ()> + use<> {
         let keys: Vec<_> = deposits.iter().map(|(key, _)| *key).collect();
-        let encoded: Vec<_> = deposits
-            .into_iter()
-            .map(|(key, deposit)| (key, encode(&deposit), deposit.signed.header))
-            .collect();
+        let encoded: Vec<_> =
+            deposits.into_iter().map(|(key, deposit)| (key, encode(&deposit), deposit)).collect();
+        // No refresh may come between this look at the state and the write being queued.
+        let state = self.core.replica.state.read();
         let (mut index, mut batch) = (self.index.lock(), Batch::default());
-        for (key, bytes, header) in encoded {
+        for (key, bytes, deposit) in encoded {
             let entry = index.entries.entry(key).or_default();
             entry.pins += 1;
-            entry.describe(&header);
+            entry.describe(&deposit.signed.header);
             if !entry.is_durable {
+                let is_refreshed = erasure::is_refreshed(&state, key);
+                let bytes = if is_refreshed { encode(&deposit.without_seeds()) } else { bytes };
                 batch.0.push((store_key(key), Some(bytes.into())));
             }
         }

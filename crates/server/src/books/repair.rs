@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use gridlock_custody::Repair;
 use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
-use gridlock_sharing::outgoing::ForPeer;
+use gridlock_sharing::{HeldSeeds, outgoing::ForPeer};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::erasure::{as_kept, is_refreshed};
 use super::{Books, Priority, store_key};
 use crate::rate_limit::Spending;
 use gridlock_consensus::halt::Halted;
@@ -50,7 +51,8 @@ pub struct BookCopy {
 struct PartialBook {
     key: BookKey,
     contents: Option<(SignedHeader, Arc<BookBody>)>,
-    seeds: Repair,
+    /// `None` if a refresh has erased them.
+    seeds: Option<Repair>,
 }
 
 impl Books {
@@ -70,8 +72,9 @@ impl Books {
             }
             bytes += size;
             let deposit = if size > 0 { self.get(key) } else { None };
+            let deposit = deposit.map(|deposit| as_kept(&self.core.replica.state.read(), key, deposit));
             copies.push(deposit.map(|Deposit { signed, body, seeds }| {
-                let seeds = seeds.for_peer(asker);
+                let seeds = if seeds.is_erased() { Vec::new() } else { seeds.for_peer(asker) };
                 BookCopy { contents: with_contents.then_some((signed, body)), seeds }
             }));
         }
@@ -86,7 +89,10 @@ impl Books {
                 self.core.platform.sleep(POLL).await;
                 continue;
             };
-            let begin = |key| PartialBook { key, contents: None, seeds: Repair::new(self.core.me) };
+            let begin = |key| {
+                let has_seeds = !is_refreshed(&self.core.replica.state.read(), key);
+                PartialBook { key, contents: None, seeds: has_seeds.then(|| Repair::new(self.core.me)) }
+            };
             let mut batch: Vec<_> = self.look_on_disk(keys).await.into_iter().map(begin).collect();
             if batch.is_empty() {
                 self.core.platform.sleep(Duration::from_millis(1)).await;
@@ -96,7 +102,7 @@ impl Books {
             for peer in self.core.peers.in_turn() {
                 self.gather(peer, &mut batch, timeout).await;
             }
-            let whole: Vec<_> = batch.iter().filter_map(PartialBook::assemble).collect();
+            let whole: Vec<_> = batch.iter().filter_map(|book| book.assemble(self.core.me)).collect();
             let keys: Vec<_> = whole.iter().map(|(key, _)| *key).collect();
             self.store_deposits(whole).await;
             self.unpin(keys.into_iter());
@@ -159,7 +165,9 @@ impl Books {
 
     /// Asks one peer for the books that lack their contents, and for the seeds that others lack.
     async fn gather(&self, peer: ServerId, batch: &mut [PartialBook], timeout: Duration) {
-        let can_add = |book: &&mut PartialBook| book.seeds.needs(peer);
+        let can_add = |book: &&mut PartialBook| {
+            book.seeds.as_ref().map_or(book.contents.is_none(), |seeds| seeds.needs(peer))
+        };
         let (empty, begun): (Vec<_>, Vec<_>) =
             batch.iter_mut().filter(can_add).partition(|it| it.contents.is_none());
         for (wanted, contents) in [(empty, true), (begun, false)] {
@@ -186,16 +194,16 @@ impl Books {
         if book.contents.is_none() {
             book.contents = copy.contents.filter(is_the_book);
         }
-        if let Some((signed, body)) = &book.contents {
-            book.seeds.add(copy.seeds, |pair, seed| signed.header.admits(body, pair, seed));
+        if let (Some((signed, body)), Some(seeds)) = (&book.contents, &mut book.seeds) {
+            seeds.add(copy.seeds, |pair, seed| signed.header.admits(body, pair, seed));
         }
     }
 }
 
 impl PartialBook {
-    fn assemble(&self) -> Option<(BookKey, Deposit)> {
+    fn assemble(&self, me: ServerId) -> Option<(BookKey, Deposit)> {
         let (signed, body) = self.contents.clone()?;
-        let seeds = self.seeds.complete()?;
+        let seeds = self.seeds.as_ref().map_or(Some(HeldSeeds::erased(me)), Repair::complete)?;
         Some((self.key, Deposit { signed, body, seeds }))
     }
 }

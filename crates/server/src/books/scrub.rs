@@ -24,7 +24,7 @@ const READ_BYTES: u64 = 1 << 20;
 const READ_GAP: Duration = Duration::from_millis(10);
 
 /// The firms whose tags, and so whose keys in the store, begin with this byte.
-fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
+pub(super) fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
     let first = u64::from(first_byte) << 56;
     FirmTag(first)..=FirmTag(first | u64::MAX >> 8)
 }

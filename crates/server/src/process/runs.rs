@@ -9,12 +9,15 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Mode, Outline};
-use gridlock_protocol::{AuditShare, BookId, Forecast, Night, Refusal, RunId, RunStatus, StatementBundle};
+use gridlock_protocol::{
+    AuditShare, BookId, Escrow, Forecast, Night, Refusal, RunId, RunStatus, StatementBundle,
+};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_runner::{HeldBook, Host, Runner};
 
 use super::nights::Nights;
 use crate::api::Runs;
+use crate::books::as_kept;
 use crate::node::Node;
 use gridlock_rules::state::Command;
 
@@ -41,7 +44,12 @@ impl Host for Node {
         let deposit = self.books.get((firm, book));
         let deposit =
             deposit.ok_or_else(|| io::Error::other("a book is still being copied from the peers"))?;
-        Ok(HeldBook { blob: Arc::unwrap_or_clone(deposit.body).blob, seeds: deposit.seeds })
+        let deposit = as_kept(&self.core.replica.state.read(), (firm, book), deposit);
+        if deposit.seeds.is_erased() {
+            return Err(io::Error::other("a book has been refreshed since the run began"));
+        }
+        let (escrow, seeds) = (deposit.signed.header.escrow, deposit.seeds);
+        Ok(HeldBook { blob: Arc::unwrap_or_clone(deposit.body).blob, escrow, seeds })
     }
 }
 
@@ -83,6 +91,10 @@ impl Runs for Blocking {
 
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {
         self.ask(move |runner| runner.audit(run))
+    }
+
+    fn escrow(&self, firm: FirmTag, book: BookId) -> BoxFuture<'static, Result<Escrow, Refusal>> {
+        self.ask(move |runner| runner.escrow(firm, book))
     }
 
     fn status(&self) -> Option<RunStatus> {

@@ -6,7 +6,7 @@ use futures::future::{BoxFuture, select, try_join_all};
 
 use super::{Batch, Store, StoreError};
 
-/// Sends each value to one of two stores by its length. A key must always be given the same value. A batch is
+/// Sends each value to one of two stores by its length. A key must always be given values of one length. A batch is
 /// atomic, and in order with others, only within each of the two.
 pub struct BySize<S> {
     /// For values of up to `small_bytes`.

@@ -67,7 +67,7 @@ impl FjallStore {
     }
 
     /// The same for deposits, whose seeds are overwritten as they are removed. A key must always be given
-    /// the same value. If a crash or damage parts a value from its seeds, it comes back without them.
+    /// the same value, but for its seeds. If a crash or damage parts a value from its seeds, it comes back without them.
     pub fn open_for_books(dir: &Path) -> Result<Self, StoreError> {
         Self::open_with(dir, true)
     }

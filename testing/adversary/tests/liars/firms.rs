@@ -176,5 +176,8 @@ pub fn check(expected: &Expected, bundle: &StatementBundle) {
     assert_eq!(bundle.certificate.message.seed.0, coins.seed, "the coins were steered");
     assert_eq!(bundle.certificate.message.firms as usize, expected.len());
     assert_eq!(bundle.slice.book, book.id());
-    assert!(bundle.unseal(&owner.seeds(book.header().salt)) == *statement, "a statement is wrong");
+    assert!(
+        bundle.unseal(&owner.seeds(book.header().salt), book.header().shape.statement_bytes()) == *statement,
+        "a statement is wrong"
+    );
 }

@@ -119,6 +119,8 @@ impl Cooperative {
     }
 
     pub fn move_to_other_ports(&self, server: usize) -> anyhow::Result<()> {
+        // Its settings would have it go on listening where it was.
+        fs::write(self.server_dir(server).join("server.toml"), "")?;
         let port = Hosts::loopback()?.first_port;
         self.amend(server, |Operator { address, peer_address, run_address, .. }| {
             [*address, *peer_address, *run_address] =

@@ -46,6 +46,8 @@ pub enum Fault {
     Replaced,
     /// Two are down all day, and a third moves to other ports.
     Moved,
+    /// Five operators ask for a refresh of the seeds, and two servers are killed during its run.
+    Refreshed,
 }
 
 impl Fault {
@@ -121,6 +123,9 @@ impl<'a> Episode<'a> {
         if self.fault == Fault::Replaced {
             self.cooperative.replace(self.victims[0])?;
         }
+        if self.fault == Fault::Refreshed {
+            self.cooperative.decide("refresh")?;
+        }
         if self.fault == Fault::Moved {
             self.cooperative.move_to_other_ports(self.victims[2])?;
         }
@@ -148,13 +153,13 @@ impl<'a> Episode<'a> {
     /// Runs beside the evening's sending.
     pub fn after_the_cutoff(&self, run: u32) -> anyhow::Result<()> {
         let cooperative = self.cooperative;
-        if matches!(self.fault, Fault::KillTwo | Fault::KillAll | Fault::Pause) {
+        if matches!(self.fault, Fault::KillTwo | Fault::Refreshed | Fault::KillAll | Fault::Pause) {
             cooperative.until(1, "have begun the run", |status| {
                 status["run"]["run"] == run && status["run"]["progress"].as_f64() > Some(0.0)
             })?;
         }
         match self.fault {
-            Fault::KillTwo => self.kill(2),
+            Fault::KillTwo | Fault::Refreshed => self.kill(2),
             Fault::KillAll => {
                 self.kill(7);
                 self.start_all()?;

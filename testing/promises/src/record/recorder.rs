@@ -100,6 +100,7 @@ impl Recorder {
             Request::Nights => unreachable!("no recorded client is a manager"),
             Request::Member(_) => unreachable!("no recorded client replaces a key"),
             Request::Abandon(_) | Request::Reschedule(_) => unreachable!("no recorded client abandons a run"),
+            Request::Refresh(_) => unreachable!("no recorded client asks for a refresh"),
             Request::Amend(_) | Request::Enactments(_) => unreachable!("no observer is shown amendments"),
             Request::Save(deposit) => {
                 let header = &deposit.signed.header;
@@ -111,6 +112,7 @@ impl Recorder {
                     Asked::Book { firm: self.firms[&tag], sequence: self.books.lock()[&id].book.sequence }
                 }
                 Question::Statement(tag, run) => Asked::Statement { firm: self.firms[&tag], run: run.0 },
+                Question::Escrow(..) => unreachable!("no recorded firm loses its key"),
                 Question::Audit(run) => Asked::Audit { run: run.0 },
             },
         }
@@ -155,7 +157,8 @@ impl Recorder {
         let Reading { book, shape, slot_of, seeds } = reading
             .filter(|reading| self.firms.get(&bundle.slice.firm) == Some(&reading.book.firm))
             .ok_or("a certified statement of a book that its firm never wrote")?;
-        let slots = read_statement(shape, &bundle.unseal(&seeds)).map_err(|why| why.to_string())?;
+        let slots = read_statement(shape, &bundle.unseal(&seeds, shape.statement_bytes()))
+            .map_err(|why| why.to_string())?;
         let slots: Vec<_> = slots.iter().map(|line| (line.open_cents, line.setoff_cents)).collect();
         let lines: Vec<_> = slot_of.iter().map(|&slot| slots[slot as usize]).collect();
         let used = |lines: &[(u64, u64)]| lines.iter().filter(|&&line| line != (0, 0)).count();

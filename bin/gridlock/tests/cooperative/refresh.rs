@@ -1,0 +1,159 @@
+//! The seeds are refreshed: what the servers' disks then hold, and what firms and the auditor can still do.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+
+use gridlock_client::Owner;
+use gridlock_cluster::Cluster;
+use gridlock_protocol::{BookHeader, Limits, Refresh, RunId, SecretKey, ServerId, StatementBundle, decode};
+use gridlock_server::ServerDir;
+use gridlock_sharing::{HeldSeeds, Pair, Seeds};
+
+use crate::amendments::Logs;
+use crate::files_under;
+use crate::firm::{CHARTER, Workdir};
+use crate::secrets::image_of;
+
+type SeedBytes = [u8; 32];
+
+/// What somebody who broke into one server would have.
+struct Loot {
+    disk: HashSet<SeedBytes>,
+    /// The seeds that committees dealt, by the name of each dealing.
+    dealt: BTreeMap<String, HeldSeeds>,
+}
+
+/// Every 32 bytes in a row on each server's disk. The servers are killed meanwhile.
+fn seize(cluster: &Cluster) -> [Loot; 7] {
+    cluster.kill(&ServerId::ALL);
+    ServerId::ALL.map(|server| {
+        let data = ServerDir::new(cluster.server_dir(server)).data_path();
+        let dealing = |path: std::path::PathBuf| {
+            Some((path.file_name()?.to_str()?.to_owned(), decode(&fs::read(&path).unwrap()).ok()?))
+        };
+        Loot {
+            disk: image_of(&data).array_windows().copied().collect(),
+            dealt: files_under(&data.join("runs/keys")).into_iter().filter_map(dealing).collect(),
+        }
+    })
+}
+
+/// All 21 seeds of each dealing that the servers hold.
+fn dealings(loot: &[Loot; 7]) -> Vec<Seeds> {
+    let names: HashSet<_> = loot.iter().flat_map(|it| it.dealt.keys()).collect();
+    let whole =
+        |name| Seeds::collect(|pair| loot.iter().find_map(|it| it.dealt.get(name)?.get(pair)).cloned());
+    names.into_iter().filter_map(whole).collect()
+}
+
+/// How many of a set of seeds are on any of these disks.
+fn found(seeds: &Seeds, loot: &[&Loot]) -> usize {
+    Pair::all().filter(|&pair| loot.iter().any(|it| it.disk.contains(seeds.expose(pair)))).count()
+}
+
+impl Workdir<'_> {
+    /// A firm's own seeds of each book in its folder.
+    fn own_seeds(&self, firm: &str) -> Vec<Seeds> {
+        let key = SecretKey::load(&self.0.join(firm).join("firm.key")).unwrap();
+        let owner = Owner { tag: gridlock_book::FirmTag::of(firm), key };
+        let header = |path| -> BookHeader {
+            decode::<gridlock_client::SealedBook>(&fs::read(path).unwrap()).unwrap().header().clone()
+        };
+        files_under(&self.0.join(firm).join("books"))
+            .into_iter()
+            .map(|path| owner.seeds(header(path).salt))
+            .collect()
+    }
+
+    fn until_erased(&self, count: usize, run: u64) {
+        self.until(count, |it| {
+            it["health"] == "Serving" && it["refreshed"] == run && it["has_erased_old_seeds"] == true
+        });
+    }
+
+    fn audited_total(&self, run: u64) -> serde_json::Value {
+        self.run(&format!("charter audit {CHARTER} --key auditor.key --run {run}")).unwrap()["total_cents"]
+            .take()
+    }
+}
+
+/// Run 2 ends with a refresh on request, with two servers down, and run 3 with one on the schedule. A's book stands
+/// through both, and B's first book is in none of them.
+#[test]
+fn two_servers_before_and_two_after_open_nothing_and_a_firm_without_its_key_recovers() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
+    workdir.amend(|terms| terms.auditor = serde_json::from_value(auditor).unwrap());
+    workdir
+        .send("A", "payable,b,1,100.00\nreceivable,b,2,30.00\nreceivable,b,3,20.00\nreceivable,b,4,10.00", "")
+        .unwrap();
+    workdir.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3000);
+    workdir.send("B", "receivable,a,1,70.00\npayable,a,3,20.00", " --booked-through 1").unwrap();
+    workdir.until(7, |status| {
+        status["health"] == "Serving" && status["published"] == 1 && status["books_missing"] == 0
+    });
+
+    let before = seize(cluster);
+    let old = [workdir.own_seeds("A"), workdir.own_seeds("B"), dealings(&before)].concat();
+    assert!(old.len() >= 4, "three books and an audit");
+    ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
+    workdir.as_operators("refresh");
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 2000);
+    cluster.start_all().unwrap();
+    workdir.until_erased(7, 2);
+    // The seeds of runs are swept by another thread than those of books.
+    let has_old_dealings = |server: &ServerId| {
+        let keys = ServerDir::new(cluster.server_dir(*server)).data_path().join("runs/keys");
+        before[server.index()].dealt.keys().any(|name| keys.join(name).exists())
+    };
+    workdir.until(7, |_| !ServerId::ALL.iter().any(has_old_dealings));
+
+    let after = seize(cluster);
+    let statement: StatementBundle =
+        decode(&fs::read(dir.path().join(format!("A/statements/{}.statement", RunId(2)))).unwrap()).unwrap();
+    let link = &statement.slice.sealed[statement.slice.sealed.len() - Refresh::LINK_BYTES..];
+    let (of_a, label) = (Refresh::follow(&old[0], link), Refresh::book_label(statement.slice.book));
+    let is_public =
+        |seeds: &Seeds| Pair::all().all(|pair| seeds.expose(pair) == statement.release.expose(pair));
+    let new: Vec<_> = dealings(&after).into_iter().filter(|seeds| !is_public(seeds)).collect();
+    let leads_to_a = |seeds: &Seeds| {
+        ServerId::ALL.iter().all(|&server| {
+            seeds.held_by(server).derive(&label).for_release() == of_a.held_by(server).for_release()
+        })
+    };
+    assert!(new.iter().any(leads_to_a), "the refresh's seeds were not found");
+
+    // Three servers of one time have all seeds of that time, so the search would find them.
+    assert!(old[..3].iter().all(|seeds| found(seeds, &before.each_ref()[..3]) == Pair::COUNT));
+    assert!(new.iter().all(|seeds| found(seeds, &after.each_ref()[..3]) == Pair::COUNT));
+    assert!(old.iter().all(|seeds| found(seeds, &after.each_ref()) == 0), "an old seed is left");
+    assert_eq!(found(&of_a, &after.each_ref()), 0, "derived seeds are on a disk");
+    for (first, second) in Pair::all().flat_map(|first| Pair::all().map(move |second| (first, second))) {
+        let [earlier, later] = [(first, &before), (second, &after)]
+            .map(|(pair, loot)| pair.members().map(|it| &loot[it.index()]));
+        assert!(old.iter().chain(&new).all(|seeds| found(seeds, &[earlier, later].concat()) < Pair::COUNT));
+    }
+
+    // Two disks are lost, and rebuilt from what the refresh left. Both must sit in the next committee.
+    ServerId::ALL[..2].iter().for_each(|&server| cluster.wipe(server).unwrap());
+    cluster.start_all().unwrap();
+    workdir.until_erased(7, 2);
+    cluster.kill(&ServerId::ALL[5..]);
+    workdir.amend(|terms| terms.limits.refresh_every_runs = 1);
+    workdir.send("B", "receivable,a,1,50.00\npayable,a,4,10.00", " --booked-through 2").unwrap();
+    assert_eq!(workdir.clear("A", 3)["setoff_cents"], 1000);
+    workdir.until_erased(5, 3);
+    assert_eq!([1, 2, 3].map(|run| workdir.audited_total(run)), [6000, 4000, 2000]);
+
+    for firm in ["A", "B"] {
+        let made = workdir.run(&format!("firm init --dir new-{firm} --id {firm} {CHARTER}")).unwrap();
+        workdir
+            .as_operators(&format!("replace-key --id {firm} --firm-key {}", made["key"].as_str().unwrap()));
+        workdir.run(&format!("firm recover --dir new-{firm}")).unwrap();
+    }
+    assert_eq!(workdir.to_book("new-A"), [3000, 2000, 1000]);
+    assert_eq!(workdir.to_book("new-B"), [3000, 2000, 1000]);
+}

@@ -1,0 +1,53 @@
+# Refreshing the seeds
+
+**The problem.** A book's seeds lasted two months, and a firm's last book for ever. Three servers opened up one after another in that time gave away everything, and a replaced operator counted against every standing book.
+[The protocol](../docs/refresh.md) is the outcome.
+
+## What to seal again
+
+The first draft sealed every kept book and statement under new seeds. We counted what that is for 400,000 firms and 12 million invoices, at 541 MB of slots and 412 MB of statements a night.
+
+| Option | Sealed, if all books are new every night | Verdict |
+|---|---|---|
+| All of 35 runs | 33 GB | About 7 minutes between near servers. A review also found that it ends recovery after a lost key, since a backup's mask is a hash of all 21 seeds and cannot be shared. |
+| What a circuit may read, and each book's 21 seeds in escrow | 10 runs' 9.5 GB, and 9.4 GB of seeds | Old data is only ever read by its firm, so it needs no new mask, only its seeds kept safe. |
+| The same, with the 32 bytes that the seeds derive from | 10 GB | The review's idea. It costs 32 bytes in a header. |
+| **Only this run's slots, and the escrows** | **1.3 GB** | Chosen. Ten runs were kept readable only for books that leave them out, and our client never makes one that leaves out a published run. So a refresh forbids it. |
+
+With one book for each firm it is 0.8 GB.
+
+## How a firm reads a statement afterwards
+
+| Option | Verdict |
+|---|---|
+| Keep its masks: work out those of all its future statements now, and seal them | Nothing changes for the firm, but it is 30 runs of 412 MB. |
+| The firm fetches its new seeds from the servers | Our design, until its review. With no commitments it takes three holders of each seed, and so five honest servers, where today one gives a firm its statement. |
+| **Seal the new seeds under the old, and put that in the slice** | Chosen. It adds 704 bytes to a standing book's statement for each refresh. The price is that three old seats can follow the link. They have read the book already. |
+
+## Where it runs
+
+A refresh needs a committee, failover, attestation and copying to the stand-bys. A run has all that, so the refresh is the run's last step, and its files are part of the result.
+The price is that it cannot happen between runs.
+
+We looked for a way without a committee. The difference of two masks is linear, so each server could publish its share of it, and anybody decode five that agree. That is broken: the shares are the sum of the old polynomial and the
+new. One server from before, one from after and one that saw the shares have three points of the old one, though no period had more than two. A committee's opening is blinded, and shows only the sum.
+
+## Erasing
+
+We meant to give a stored book an optional set of seeds. But the store puts a value's last 480 bytes in the file of seeds, so a power cut between its two writes would have left a book that decodes as neither form,
+and all seven rewrite the same books at the same time. Seeds of zero are written over the old ones, and either half of that write leaves a whole book.
+
+That was broken in review, by one firm and no liar: it deals 21 seeds of zero, every server takes its book for erased, and no run is ever ready again. No seed of zero is admitted now, and a run asks the state whether a book is refreshed.
+The review also showed two of our claims to be too strong. A server that has erased can still get the old seeds from one that has not, by a repair. And a book that is saved for a later run spans the refresh.
+
+## Measured
+
+Once, at a fortieth of full size: `market` with 10,000 firms and 300,000 invoices, on seven release servers that shared one machine of 32 cores. Other work held its load near 270, so the figures are high.
+
+| | Seconds |
+|---|---|
+| Sealing, on each of the five members | 3.6 to 4.3 |
+| From its start until all seven had erased the old seeds, with the result's sealing and publication | 19.5 |
+
+Forty times the first is under 3 minutes. Forty times the second would be 13, but much of that does not grow with the size. **It has not been run at full size, between machines, or with 30 nights' books.**
+With those, reading and rewriting some 12 million books will probably take more than the 10 minutes that we aim at. Keeping escrows and seeds apart from the books would cure that.
