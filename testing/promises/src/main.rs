@@ -12,7 +12,7 @@ use gridlock_promises::faults::{self, Episode};
 use gridlock_promises::history::{self, Event, What};
 use gridlock_promises::nights;
 use gridlock_promises::record::{Load, Recording};
-use gridlock_protocol::{Charter, Cutoff, CutoffRule, Schedule, ScheduleMode, ServerId};
+use gridlock_protocol::{Charter, Cutoff, CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
 
 /// Holds a cooperative to its promises. It exits with 0 only if all were kept.
@@ -29,6 +29,9 @@ enum Command {
         /// Play the seed's schedule of the second family, which restores snapshots of running servers.
         #[arg(long)]
         snapshots: bool,
+        /// The charter's `refresh_every_runs`. With 1, each fault meets a refresh of the seeds.
+        #[arg(long, default_value_t = faults::limits().refresh_every_runs)]
+        refresh_every_runs: u32,
         #[command(flatten)]
         load: Load,
     },
@@ -97,10 +100,11 @@ enum Command {
 async fn main() -> anyhow::Result<ExitCode> {
     gridlock_cluster::allow_many_connections();
     let verdict = match Command::parse() {
-        Command::Schedule { dir, gridlock, snapshots, load } => {
+        Command::Schedule { dir, gridlock, snapshots, refresh_every_runs, load } => {
             let gridlock = gridlock.unwrap_or(std::env::current_exe()?.with_file_name("gridlock"));
             let family = if snapshots { faults::snapshot_episodes } else { faults::episodes };
-            return schedule(&gridlock, &dir, &load, &family(load.seed, load.nights)).await;
+            let limits = Limits { refresh_every_runs, ..faults::limits() };
+            return schedule(&gridlock, &dir, &load, limits, &family(load.seed, load.nights)).await;
         }
         Command::Nights { dir, gridlock, plan } => {
             let gridlock = gridlock.unwrap_or(std::env::current_exe()?.with_file_name("gridlock"));
@@ -154,6 +158,7 @@ async fn schedule(
     gridlock: &Path,
     dir: &Path,
     load: &Load,
+    limits: Limits,
     episodes: &[Episode],
 ) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
@@ -161,8 +166,9 @@ async fn schedule(
     let words: Vec<_> =
         episodes.iter().map(|night| format!("{:?} at {:?}", night.fault, night.moment)).collect();
     let title = format!("seed {} ({})", load.seed, words.join(", "));
-    let verdict =
-        faults::play(gridlock, dir, load, episodes).await.with_context(|| format!("FAILED {title}"))?;
+    let verdict = faults::play(gridlock, dir, load, limits, episodes)
+        .await
+        .with_context(|| format!("FAILED {title}"))?;
     let outcome = if verdict.violations.is_empty() { "ok" } else { "FAILED" };
     println!("{outcome} {title} in {} s: {verdict}", started.elapsed().as_secs());
     if verdict.violations.is_empty() {

@@ -1,7 +1,7 @@
 //! Two schedules of faults on real processes, with the clients' history checked against each promise.
 //! `tools/fault-schedules` plays many more. Also a short version of `promises nights`.
 
-use gridlock_promises::faults::{Episode, Fault, Moment, play};
+use gridlock_promises::faults::{Episode, Fault, Moment, limits, play};
 use gridlock_promises::nights;
 use gridlock_promises::record::Load;
 use tempfile::TempDir;
@@ -10,7 +10,7 @@ async fn keeps_every_promise(seed: u64, nights: [(Fault, Moment); 2]) {
     let dir = TempDir::new().unwrap();
     let load = Load { seed, ..Load::SMALL };
     let episodes = nights.map(|(fault, moment)| Episode { fault, moment });
-    let outcome = play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &load, &episodes).await;
+    let outcome = play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &load, limits(), &episodes).await;
     match outcome {
         Ok(verdict) if verdict.violations.is_empty() => {
             assert!(

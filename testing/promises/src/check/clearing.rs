@@ -7,6 +7,7 @@ use gridlock_clearing::{Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Row, optimum};
 use gridlock_protocol::ScheduleMode;
 
+use super::floor::Accounts;
 use super::{Facts, Promise, Verdict};
 use crate::history::{Answer, Firm, Invoice, Item, Run, Statement, What};
 
@@ -27,6 +28,7 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
             lines.extend(items.map(|(item, line)| ((item.invoice, statement.firm), line)));
         }
         both_sides(run, &lines, verdict);
+        floor(run, &lines, verdict);
         largest(facts, run, &statements, &lines, verdict);
         if facts.setting.alone {
             same_as_rehearsal(facts, run, statements, verdict);
@@ -101,6 +103,16 @@ fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
             format!("run {run} set off {setoff} on {invoice:?} for firm {firm}; the other side has {mate:?}")
         });
     }
+}
+
+fn floor(run: Run, lines: &Lines, verdict: &mut Verdict) {
+    let mut accounts = Accounts::default();
+    for (&(invoice, firm), &(outstanding, setoff)) in lines {
+        if firm == invoice.debtor && mate(lines, invoice, firm).is_some() {
+            accounts.add(invoice.debtor, invoice.creditor, outstanding, setoff);
+        }
+    }
+    accounts.check_floor(run, verdict);
 }
 
 fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, verdict: &mut Verdict) {

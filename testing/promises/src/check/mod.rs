@@ -3,6 +3,7 @@
 mod atomicity;
 mod clearing;
 mod facts;
+pub(crate) mod floor;
 mod privacy;
 mod saving;
 #[cfg(test)]
@@ -34,6 +35,8 @@ pub enum Promise {
     OneResult,
     /// The result is the largest there is, or within a ten-thousandth on the fixed schedule.
     Largest,
+    /// No two firms are left owing each other, and no result is below that of netting between pairs.
+    Floor,
     /// Faults do not change the result: it is that of a rehearsal in the clear.
     SameAsRehearsal,
     /// What remains is carried forward, and no cent is set off twice.

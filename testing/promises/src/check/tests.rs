@@ -242,6 +242,17 @@ fn a_valid_result_that_is_a_cent_short() {
 }
 
 #[test]
+fn two_firms_left_owing_each_other() {
+    catches(Promise::Floor, |history| {
+        let What::Wrote(book) = &mut history.0[1].what else { unreachable!() };
+        let invoice = Invoice { debtor: 1, creditor: 0, number: 3 };
+        book.items.push(Item { invoice, face_cents: 30, cents: 30 });
+        history.rewrite(1, 0, &[(100, 80), (120, 80), (30, 0)]);
+        history.rewrite(2, 0, &[(20, 20), (40, 20), (30, 0)]);
+    });
+}
+
+#[test]
 fn stale_books_taken_at_face_value() {
     catches(Promise::NoCentTwice, |history| {
         history.rewrite(2, 1, &[(20, 20), (80, 20), (30, 0), (50, 0)]);

@@ -32,9 +32,14 @@ pub fn limits() -> Limits {
 
 /// Founds a cooperative in `dir`, plays one night for each episode, and checks what the clients saw.
 /// `binary` is `gridlock`. The load's seed chooses the victims.
-pub async fn play(binary: &Path, dir: &Path, load: &Load, episodes: &[Episode]) -> anyhow::Result<Verdict> {
-    let mut founding =
-        Founding { audited: load.seed.is_multiple_of(2), limits: limits(), ..Founding::default() };
+pub async fn play(
+    binary: &Path,
+    dir: &Path,
+    load: &Load,
+    limits: Limits,
+    episodes: &[Episode],
+) -> anyhow::Result<Verdict> {
+    let mut founding = Founding { audited: load.seed.is_multiple_of(2), limits, ..Founding::default() };
     founding.settings.threads = Some(2);
     Cluster::found(dir, &founding)?;
     let cluster = Cluster::open(binary, dir, Lifetime::WithUs)?;

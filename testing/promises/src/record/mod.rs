@@ -59,6 +59,9 @@ pub struct Load {
     /// How many runs.
     #[arg(long, default_value_t = Self::SMALL.nights)]
     pub nights: u64,
+    /// Close the nightly runs in the mode until-balanced, and not fixed.
+    #[arg(long)]
+    pub until_balanced: bool,
     /// The mean pause between two books of one firm.
     #[arg(long, default_value_t = Self::SMALL.pause_ms, value_parser = clap::value_parser!(u64).range(1..))]
     pub pause_ms: u64,
@@ -78,6 +81,7 @@ impl Load {
         invoices_a_firm: 4,
         uneven: false,
         nights: 3,
+        until_balanced: false,
         pause_ms: 800,
         patience_s: 120,
         limit_s: 300,
@@ -111,7 +115,7 @@ impl<'a> Recording<'a> {
         let first_run = before.open_run.map_or(1, |run| run.0);
         let ids: Vec<_> = (0..load.firms).map(|firm| format!("P{}N{firm}", before.firms)).collect();
         let owner = |id: &String| Owner { tag: FirmTag::of(id), key: SecretKey::generate() };
-        let recorder = Recorder::create(path, charter.clone(), &ids)
+        let recorder = Recorder::create(path, client.clone(), &ids)
             .with_context(|| format!("cannot create {}", path.display()))?;
         recorder.note(What::Began(Setting {
             firms: ids.clone(),
@@ -202,7 +206,9 @@ impl<'a> Recording<'a> {
     /// Closes a run. Every third goes on until it is proved optimal.
     pub async fn close(&self, run: Run) -> anyhow::Result<()> {
         let is_month_end = (run + self.clients.load.seed).is_multiple_of(3);
-        let mode = if is_month_end { ScheduleMode::UntilOptimal } else { ScheduleMode::Fixed };
+        let nightly =
+            if self.clients.load.until_balanced { ScheduleMode::UntilBalanced } else { ScheduleMode::Fixed };
+        let mode = if is_month_end { ScheduleMode::UntilOptimal } else { nightly };
         let (from_ms, client) = (self.recorder().now_ms(), self.clients.client_of(None));
         let close = insist(|| self.operators.close(&client, RunId(run), mode));
         self.within(&format!("closing run {run}"), close).await?;

@@ -7,10 +7,9 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use gridlock_book::{FirmTag, Shape, read_statement};
+use gridlock_client::Client;
 use gridlock_net::NetError;
-use gridlock_protocol::{
-    Admission, BookId, Charter, Digest, Question, Request, Response, ServerId, StatementBundle,
-};
+use gridlock_protocol::{Admission, BookId, Digest, Question, Request, Response, ServerId, StatementBundle};
 use gridlock_sharing::Seeds;
 use parking_lot::Mutex;
 
@@ -18,7 +17,8 @@ use crate::history::{Answer, Asked, Book, Event, Firm, Statement, What};
 
 /// Writes one history.
 pub struct Recorder {
-    charter: Charter,
+    /// Answers are verified under the newest charter that it has learnt.
+    client: Client,
     firms: HashMap<FirmTag, Firm>,
     books: Mutex<HashMap<BookId, Reading>>,
     /// The wall clock is read once, so that its steps cannot reorder events.
@@ -36,9 +36,9 @@ pub(super) struct Reading {
 }
 
 impl Recorder {
-    pub(super) fn create(path: &Path, charter: Charter, ids: &[String]) -> io::Result<Self> {
+    pub(super) fn create(path: &Path, client: Client, ids: &[String]) -> io::Result<Self> {
         Ok(Self {
-            charter,
+            client,
             firms: ids.iter().enumerate().map(|(firm, id)| (FirmTag::of(id), firm)).collect(),
             books: Mutex::default(),
             origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?),
@@ -132,16 +132,16 @@ impl Recorder {
                 if receipt.server != server || receipt.admission != due {
                     return Err("a receipt for something else".into());
                 }
-                valid(receipt.verify(&self.charter)).map(|()| Answer::Receipt { run: run.0 })
+                valid(receipt.verify(self.client.charter())).map(|()| Answer::Receipt { run: run.0 })
             }
             (_, Some(Question::Account(_)), Response::Account(account)) => {
                 Ok(Answer::Account { sequence: account.sequence })
             }
             (_, Some(Question::Book(_, id)), Response::Book(deposit)) if deposit.signed.header.id() == id => {
-                valid(deposit.check(server)).map(|()| Answer::Granted)
+                valid(deposit.check_kept(server)).map(|()| Answer::Granted)
             }
             (_, Some(Question::Audit(_)), Response::Audit(share)) => {
-                valid(share.verify(&self.charter)).map(|()| Answer::Granted)
+                valid(share.verify(self.client.charter())).map(|()| Answer::Granted)
             }
             (_, Some(Question::Statement(..)), Response::Statement(bundle)) => {
                 self.unseal(bundle).map(Answer::Statement)
@@ -152,7 +152,7 @@ impl Recorder {
 
     /// Verifies and unseals a statement, whoever's it is.
     pub(super) fn unseal(&self, bundle: &StatementBundle) -> Result<Statement, String> {
-        bundle.verify(&self.charter).map_err(|why| why.to_string())?;
+        bundle.verify(self.client.charter()).map_err(|why| why.to_string())?;
         let reading = self.books.lock().get(&bundle.slice.book).cloned();
         let Reading { book, shape, slot_of, seeds } = reading
             .filter(|reading| self.firms.get(&bundle.slice.firm) == Some(&reading.book.firm))

@@ -12,6 +12,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
 use super::history::{Change, Event, FirmIndex, Invoice, Line, Statement, What, cutoff};
+use crate::check::floor::Accounts;
 use crate::check::{Promise, Verdict};
 
 type Amounts = BTreeMap<Invoice, i64>;
@@ -167,6 +168,7 @@ impl Checker {
             }
         }
         let mut matched = Vec::new();
+        let mut accounts = Accounts::default();
         let mut cleared = 0;
         for (&(firm, invoice), line) in &stated {
             let other = if firm == invoice.debtor { invoice.creditor } else { invoice.debtor };
@@ -180,8 +182,10 @@ impl Checker {
                 cleared += line.setoff_cents.max(0) as u128;
                 let cents = theirs.map_or(0, |_| line.open_cents.max(0) as u64);
                 matched.push(Row::new(invoice.debtor as u32, invoice.creditor as u32, cents));
+                accounts.add(invoice.debtor, invoice.creditor, cents, line.setoff_cents.max(0) as u64);
             }
         }
+        accounts.check_floor(run.into(), &mut self.verdict);
         let optimum: u128 = optimum::setoffs(&matched).into_iter().map(u128::from).sum();
         self.verdict.require(cleared >= optimum - optimum / 10_000, Promise::Largest, || {
             format!("run {run} cleared {cleared} of {optimum}")

@@ -102,7 +102,8 @@ fn a_setoff_is_taken_off_twice() {
 
 #[test]
 fn too_little_or_too_much_is_cleared() {
-    assert_eq!(broken(&history(&FIRST, &[(LARGE, 400, 399), (LATER, 1000, 399)])), [Promise::Largest]);
+    let too_little = history(&FIRST, &[(LARGE, 400, 399), (LATER, 1000, 399)]);
+    assert_eq!(broken(&too_little), [Promise::Largest, Promise::Floor]);
     let too_much = history(&FIRST, &[(LARGE, 400, 401), (LATER, 1000, 401)]);
     assert_eq!(broken(&too_much), [Promise::WithinInvoice, Promise::NoCentTwice]);
 }
