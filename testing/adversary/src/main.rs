@@ -1,6 +1,8 @@
 //! `gridlock server run`, with lies.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 use std::{env, fs, io};
 
@@ -9,7 +11,7 @@ use gridlock_adversary::liar::{Abuse, Lie, Plot, Slowdown};
 use gridlock_adversary::tap::{self, Leak};
 use gridlock_adversary::{PLOT_FILE, TAP_FOLDER};
 use gridlock_protocol::ServerId;
-use gridlock_server::ServerDir;
+use gridlock_server::{ServerDir, ServerError};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -114,5 +116,9 @@ fn main() -> anyhow::Result<()> {
         accomplice: accomplice.map(server),
         withholds_from_checkpoint,
     };
-    match plot.run(&ServerDir::new(dir))? {}
+    let Err(stopped) = plot.run(&ServerDir::new(dir));
+    if matches!(stopped, ServerError::MustRestart) {
+        return Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec().into());
+    }
+    Err(stopped.into())
 }
