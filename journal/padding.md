@@ -33,8 +33,8 @@ A comparison by a ripple costs one gate and one layer a bit. With each three bit
 | Bit by bit (the commit before "Compare the join's keys in octal") | 7,932 | 8,934 | 3,029 | 23 s | 1.30 GB |
 | **Octal** | 6,961 | 24,344 | 1,588 | 39 s | 1.41 GB |
 
-At full size that is about 165 more seconds of CPU, and a checkpoint that is 600 MB larger, against 45 s less on links of 1 Gbit/s and 20 ms. We took it because servers use three of their eight cores, and far nights are the ones
-near the limit. On near links it may lose ten seconds. These last figures are estimates: we did not time both at full size.
+We estimated 45 s less at full size on links of 1 Gbit/s and 20 ms, and ten seconds more on near ones, and took it (`e793f80`). **Then we measured, and took it out again.** At full size a server's peak memory
+rose from 11.1 to 14.2 GiB, and at month end to 30. A level of the sort was bound by the processors, and took 4 s on near links and far ones alike, so nothing was gained.
 
 ## Smaller things
 

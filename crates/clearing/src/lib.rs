@@ -16,7 +16,6 @@ mod job;
 mod join;
 mod layout;
 mod mock_up;
-mod octal;
 mod outline;
 mod result;
 mod run;

@@ -10,7 +10,6 @@ use gridlock_circuit::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::octal;
 use crate::sizes::Sizes;
 use crate::sort::Sort;
 
@@ -81,7 +80,6 @@ impl SortJoin {
         table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
-        let width = table.len();
         let (table, mut groups) = (opener.shuffle(table)?, vec![0; records]);
         for (digit, bits) in table.pick(party.span(), group_bits, |row| row).iter().enumerate() {
             groups
@@ -89,10 +87,7 @@ impl SortJoin {
                 .zip(opener.open(bits, Leak::GroupsOfShuffledRows)?)
                 .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
         }
-        let mut table = { table }.pick(party.span(), width, |row| row);
-        let rest = table.split_off(group_bits + SORT_BITS);
-        let key = octal::digits(&table.split_off(group_bits));
-        state.put_rows(TABLE, opener.pack(&[table, key, rest].concat())?);
+        state.put_rows(TABLE, table);
         Ok(Self { records, group_bits, payload_bits, sort: Sort::new(&groups) })
     }
 
@@ -107,12 +102,7 @@ impl SortJoin {
 
     /// One level of the sort.
     pub fn advance(&mut self, opener: &mut Opener, state: &SecretState, sizes: Sizes) -> Result<(), Abort> {
-        self.sort.advance(
-            opener,
-            sizes,
-            &state.rows(TABLE),
-            self.group_bits..self.group_bits + octal::columns(SORT_BITS),
-        )
+        self.sort.advance(opener, sizes, &state.rows(TABLE), self.group_bits..self.group_bits + SORT_BITS)
     }
 
     /// The matches in the records' own order, once the table [is sorted](Self::is_sorted).
@@ -122,16 +112,12 @@ impl SortJoin {
         state: &mut SecretState,
         span: &Span,
     ) -> Result<Matches, Abort> {
-        // A row is its group, party, key, check, payload and position. The table has party and key in octal.
+        // A row is its group, party, key, check, payload and position.
         let party = self.group_bits;
         let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
         let order = self.sort.sorted().expect("the sort has ended");
         let width = payload.end + width_of(&(0..=self.records as i128 - 1));
-        let key = party..party + octal::columns(SORT_BITS);
-        let [this, next] =
-            neighbours(opener.lanes(), &state.rows(TABLE), width + key.len() - SORT_BITS, order).map(|row| {
-                [&row[..party], &octal::bits(&row[key.clone()])[..SORT_BITS], &row[key.end..]].concat()
-            });
+        let [this, next] = neighbours(opener.lanes(), &state.rows(TABLE), width, order);
         state.remove(TABLE);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
