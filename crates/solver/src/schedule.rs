@@ -125,7 +125,7 @@ impl Census {
     }
 }
 
-/// The counts for one run. `journal/sweeps.md` says how they were found.
+/// The counts for one run. `journal/the-schedule.md` says how they were found.
 pub struct Schedule {
     /// The attempts of the fixed schedule. The first is on the whole economy, and the others are in cells.
     pub attempts: Vec<SolveSchedule>,
