@@ -178,3 +178,8 @@ No limit, timing, load or seed changed in the fault schedules, the simulator or 
 | `crates/promises`; the simulator's world and model; the liar | Two items became private, and three were renamed. Nothing else |
 | `oblivious.rs` carries a parcel through the post; `a_plan_moves_rows_there_and_back` moved; three tests and some fields were renamed | The same notes, sizes, seeds and bounds. As strict |
 | `tools/optimum.py` pairs an invoice's two sides when they stand in two rows | It now follows [the file's rules](../docs/economies.md#the-file). Where each invoice has one row, it counts what it did |
+
+## An operator's command gave up on servers that were starting
+
+On ba2e3b9 the refresh test failed: it starts five servers and at once runs `charter refresh`, which said that fewer than three answer. That command, `close` and `reschedule` asked for
+the servers' statuses once, though they wait a good while to submit. They could also have believed servers that had not yet caught up. They now wait up to 30 s for five that take part. The test is unchanged.

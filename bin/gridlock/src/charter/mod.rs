@@ -7,19 +7,22 @@ mod proposal;
 mod suspension;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use gridlock_clearing::Audit;
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Charter, EarlyClose, Endorsed, Refresh, Rescheduling, RunId, SecretKey, Status, WITNESSES,
+    Abandonment, Charter, EarlyClose, Endorsed, QUORUM, Refresh, Rescheduling, RunId, SecretKey, Status,
+    WITNESSES,
 };
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use self::proposal::{Proposal, Signing};
 use crate::mode_flags::ModeFlags;
+
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Which of the operators' common tasks to do.
 #[derive(clap::Args)]
@@ -195,11 +198,20 @@ async fn refresh(signing: Signing) -> anyhow::Result<Report> {
 }
 
 /// The third highest value that the servers name, which two malicious servers cannot raise.
+/// Servers that are starting are waited for, as they are when a proposal is submitted.
 async fn witnessed<T: Ord>(client: &Client, value: impl Fn(Status) -> Option<T>) -> Option<T> {
-    let statuses = client.statuses(Duration::from_secs(3)).await;
-    let mut values: Vec<T> = statuses.into_iter().filter_map(|(_, status)| value(status.ok()?)).collect();
-    values.sort();
-    values.into_iter().nth_back(WITNESSES - 1)
+    let deadline = Instant::now() + WITNESS_TIMEOUT;
+    loop {
+        let answers = client.statuses(Duration::from_secs(3)).await;
+        let statuses: Vec<_> = answers.into_iter().filter_map(|(_, status)| status.ok()).collect();
+        let up_to_date = statuses.iter().filter(|status| status.health.takes_part()).count();
+        if up_to_date >= QUORUM || Instant::now() > deadline {
+            let mut values: Vec<T> = statuses.into_iter().filter_map(&value).collect();
+            values.sort();
+            return values.into_iter().nth_back(WITNESSES - 1);
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
 }
 
 /// Reads the auditor's key, and checks that the charter names it.
