@@ -44,6 +44,18 @@ through recruits passes, being tied at a ratio of about 60, and the cell fails. 
 | Only heavy firms are sources (`98e711d`) | None of 4 lost. But a band of giants makes the first descent so coarse that only 740 of 9,000 honest firms had any flow, and the market kept **63%**. We met that on the first fresh seed. |
 | **Two walks along capacities, one forwards and one backwards** | 100% beside the giants, 99.96% beside the recruits, and 99.9% beside the ladder. Each moves along half the accounts, so the cost is the same. |
 
+**The comb.** An independent attacker then built what our own notes had named as a gap: a band whose members owe honest firms, and are owed by a colluding hub, or a tree of hubs, that is itself owed little. It passed all three walks, and a market kept 2.5%
+at 10,000 firms and 1% at 400,000, whatever the coins. The one-way walks now divide by a firm's volume on both sides, so that heat crosses a hub no faster than debt could. Market then keeps 99.99% against one hub and against trees of fan-out 3 and 12.
+But lopsided honest firms are slowed too, and the limit is a trade-off on `nightly`. These are single runs at 10,000 firms:
+
+| One-way limit | Combs that won on nightly | The others leave | A ladder leaves (99.99% before) |
+|---|---|---|---|
+| **1/6** | 0 of 4 | 91 to 97% | 96.7% |
+| 1/11 | 1 of 4 | 96 to 99% | 99.1% |
+| 1/23 | 3 of 4 | 99.5% | 99.6% |
+
+We chose to lose a few per cent under every attack rather than everything under one.
+
 **Sources.** We first heated each piece with probability 1/32. Sizes have a heavy tail, so the median heat fell as low as 2 in 4,095. With the pieces of the second level it was still only 32 in 16,383 at 400,000 firms, and hence later pieces in larger economies.
 Heating only firms *above* the median size left a uniform market without any source. A unit test found that, and no generated economy would have.
 
@@ -58,6 +70,29 @@ A random search over 31 sets of rules had 16% of runs under half without the wai
 | **Hide much denser cells from the draw** | 95%, and about 1 run in 15 under half. With both cuts of the real circuit, 95 to 99%. |
 
 **Overshoot.** One level can multiply a size by ten, and a lattice of 40,000 firms got cells of 10,000, which a short attempt cannot solve. It kept 83%. Large cells that are half finished now move only to a majority, and it keeps 96 to 98%.
+
+## On a fresh seed
+
+These are `rehearse` at `8bec467`, before the comb, with 10,000 honest firms (Sarafu has 37,677) and one run for each attack of an outside suite. They were not repeated in full after the comb's fix, which took a ladder on nightly to 96.7% and a band of recruits to 98.1%.
+
+| Attacked | Runs | At 99.9% or more | Median | Worst |
+|---|---|---|---|---|
+| market | 26 | 25 | 100.0% | 97.5%, a chain of recruits |
+| nightly | 26 | 24 | 100.0% | 90.2%, the same |
+| regions | 6 | 4 | 99.9% | 91.3%, a band of recruits |
+| Sarafu | 6 | 0 | 99.4% | 98.9% |
+
+In eight more draws each, a tube left nightly 100% and regions at least 99.0%, and recruits left regions 84 to 96%. A market that was tied to a grid, a lattice, a thin lattice, a line or a river, by 10 to 1,000 invoices, kept 100.00% of its own (one run each, at `0d31412` or just before).
+
+**Small runs misled us about full size.** Market at 400,000 firms with a tube kept 26% on an early large schedule, which had 8 sweeps in cells. When we traced later runs the cells were right: 354,408 firms in the main cell and the tube outside.
+But a few lumps of imbalance drain slowly, and the main cell needed 13 sweeps, where 80,000 firms need 6. Since `7214f24` it needs 9, and it now has 13. A coarser unit of flow saved only one. That is one economy, one attack and one seed.
+
+## What to try next
+
+1. Run every attack at 400,000 firms. There only the first cut seeks the main cell, so nothing makes up for its failure.
+2. Tell a colluding hub from a lopsided honest firm. Weights that are a true circulation would do it: scale the capacities until each firm's two sides agree (Osborne's balancing), and walk on those. The first descent's flow is one, but giants can blind it.
+3. Let a lump leave by several accounts in one sweep.
+4. Guard economies of towns, where the walk does not mix. Recruits still cost them up to 16%.
 
 ## In the circuit
 

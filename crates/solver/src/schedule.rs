@@ -185,7 +185,7 @@ impl Schedule {
             }
             // Here every gate counts. The last attempt only wins back the borders, in cells that are very small.
             _ => {
-                let mut attempts = series(lean_first_attempt(census), 3, in_cells(1, short(4), 10, 36, 5));
+                let mut attempts = series(lean_first_attempt(census), 3, in_cells(1, short(4), 13, 36, 5));
                 attempts[2] = in_cells(1, short(2), 4, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
                 (

@@ -73,10 +73,11 @@ pub fn spread(
         let sums = sides.iter().map(|&side| graph.accounts(side).sum(&part(side)));
         sums.reduce(|all, one| all + one).expect("a walk has a side")
     };
-    // Dividing by the next power of two above the volume spares a division, and leaves the walk lazy.
-    let lengths = WALKS.map(|sides| total(sides, &|side| weights.accounts[side].clone()).bit_length());
+    // Dividing by the next power of two above the volume spares a division, and leaves the walk lazy. A one-way walk
+    // divides by the volume of both sides too, so a hub that is owed little and owes much is slow to pass heat on.
+    let length = weights.volume.bit_length();
     for _ in 0..passes {
-        for ((heat, sides), length) in heats.iter_mut().zip(WALKS).zip(&lengths) {
+        for (heat, sides) in heats.iter_mut().zip(WALKS) {
             let own = Sides::from_fn(|side| graph.accounts(side).spread(heat));
             let told =
                 |side| if sides.contains(&opposite(side)) { own[side].bits().to_vec() } else { Vec::new() };
@@ -85,7 +86,7 @@ pub fn spread(
                 let gap = heat.with_bits(&far_end[side]) - &own[side];
                 Int::select(weights.accounts[side].bits().iter().enumerate().map(|(i, is)| (is, &gap << i)))
             });
-            let doubled = (&pull << 1).shifted_right(length, heat.bits().len() + 2);
+            let doubled = (&pull << 1).shifted_right(&length, heat.bits().len() + 2);
             *heat = heat.plus_rounded(&doubled, 1).assume_range(0..=HOTTEST);
         }
     }

@@ -113,6 +113,23 @@ fn debts_that_carry_nothing_do_not_bring_a_chain_in() {
     }
 }
 
+/// Now each link is owed by a colluding hub too, which the market owes very little.
+#[test]
+fn nor_do_they_with_a_hub_on_the_other_side() {
+    let random = &mut fastrand::Rng::with_seed(1);
+    let (mut accounts, hub) = (market(random), COLLUDERS.start);
+    accounts.push((0, hub, 50_000, 0));
+    for firm in hub + 1..COLLUDERS.end - 1 {
+        accounts.extend([
+            (firm, firm + 1, 10_000, 0),
+            (firm, random.usize(MARKET), 30_000, 0),
+            (hub, firm, 20_000, 0),
+        ]);
+    }
+    let longest = longest_intruder(accounts, 1);
+    assert!(longest <= 20, "{longest}");
+}
+
 /// Giant debts can make the first descent so coarse that it sees no ordinary account.
 #[test]
 fn a_market_stays_whole_without_a_flow_to_go_by() {
