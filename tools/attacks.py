@@ -36,18 +36,32 @@ class Ledger:
         debtors, creditors = np.broadcast_arrays(debtors, creditors)
         cents = ORDINARY_CENTS * times_ordinary * self.random.uniform(0.5, 1.5, len(debtors))
         cents = cents.clip(1, MOST_CENTS).astype(np.int64)
-        self.added.append(pd.DataFrame({"debtor": debtors, "creditor": creditors, "amount_cents": cents}))
+        invoices = pd.DataFrame({"debtor": debtors, "creditor": creditors, "amount_cents": cents})
+        self.added.append(invoices[debtors != creditors])
+
+    def busy(self, role, count):
+        """Honest firms, each as likely as it is to have that role in an invoice."""
+        return self.random.choice(self.base[role].to_numpy(), count)
 
     def tie(self, colluders, times_ordinary):
         """Each is owed by one busy honest firm, and owes another."""
-        partners = lambda column: self.random.choice(column.to_numpy(), len(colluders))
-        self.owe(partners(self.base.creditor), colluders, times_ordinary)
-        self.owe(colluders, partners(self.base.debtor), times_ordinary)
+        self.owe(self.busy("creditor", len(colluders)), colluders, times_ordinary)
+        self.owe(colluders, self.busy("debtor", len(colluders)), times_ordinary)
+
+    def chain(self, firms):
+        """Enough to make the first attempt fail."""
+        self.forward(firms, 2, 2, 3)
+        self.tie(firms[[0, -1]], 1)
 
     def forward(self, firms, links, reach, times_ordinary):
         """Each owes `links` of the next `reach`. So there is no cycle, but no firm can tell."""
         debtors = np.arange(len(firms) - reach).repeat(links)
         self.owe(firms[debtors], firms[debtors + self.random.integers(1, reach + 1, len(debtors))], times_ordinary)
+
+    def owing_band(self, firms):
+        """A band of small debts, whose members each owe two honest firms."""
+        self.forward(firms, 2, 2, 0.25)
+        self.owe(firms.repeat(2), self.busy("debtor", 2 * len(firms)), 1)
 
     def table(self):
         table = pd.concat([self.base, *self.added], ignore_index=True)
@@ -88,6 +102,72 @@ def recruits(ledger):
     ledger.forward(ledger.recruits(), 3, 5, 300)
 
 
+def comb(count):
+    """A band that the clustering's three walks take for a part of the market.
+
+    Its members owe honest firms, and are owed by a hub that is itself owed little. So each looks well tied
+    both ways, but hardly any debt can enter the band, and a shortfall must travel its whole length.
+    """
+
+    def attack(ledger):
+        hub, band = np.split(ledger.newcomers(count), [1])
+        ledger.owing_band(band)
+        ledger.owe(hub, band, 1)
+        ledger.owe(ledger.busy("creditor", 4), hub, 0.25)
+
+    return attack
+
+
+def comb_with_tree(ledger):
+    """A comb whose hub is a tree, so that no colluder owes much more than it is owed."""
+    firms = ledger.newcomers()
+    tree, band = np.split(firms, [len(firms) // 3])
+    ledger.owe(firms[np.arange(len(firms) - 1) // 3], firms[1:], 1)
+    ledger.owing_band(band)
+    ledger.owe(tree, ledger.busy("debtor", len(tree)), 1)
+    ledger.owe(ledger.busy("creditor", 4), tree[0], 0.125)
+
+
+def star(ledger):
+    """A group that merges at once, to pass for the largest cell. A chain makes the first attempt fail."""
+    hub, chain, rays = np.split(ledger.newcomers(max(2000, len(ledger.firms) // 20)), [1, 500])
+    ledger.owe(hub, rays, 1)
+    ledger.owe(rays, hub, 1)
+    ledger.chain(chain)
+
+
+def funnel(ledger):
+    """Many ordinary ties add up to a few large debts inside the main cell, to coarsen its scale."""
+    hubs, chain, payers, payees = np.split(ledger.newcomers(), [2, 500, 1250])
+    ledger.owe(ledger.busy("creditor", 2 * len(payers)), payers.repeat(2), 1)
+    ledger.owe(payers, hubs[0], 2)
+    ledger.owe(hubs[:1], hubs[1], 2 * len(payers))
+    ledger.owe(hubs[1], payees, 2)
+    ledger.owe(payees.repeat(2), ledger.busy("debtor", 2 * len(payees)), 1)
+    ledger.chain(chain)
+
+
+def ladder(ledger):
+    """Tangles of every size, to delay the first attempt's scale and blur the flow that guides the cuts."""
+    for rung, firms in enumerate(np.split(ledger.newcomers(), 20)):
+        ledger.forward(firms, 3, 4, 2.3**rung)
+        ledger.owe(firms[-4:], firms[:4], 2.3**rung / 2)
+        ledger.tie(firms[::5], 1)
+
+
+def heavy_recruits(ledger):
+    """Recruits form a heavy ring, to become a source of the walk without being shunned as too dense."""
+    firms = ledger.recruits()
+    ledger.forward(firms, 8, 8, 12)
+    ledger.owe(firms, np.roll(firms, -1), 40)
+
+
+def ballast(ledger):
+    """A million debts of one cent, which move a small economy onto the schedule of a large one."""
+    firms = ledger.newcomers(1010)
+    ledger.owe(firms.repeat(len(firms)), np.tile(firms, len(firms)), 0)
+
+
 ATTACKS = {
     "chain": path(1, 1, 1000, 1999, 1),
     "band": path(12, 24, 100, 100, 1),
@@ -97,6 +177,14 @@ ATTACKS = {
     "decoy": decoy,
     "clique": clique,
     "recruits": recruits,
+    "comb": comb(2000),
+    "short-comb": comb(1000),
+    "comb-with-tree": comb_with_tree,
+    "star": star,
+    "funnel": funnel,
+    "ladder": ladder,
+    "heavy-recruits": heavy_recruits,
+    "ballast": ballast,
 }
 
 
