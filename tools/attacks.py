@@ -128,6 +128,21 @@ def comb_with_tree(ledger):
     ledger.owe(ledger.busy("creditor", 4), tree[0], 0.125)
 
 
+def stranded_comb(ledger):
+    """A comb whose hub stays outside the main cell, so that the cut leaves the band without any way in.
+
+    The hub's debts to the band are too small to count beside those to its partner, so it warms up quickly.
+    """
+    hub, partner, chain, band = np.split(ledger.newcomers(), [1, 2, 502])
+    ledger.owe(hub, partner, 12)
+    ledger.owe(partner, hub, 12)
+    ledger.owe(ledger.busy("creditor", 4), hub, 2)
+    ledger.owe(hub, band, 0.015)
+    ledger.forward(band, 2, 2, 0.03)
+    ledger.owe(band.repeat(2), ledger.busy("debtor", 2 * len(band)), 0.06)
+    ledger.chain(chain)
+
+
 def star(ledger):
     """A group that merges at once, to pass for the largest cell. A chain makes the first attempt fail."""
     hub, chain, rays = np.split(ledger.newcomers(max(2000, len(ledger.firms) // 20)), [1, 500])
@@ -180,6 +195,7 @@ ATTACKS = {
     "comb": comb(2000),
     "short-comb": comb(1000),
     "comb-with-tree": comb_with_tree,
+    "stranded-comb": stranded_comb,
     "star": star,
     "funnel": funnel,
     "ladder": ladder,
