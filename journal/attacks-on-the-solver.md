@@ -12,7 +12,7 @@ Colluders are up to 2,000 new firms, or one honest firm in twenty. Among themsel
 Figures are what invoices between honest firms cleared in `rehearse`, over their optimum from OR-Tools without the colluders. Each is one run. The economies have seed 301 and 10,000 firms unless we say otherwise,
 and the seeds of the attack and of the coins run from 1 to 6. Pair netting alone gives 2.48% on `market`, 3.11% on `nightly` and 15.3% on `regions`. On `market` at 400,000 firms it gives 0.92%.
 
-*Before* is `8bec467` or `09a5bc1`, and *after* has the slower one-way walks of FIXHASH. To repeat an attack on fresh economies: `tools/quality.py --economies market/stranded-comb --firms 10000 --seeds 1 2 3`.
+*Before* is `8bec467` or `09a5bc1`, and *after* has the slower one-way walks of `16648c5`. To repeat an attack on fresh economies: `tools/quality.py --economies market/stranded-comb --firms 10000 --seeds 1 2 3`.
 
 ## Getting a long structure into the main cell
 
@@ -26,20 +26,20 @@ The walks ask whether a firm is tied to the market in both directions. They do n
 - **The repair** divides a one-way step by the firm's volume on both sides, which keeps a lopsided hub cold.
 - **`stranded-comb`** answers that. The hub has large debts both ways with a partner. Beside them its debts to the band are under 2⁻⁸ and weigh nothing, so it warms up as fast as any firm, while the members still feel it.
   The partner is also meant to keep the hub out of the main cell, so that the cut takes away the band's only way in. A separate chain spoils the first attempt.
-  The band's debts and ties are of a few thousand cents, and honest firms owe the colluders five invoices in all.
+  The band's debts and ties are of a few thousand cents, and honest firms owe the colluders six invoices in all.
 
 | Attack | Economy | Before | After |
 |---|---|---|---|
-| `comb` | `market` | **2.48%** in 4 runs of 4, and in 3 of 3 with other widths and amounts | COMBAFTER |
+| `comb` | `market` | **2.48%** in 4 runs of 4, and in 3 of 3 with other widths and amounts | 99.99% in 2 of 2 |
 | | The same, `until-balanced` and `until-optimal` | **2.48%**, after all four further blocks | |
-| | `market`, 400,000 firms | **1.01%** | BIGCOMB |
-| | `nightly` | **3.11%** | NIGHTCOMB |
-| | `regions` | 86.4%, 91.9%, 99.4% | REGCOMB |
+| | `market`, 400,000 firms | **1.01%** | 99.97% |
+| | `nightly` | **3.11%** | 97.0% |
+| | `regions` | 86.4%, 91.9%, 99.4% | 94.6% |
 | The same with 1,000 (`short-comb`), 500 and 200 colluders | `market` | **2.48%**, 100%, 100% | |
 | `comb-with-tree` | `market` | **2.48%** in 3 of 3, and with 6, 12 and 45 branches | 99.99% or more, with each number of branches |
-| `stranded-comb` | `market` | | **2.48%** in STRANDED, and in 4 of 4 with various amounts |
-| | The same, `until-balanced` and `until-optimal` | | MODES |
-| | `market`, 400,000 firms | | BIGSTRANDED |
+| `stranded-comb` | `market` | | **2.48%** in 6 of 6, and in 3 of 3 with other amounts |
+| | The same, `until-balanced` and `until-optimal` | | **2.48%**, after all four further blocks |
+| | `market`, 400,000 firms | | **1.03%** |
 | | `nightly` | | **3.11%** in 2 of 2 |
 | | `regions` | | 98.1%, 99.5% |
 
@@ -52,7 +52,7 @@ around the firms that were *seen* not to balance, would not have to foresee the 
 ## Changing the schedule
 
 The schedule follows the books' public shapes, and colluders' books count. **`ballast`** is 1,010 new firms with a million debts of one cent among themselves, and no tie at all.
-That moves a small cooperative onto the schedule for large ones, whose attempts are shorter. These figures are from before the repair, which also gave that schedule three more sweeps.
+That moves a small cooperative onto the schedule for large ones, whose attempts are shorter. These figures are from before the repair, which also gave that schedule three more sweeps. One run of `plane:12` after it kept 95.3%.
 
 | Economy | Alone | With ballast |
 |---|---|---|

@@ -54,7 +54,7 @@ But lopsided honest firms are slowed too, and the limit is a trade-off on `night
 | 1/11 | 1 of 4 | 96 to 99% | 99.1% |
 | 1/23 | 3 of 4 | 99.5% | 99.6% |
 
-We chose to lose a few per cent under every attack rather than everything under one.
+We chose to lose a few per cent under every attack rather than everything under one. [Another comb](attacks-on-the-solver.md) beat this defence within minutes.
 
 **Sources.** We first heated each piece with probability 1/32. Sizes have a heavy tail, so the median heat fell as low as 2 in 4,095. With the pieces of the second level it was still only 32 in 16,383 at 400,000 firms, and hence later pieces in larger economies.
 Heating only firms *above* the median size left a uniform market without any source. A unit test found that, and no generated economy would have.
