@@ -1,7 +1,7 @@
 # Making night 40 like night 1
 
 The problem: a server keeps each firm's books for as long as their statements, which is 35 runs. At a start it read and checked every one before it answered, and a server with an empty disk
-copied every one, and every result, before it could compute. If all firms send every night, both grow 35-fold: from 10 s to about six minutes, and from one minute to over half an hour.
+copied every one, and every result, before it could compute. If all firms send every night, both grow 35-fold, by calculation from 10 s to about six minutes, and from one minute to over half an hour.
 
 | What grew | Options | Chosen |
 |---|---|---|
@@ -23,7 +23,7 @@ as unused. Such a store now counts as damaged.
 
 ## Measured
 
-`tools/many-nights DIR 40000 200000 40 13 --until-balanced` on 833fade, on seven machines in one region. That is a tenth of the firms, but their books are a sixth of the usual size.
+`tools/many-nights DIR 40000 200000 40 13 --until-balanced` on 833fade, on seven machines in one region. That is a tenth of the firms, of whom 33,000 sent each night, with a sixth of the usual invoices.
 **Only 18 of the 40 nights were played**, so retention never ended and we did not see the disk level off.
 
 | Night | Disk | Restart, until serving | Memory after it | Empty disk, until it takes part | Until it holds all |
@@ -31,5 +31,5 @@ as unused. Such a store now counts as damaged.
 | 1 | 0.2 GB | 1.4 s | 342 MB | 3.9 s | 4.2 s |
 | 14 | 2.8 GB | 2.2 s | 457 MB | 4.7 s | 37 s |
 
-Each night added about 0.06 s to the first two waits. If that is linear, then 35 kept nights of ten times the firms add about 22 s, to the 10 s and the minute of a first night.
-So a rebuilt server should be inside its 3 minutes, and a restart near its 30 s, or just over. Neither was measured at that size.
+Each night added about 0.06 s to the first two waits. If that is linear, then 35 kept nights of twelve times as many books add about 26 s, to the 10 s and the minute of a first night.
+So a rebuilt server should be inside its 3 minutes, and a restart somewhat over its 30 s. Neither was measured at that size.
