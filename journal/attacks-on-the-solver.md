@@ -37,9 +37,10 @@ The walks ask whether a firm is tied to the market in both directions. They do n
 | | `regions` | 86.4%, 91.9%, 99.4% | 94.6% |
 | The same with 1,000 (`short-comb`), 500 and 200 colluders | `market` | **2.48%**, 100%, 100% | |
 | `comb-with-tree` | `market` | **2.48%** in 3 of 3, and with 6, 12 and 45 branches | 99.99% or more, with each number of branches |
+| | `market`, 400,000 firms | | 99.98% |
 | `stranded-comb` | `market` | | **2.48%** in 6 of 6, and in 3 of 3 with other amounts |
 | | The same, `until-balanced` and `until-optimal` | | **2.48%**, after all four further blocks |
-| | `market`, 400,000 firms | | **1.03%** |
+| | `market`, 400,000 firms | | **1.03%**, **1.07%** |
 | | `nightly` | | **3.11%** in 2 of 2 |
 | | `regions` | | 98.1%, 99.5% |
 
