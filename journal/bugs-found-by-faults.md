@@ -183,3 +183,9 @@ No limit, timing, load or seed changed in the fault schedules, the simulator or 
 
 On ba2e3b9 the refresh test failed: it starts five servers and at once runs `charter refresh`, which said that fewer than three answer. That command, `close` and `reschedule` asked for
 the servers' statuses once, though they wait a good while to submit. They could also have believed servers that had not yet caught up. They now wait up to 30 s for five that take part. The test is unchanged.
+
+## The join's allowance also reached the watchdog
+
+77e4da9 gave the join of a first night four times its link time, because healthy committees had been replaced there. The watchdog multiplies the timetable's time by at least two, so a committee
+that crawled at a twelfth of its links' rate was no longer aborted, and `a_large_job_is_overdue_sooner_and_the_timetable_allows_for_distance` failed. Now only the log's judgement of a finished
+interval has the allowance. The watchdog gives three times the link time, as before, and the slowest healthy interval that we measured took 2.4. The test is unchanged.

@@ -54,7 +54,7 @@ impl Interval {
         let (work, links) = (mem::take(&mut self.work), *context.cx.links.lock());
         Timing {
             took_ms: millis(mem::replace(&mut self.began, Instant::now()).elapsed()),
-            scheduled_ms: millis(context.time_for(work)),
+            scheduled_ms: millis(context.time_for_interval(work)),
             spare_ms: millis(context.timetable.spare_time_for(work, links)),
             work,
             largest_step: mem::take(&mut self.largest_step),

@@ -41,6 +41,15 @@ impl MemberContext<'_> {
         self.timetable.time_for(work, self.progress_ppm.load(Ordering::Relaxed), *self.cx.links.lock())
     }
 
+    /// The same for a whole interval, by which the log judges whether the committee is behind.
+    pub fn time_for_interval(&self, work: Work) -> Duration {
+        self.timetable.time_for_interval(
+            work,
+            self.progress_ppm.load(Ordering::Relaxed),
+            *self.cx.links.lock(),
+        )
+    }
+
     /// How long any one step may keep us waiting, with the checkpoint after it. The first must also connect and set up.
     pub fn step_limit(&self, is_first: bool) -> Option<Duration> {
         let longest =

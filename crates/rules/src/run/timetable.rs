@@ -48,12 +48,16 @@ impl Timetable {
     pub fn time_for(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
         duration(match self.model(links) {
             Some(night) => self.seconds_after(night, section_at(progress_ppm), work, links),
-            None if progress_ppm < END_OF_THE_JOIN_PPM => {
-                let of_the_join = FIRST_JOIN_PACE * links.worse(FIRST_NIGHT_LINKS).seconds(work);
-                of_the_join.max(self.first_night_seconds(work, links))
-            }
             None => self.first_night_seconds(work, links),
         })
+    }
+
+    /// The time after which a finished interval counts as late. The watchdog needs no allowance for the join, since
+    /// it gives at least twice [`Self::time_for`] anyway.
+    pub fn time_for_interval(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
+        let is_first_join = self.nights.is_empty() && progress_ppm < END_OF_THE_JOIN_PPM;
+        let of_the_join = duration(FIRST_JOIN_PACE * links.worse(FIRST_NIGHT_LINKS).seconds(work));
+        self.time_for(work, progress_ppm, links).max(if is_first_join { of_the_join } else { Duration::ZERO })
     }
 
     /// The part of [`Self::time_for`] that a small run gets on a first night because its machines may be busy.
