@@ -2,6 +2,45 @@
 
 The results of each campaign of the [checks](../docs/promises.md), newest first. `Largest` and `GoesOn` were each kept only after three fixes.
 
+## On 16648c5
+
+A checker who wrote none of the system listed the promises afresh, after the new solver, transport, timetable, amendments and refresh. It added `Floor`, schedules with refreshes and
+`until-balanced`, and `tools/amended-history`. It then ran one campaign as the last changes were landing, and another with fresh seeds on the final code.
+**No history broke a promise, and none that ran to its end was played twice.** But [several tests of the suite failed](#failures-of-the-test-suite) on the way, and four of those failures have no fix.
+
+| On one machine of 32 cores | Before, at load averages of 130 to 280 | On 16648c5, at 55 to 130 |
+|---|---|---|
+| Schedules of 20 firms and three nights | 2 of 2 (seeds 101 and 102) | 13 of 13 (201 to 213) |
+| With `--refresh-every-runs 1 --until-balanced` | 9 of 9 (103 to 111) | 13 of 13 (214 to 226) |
+| With `--firms 80 --pause-ms 3200 --refresh-every-runs 1` | | 2 of 2 (227 and 228) |
+| `--snapshots` | 4 of 4, with refreshes (101 to 104) | 3 of 3 (201 to 203) |
+| `amended-history replacement` | 2 of 2, with 20 firms and with 200 uneven ones | 1 of 1, with 200 |
+| `amended-history two-liars` | 1 of 1, with 20 firms | 1 of 1, with 200 and `until-balanced` |
+| `nights` | 3 of 3: 60 drawn nights, and 7 and 8 with moves, replacements and refreshes | 1 of 1: 16 nights, with a move, two replacements and two requested refreshes |
+| Runs, saved books and answers | 132, 45,513 and 782,410 | 117, 57,555 and 1,065,299 |
+| Short of the optimum | 23 cents in 837 million | 35 cents in 1,604 million |
+
+The first two schedules ran on 8bec467, and the rest of that column on 254cc68 without 77e4da9. The histories with liars were given `--limit-s 1800 --patience-s 300`, as in the recipe for separate machines.
+Two earlier ones broke off through faults of the tools: the new script wrote a bad charter, and the `liar` program did not restart itself after a replacement. Both were mended, and the seed was played again.
+
+This is a smaller check than that of 42cb030. It has under a third as many schedules, and nothing on separate machines: no real partition, and no power cut that drops unsynced writes.
+The simulator's and the liars' long campaigns were not part of it, nor was a reading of the changed tests. No recorded firm attacks the solver, so it says nothing against [the attack that is open](attacks-on-the-solver.md).
+
+### Failures of the test suite
+
+All came at load averages of 200 to 745. Only the last led to a fix. No limit was changed, and that the others have passed since resolves nothing.
+
+| Test | What happened | What the logs show |
+|---|---|---|
+| `a_partition_in_the_middle_of_publication_and_then_two_crashes`, on 833fade | Run 1 was at 62% after the 300 s allowed, before any fault | Steady progress and no abort, at about 45 layers a second. A round trip on loopback took 34 ms, so servers were waiting for a processor. |
+| The same, on ec08698 and pinned to two cores | Run 2 was being sealed after 300 s | The same, with round trips of 39 ms. The two crashes cost 3 s. |
+| `a_power_cut_and_then_four_lost_disks`, before amendments landed | Run 1 got no further for 120 s | The machine took 14 s and then 68 s to end the killed processes. The run resumed 19 s after the last start. |
+| `with_two_servers_down_a_third_moves_and_cutoffs_limits_and_the_auditor_change`, in the same run of the suite | Five servers restarted after a move, and were not readmitted within 60 s | They logged nothing after starting. That minute overlaps the stall above, which is the likely cause. **It is not proved.** Seven moves with two down have passed in `nights` since. |
+| `two_servers_before_and_two_after_open_nothing_and_a_firm_without_its_key_recovers`, on ba2e3b9 | `charter refresh` gave up on servers that were starting | [A bug, fixed](bugs-found-by-faults.md#an-operators-command-gave-up-on-servers-that-were-starting) in 1aadbe8 |
+
+The first test is reported to have hit its limit once more, still advancing, and a test of `secrets` failed when its binary was replaced under it. The checker did not read those logs.
+A night of 20 firms takes 17,000 to 22,000 layers, so the schedules fail wherever a layer takes over about 14 ms. The suite therefore does not pass on every busy machine.
+
 ## On 42cb030
 
 **That code, 42cb030, kept every promise at the first try.** A checker who wrote none of the system listed the promises afresh,
