@@ -3,10 +3,32 @@
 This is the full record behind [the page on performance](../docs/performance.md), in the words of the time: the descent is now called PDHG,
 the settlement push-relabel, and a segment a checkpoint interval.
 
+## With the present solver
+
+[The page](../docs/performance.md) has the nights of `378a6d5` and `2c8b99d`. These are the other runs of that day, on `market` with 12 million invoices unless it says otherwise.
+
+| Night | Commit | Outcome |
+|---|---|---|
+| Far, the former solver and engine | `a83f60a` | 36.5 minutes, 148 GB, 10.3 GiB; two committees replaced |
+| The same machines, half an hour later and on busier hosts | `71b823b` with `947b3d2`, `58672a5` to `e08bf99`, and intervals of 40 s | 31.2 minutes, 130 GB, 10.9 GiB; one replaced |
+| Far, one attempt: 41,462 gates an invoice, 35,632 layers | `03e3e3a` with the send queue | 23.7 minutes, 92 GB, 11.1 GiB; one replaced, by the former rule |
+| Far, three attempts before they were shortened | As `e08bf99` | Stopped after 34.6 minutes, at 59,000 gates an invoice; none replaced |
+| Near, 30 million invoices | `378a6d5` | Stopped after the sort, at 10.4 minutes and 30.0 GiB; four replaced |
+
+**What we got wrong.** From the third row we fitted 0.29 minutes for a thousand gates an invoice, 0.27 for a thousand layers, and 1.5 besides, and cut the schedule to 34 minutes by that. The schedule came to 36.6 by its real counts, and the night took 42.3.
+Checkpoints took 174 s, four changes of committee about 80, and the hosts were slower. One run was too little to plan by.
+
+**Why near took 24 minutes, and 13 before.** The circuit has 17% more gates. As a control we ran the former circuit at a quarter of the size, on one set of machines, once with each engine.
+Five steps of PDHG took 5.9, 5.4, 6.2, 5.2 and 5.5 s with the former, and 7.2, 6.5, 7.3, 5.9 and 6.0 with the present one. **So about 15% is our own doing.** The rest seems to be the hosts, which we ourselves loaded with 600 cores:
+the former engine took 1.4 s for a billion gates, where it had once taken 1.0 at full size.
+
+**What to try next.** Find out what the send queue loses nearby. Cut the schedule by a tenth, or overlap the sweeps with wide work, since they use a third of the link. Seal checkpoints beside the next step. Then time whole nights one at a time.
+
+## With the former solver
+
 **A night of 400,000 firms and 12 million invoices took 13 to 18 minutes on seven machines in one region, and 18 to 21 with two of them failing
 or lying.** With servers 20 ms apart on 1 Gbit/s it took 37, and 38 with a liar and a crash. Our limit is 40, and our aim was 20. The network sets the pace: a server uses about three of its eight cores.
-
-![Minutes from close to publication](../docs/images/minutes.svg)
+The rest of this page is about that solver.
 
 ## Conditions
 

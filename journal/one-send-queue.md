@@ -40,7 +40,7 @@ The hosts withheld a tenth to a fifth as much processor time as we used, so diff
 **We kept the unpaced one.** The pacer is worth 3% at most, and takes 300 more lines, and a liar's acknowledgements feed it. Acknowledgements also come in bunches, so in one trace it
 sent at 1.4 Gbit/s on a link of 1. Stating the true rate did no better. Against the commit before, PDHG gained 11% and a flood 10%.
 
-**Nearby it loses a little.** There a step of PDHG took 8.8, 9.1, 8.7 and 9.4 s against 9.4 and 9.0, but a flood took 7.2, 8.5, 7.2 and 7.4 against 6.2 and 6.4. Four connections, fewer workers,
+**Nearby it loses up to 15%,** also in [real nights](measurements.md#with-the-present-solver). There a step of PDHG took 8.8, 9.1, 8.7 and 9.4 s against 9.4 and 9.0, but a flood took 7.2, 8.5, 7.2 and 7.4 against 6.2 and 6.4. Four connections, fewer workers,
 CUBIC and a lower priority for the checkers did not mend that. We suspect the second wake-up for each message, which is what [the first comparison](committee-transport.md) found too.
 
 ## Loss
@@ -79,6 +79,12 @@ Twelve passes over 25 million rows would hold 2 GB more than four, so the larger
 
 A liar could grant credit for messages that it had never read, stop reading, and keep feeding us. Our queue for it would then have grown by a gigabyte in one set-up,
 where TCP used to block us. Credit for more than has left the queue now ends the attempt.
+
+## A whole night
+
+On the former solver's circuit and the same machines, a far night took 36.5 minutes before and 31.2 after, once each. That includes [cheaper openings](fewer-trips-to-open.md) and one route for both ways.
+PDHG went from 866 s to 697, push-relabel from 822 to 764, the join from 271 to 249, and checkpoints from 122 to 64. Our aim was 29.2.
+Lossy links took 0.99 times as long as clean ones over the first 51 minutes of a night. On both, the log once stalled for some seconds while all books were sent at once.
 
 ## What is left
 

@@ -100,3 +100,9 @@ each message then ended without a handover. A busy machine holds up everybody, s
 
 **What we gave up.** The old rule also swapped a member that was merely last, or a committee slower than the run's best, three times a night. That is what replaced healthy committees.
 Without it, a server that is slow on a first night stays as long as its committee keeps the timetable.
+
+## At full size
+
+The first far nights replaced two to four healthy committees each, all in the join. We had fitted 1.5 link times to whole nights, where a committee can draw on time that it has gained. But the join comes first, and its
+sort is bound by the processors: intervals took up to 2.6 link times far apart, and 3.4 at month end. An earlier night had hidden that, because its links were measured a third too slow.
+The join of a first night now gets 4 (`77e4da9`), and in the next far night no interval took over 0.6 of its time. Liars gain about a quarter of an hour by that, on a first night of each size.
