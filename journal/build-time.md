@@ -31,3 +31,9 @@ Making it much shorter without weakening a test means making small runs cheaper,
 
 While we measured, with two cores pinned on a machine whose load was above 100, one fault test passed its limit of 300 s for a run.
 The logs show that the run advanced steadily and sealed its result after 289 s. So that test needs a fair share of two cores.
+
+## Measured again, after the new solver
+
+On 2b9177b, on two pinned cores of an otherwise quiet machine, the demo took 345 s to build and 24 s to run, inside its 8 minutes. The tests took 204 s to build and 2,381 s to run, summed over
+their programs. That is **43 minutes against an aim of 20**, of which `cooperative` has 19. `a_partition_in_the_middle_of_publication_and_then_two_crashes` failed there, with no run counted, and we have not
+mended that. In 12 s of that test on two cores, 60% of the samples were in the threads of the log and the API, and under 10% in the computation.
