@@ -2,11 +2,11 @@
 
 The results of each campaign of the [checks](../docs/promises.md), newest first. `Largest` and `GoesOn` were each kept only after three fixes.
 
-## On 16648c5
+## On 16648c5 and 5f20a97
 
 A checker who wrote none of the system listed the promises afresh, after the new solver, transport, timetable, amendments and refresh. It added `Floor`, schedules with refreshes and
-`until-balanced`, and `tools/amended-history`. It then ran one campaign as the last changes were landing, and another with fresh seeds on the final code.
-**No history broke a promise, and none that ran to its end was played twice.** But [several tests of the suite failed](#failures-of-the-test-suite) on the way, and four of those failures have no fix.
+`until-balanced`, and `tools/amended-history`. It then ran one campaign as the last changes were landing, and another with fresh seeds on 16648c5.
+**No history broke a promise, and none that ran to its end was played twice.** But [several tests of the suite failed](#failures-of-the-test-suite) on the way, and most of those failures have no fix.
 
 | On one machine of 32 cores | Before, at load averages of 130 to 280 | On 16648c5, at 55 to 130 |
 |---|---|---|
@@ -20,6 +20,9 @@ A checker who wrote none of the system listed the promises afresh, after the new
 | Runs, saved books and answers | 132, 45,513 and 782,410 | 117, 57,555 and 1,065,299 |
 | Short of the optimum | 23 cents in 837 million | 35 cents in 1,604 million |
 
+One more fix followed, to the watchdog. **On that code, 5f20a97, 11 of 11 histories kept every promise**: schedules 229 to 234, schedules 235 to 238 with refreshes and `until-balanced`,
+and one of 20 firms with two liars. They had 34 runs.
+
 The first two schedules ran on 8bec467, and the rest of that column on 254cc68 without 77e4da9. The histories with liars were given `--limit-s 1800 --patience-s 300`, as in the recipe for separate machines.
 Two earlier ones broke off through faults of the tools: the new script wrote a bad charter, and the `liar` program did not restart itself after a replacement. Both were mended, and the seed was played again.
 
@@ -28,7 +31,7 @@ The simulator's and the liars' long campaigns were not part of it, nor was a rea
 
 ### Failures of the test suite
 
-All came at load averages of 200 to 745. Only the last led to a fix. No limit was changed, and that the others have passed since resolves nothing.
+These came at load averages of 200 to 745. Only the last led to a fix. No limit was changed, and that the others have passed since resolves nothing.
 
 | Test | What happened | What the logs show |
 |---|---|---|
@@ -40,6 +43,10 @@ All came at load averages of 200 to 745. Only the last led to a fix. No limit wa
 
 The first test is reported to have hit its limit once more, still advancing, and a test of `secrets` failed when its binary was replaced under it. The checker did not read those logs.
 A night of 20 firms takes 17,000 to 22,000 layers, so the schedules fail wherever a layer takes over about 14 ms. The suite therefore does not pass on every busy machine.
+
+**The first test also failed on 2b9177b, pinned to two cores of a machine that was otherwise quiet.** It broke `GoesOn` before any run was counted. Its logs were lost, and it was not run again, so **the cause is unknown**.
+Slowness is plausible. To see the margin we began another schedule with relays (seed 245, on 5f20a97) as the suite builds it, on two cores that other work shared. Its first run took 198 s of the 300 allowed, in one committee,
+with round trips of 23 ms. We stopped it there. Fewer layers for a tiny cooperative, or cheaper ones, would be the fix to try.
 
 ## On 42cb030
 
