@@ -12,8 +12,9 @@ use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault};
 use parking_lot::Mutex;
 
 use crate::{
-    checkpoint::{SealedPart, Start},
+    checkpoint::SealedPart,
     checkpoint_writer::CheckpointWriter,
+    circuit::Start,
     compute,
     context::Context,
     input::Books,

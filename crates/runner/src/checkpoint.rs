@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    circuit::Start,
     links::Wanted,
     shares,
     store::{Pin, RunStore},
@@ -22,12 +23,6 @@ use crate::{
 
 /// Work is divided among threads in pieces of this size.
 const PIECE_BYTES: usize = 1 << 20;
-
-/// This server's shares of where the circuit stands.
-pub(crate) enum Start {
-    Input(Column),
-    Checkpoint { cursor: Vec<u8>, parts: Vec<(PartId, Column)> },
-}
 
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_clearing::{Coins, Job, PartId, Run, lanes_for, open_coins};
+use gridlock_clearing::{Coins, Job, PartId, lanes_for, open_coins};
 use gridlock_custody::{Purpose, SealingSeeds, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
@@ -15,8 +15,9 @@ use gridlock_protocol::WITNESSES;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 
 use crate::{
-    checkpoint::{self, Start},
+    checkpoint,
     checkpoint_writer::Work,
+    circuit::{Circuit, Start},
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
@@ -63,21 +64,17 @@ pub(crate) fn compute(
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
     let job = &Job { coins, ..job.clone() };
-    let mut run = match start {
-        Start::Input(input) => Run::start(job, input),
-        Start::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts),
-    }
-    .map_err(|error| evaluator.blame(&error))?;
+    let mut run = cx.middleware.circuit(job, start).map_err(|error| evaluator.blame(&error))?;
 
-    let mut interval = Interval::first(context.selected_at, &run);
+    let mut interval = Interval::first(context.selected_at, &*run);
     while !run.is_done() {
         // The step comes first, so that every checkpoint is further on than the one before.
-        evaluator.step(&mut run)?;
-        cx.report.set_step(active.attempt_number, &run);
+        evaluator.step(&mut *run)?;
+        cx.report.set_step(active.attempt_number, &*run);
         let is_in_favour = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
         let is_over = !run.is_done() && agree(&mut evaluator.control, is_in_favour)?;
-        let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&run, &keys)).transpose()?;
-        interval.count_step(&run, context.meter.bytes_sent());
+        let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&*run, &keys)).transpose()?;
+        interval.count_step(&*run, context.meter.bytes_sent());
         context.watchdog.lock().begin_step(context.step_limit(false));
         if let Some(checkpoint) = checkpoint {
             let timing = interval.end(context);
@@ -115,7 +112,7 @@ impl Evaluator<'_> {
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
-    fn step(&mut self, run: &mut Run) -> Result<(), Complaint> {
+    fn step(&mut self, run: &mut dyn Circuit) -> Result<(), Complaint> {
         let (phase, began) = (run.phase(), Instant::now());
         let _pages = run.is_iterating().then(KeepFreedPages::for_now);
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
@@ -132,7 +129,11 @@ impl Evaluator<'_> {
         computing(cx, active).is_some_and(|(now, _)| now.next_checkpoint() == due)
     }
 
-    fn seal_checkpoint(&mut self, run: &Run, keys: &SealingSeeds) -> Result<checkpoint::Sealed, Complaint> {
+    fn seal_checkpoint(
+        &mut self,
+        run: &dyn Circuit,
+        keys: &SealingSeeds,
+    ) -> Result<checkpoint::Sealed, Complaint> {
         let began = Instant::now();
         // The cursor follows from opened values alone, and each was verified when it was opened.
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
@@ -157,7 +158,7 @@ impl Evaluator<'_> {
         })
     }
 
-    fn seal_result(mut self, run: Run, coins: Coins) -> Result<Work, Complaint> {
+    fn seal_result(mut self, run: Box<dyn Circuit>, coins: Coins) -> Result<Work, Complaint> {
         let MemberContext { cx, active, attempt, books, .. } = self.context;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");

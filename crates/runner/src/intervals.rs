@@ -5,10 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_clearing::Run;
 use gridlock_rules::run::{Timing, Work};
 
-use crate::member::MemberContext;
+use crate::{circuit::Circuit, member::MemberContext};
 
 /// After an abort, an interval lasts at most this part of the time that its committee has worked. So a liar
 /// who aborts at once throws away one step, and one who waits has first had to do the work.
@@ -33,13 +32,13 @@ pub(crate) struct Interval {
 }
 
 impl Interval {
-    pub fn first(began: Instant, run: &Run) -> Self {
+    pub fn first(began: Instant, run: &dyn Circuit) -> Self {
         let counted = Work { bytes: 0, layers: run.cost().layers() };
         Self { began, work: Work::default(), largest_step: Work::default(), counted }
     }
 
     /// Counts a step, and the checkpoint after it if there was one.
-    pub fn count_step(&mut self, run: &Run, bytes_sent: u64) {
+    pub fn count_step(&mut self, run: &dyn Circuit, bytes_sent: u64) {
         let total = Work { bytes: bytes_sent, layers: run.cost().layers() };
         let step =
             Work { bytes: total.bytes - self.counted.bytes, layers: total.layers - self.counted.layers };

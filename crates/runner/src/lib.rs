@@ -26,7 +26,7 @@
 //! | `archive` | The statements that outlive their runs |
 //! | `store`, `artifact`, `file_sync`, `repair` | Files, and making them match the log |
 //! | `host`, `context`, `status`, `forecast` | What it gets from the server, what all its threads share, and what it tells operators |
-//! | `middleware` | The layers that a caller may wrap |
+//! | `circuit`, `middleware` | What a committee evaluates, and the layers that a caller may wrap |
 //! | `standalone` | A committee without a log, for benchmarks |
 
 mod archive;
@@ -34,6 +34,7 @@ mod artifact;
 mod attempt;
 mod checkpoint;
 mod checkpoint_writer;
+mod circuit;
 mod compute;
 mod context;
 mod dealing;
@@ -85,12 +86,13 @@ pub use self::host::{HeldBook, Host};
 use self::{
     artifact::OnDisk,
     context::Context,
-    links::{Hello, Port},
+    links::{Port, TlsNetwork},
     repair::Source,
 };
 pub use self::{
     checkpoint::{CheckpointManifest, SealedPart},
-    links::{Session, TlsConnection, Wanted},
+    circuit::{Circuit, Start},
+    links::{Answer, Connection, Event, Hello, Hold, Network, Session, Stream, Wanted},
     middleware::{FileServer, Middleware},
     results::ResultManifest,
     store::RunStore,
@@ -99,13 +101,13 @@ pub use archive::PART_BYTES as ARCHIVE_PART_BYTES;
 pub use refresh::PART_BYTES as REFRESH_PART_BYTES;
 
 /// How a runner is set up.
-pub struct Config {
+pub struct Config<Listener = TcpListener> {
     /// The cooperative.
     pub charter: Arc<Charter>,
     /// This server's identity.
     pub key: SecretKey,
-    /// Bound to the charter's `run_address` for this server.
-    pub listener: TcpListener,
+    /// Bound to the charter's `run_address` for this server. [`Runner::start_on`] takes any [`Network`] instead.
+    pub listener: Listener,
     /// A directory for the runner alone.
     pub dir: PathBuf,
     /// The time between checkpoints. By default it grows with the job, to 20 s.
@@ -132,8 +134,19 @@ impl Runner {
     ) -> io::Result<Self> {
         let Config { charter, key, listener, dir, interval } = config;
         let sessions = middleware.clone();
-        let port =
-            Port::new(charter.clone(), &key, listener)?.with(Box::new(move |tls| sessions.session(tls)));
+        let network = TlsNetwork::new(charter.clone(), &key, listener)?
+            .with(Box::new(move |tls| sessions.session(tls)));
+        Self::start_on(Config { charter, key, listener: Box::new(network), dir, interval }, host, middleware)
+    }
+
+    /// The same, on a network other than TLS over TCP.
+    pub fn start_on(
+        config: Config<Box<dyn Network>>,
+        host: Arc<dyn Host>,
+        middleware: Arc<dyn Middleware>,
+    ) -> io::Result<Self> {
+        let Config { charter, key, listener, dir, interval } = config;
+        let port = Port::new(&charter, &key, listener)?;
         let cx = Arc::new(Context {
             me: port.me,
             charter,
@@ -180,7 +193,7 @@ impl Runner {
     }
 
     /// Asks `peer` for a file, and returns the connection on which the answer comes.
-    pub fn request(&self, peer: ServerId, file: Wanted, deadline: Instant) -> io::Result<TlsConnection> {
+    pub fn request(&self, peer: ServerId, file: Wanted, deadline: Instant) -> io::Result<Connection> {
         let mut wire = self.cx.port.dial(peer, deadline)?;
         wire.send(&Hello::Fetch(file), deadline).map(|()| wire)
     }

@@ -2,14 +2,17 @@
 
 use std::{io, sync::Arc};
 
-use gridlock_clearing::{Error, Run};
+use gridlock_clearing::{Error, Job};
 use gridlock_mpc::{Member, Transport};
 use gridlock_sharing::ServerId;
 
-use crate::links::{Session, TlsConnection, Wanted};
+use crate::{
+    circuit::{Circuit, Start},
+    links::{Connection, Session, Wanted},
+};
 
 /// Answers an authenticated peer's request for a file.
-pub type FileServer<'a> = &'a dyn Fn(ServerId, Wanted, TlsConnection) -> io::Result<()>;
+pub type FileServer<'a> = &'a dyn Fn(ServerId, Wanted, Connection) -> io::Result<()>;
 
 /// Each method gets one layer of a runner. By default it uses that layer as it is, and so does `()`.
 pub trait Middleware: Send + Sync {
@@ -23,8 +26,13 @@ pub trait Middleware: Send + Sync {
         links
     }
 
-    /// Evaluates the next step of the circuit.
-    fn step(&self, run: &mut Run, member: &mut Member) -> Result<(), Error> {
+    /// What the committee evaluates.
+    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        start.clearing(job)
+    }
+
+    /// Evaluates its next step.
+    fn step(&self, run: &mut dyn Circuit, member: &mut Member) -> Result<(), Error> {
         run.step(member)
     }
 
@@ -33,7 +41,7 @@ pub trait Middleware: Send + Sync {
         &self,
         peer: ServerId,
         wanted: Wanted,
-        wire: TlsConnection,
+        wire: Connection,
         files: FileServer<'_>,
     ) -> io::Result<()> {
         files(peer, wanted, wire)

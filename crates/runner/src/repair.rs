@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use crate::{
     artifact::OnDisk,
     context::Context,
-    links::{Hello, TlsConnection, Wanted},
+    links::{Connection, Hello, Wanted},
 };
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -71,7 +71,7 @@ impl Source {
         cx: &Context,
         peer: ServerId,
         wanted: Wanted,
-        mut wire: TlsConnection,
+        mut wire: Connection,
     ) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
@@ -181,7 +181,7 @@ impl Fetcher {
         &self,
         cx: &Context,
         blob: BlobRef,
-        mut wire: TlsConnection,
+        mut wire: Connection,
         mut due: Instant,
     ) -> io::Result<()> {
         let (mut draft, mut hasher, mut piece) =

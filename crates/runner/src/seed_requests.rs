@@ -16,7 +16,7 @@ use gridlock_sharing::{Pair, Seeds, ServerId};
 
 use crate::{
     Config, HeldBook, Host, Runner,
-    links::{Hello, Port, Wanted},
+    links::{Hello, Network, TlsNetwork, Wanted},
     testing,
 };
 
@@ -63,7 +63,7 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
         let keys = SeedsRef { purpose, commitments: seeds.commit(owner, &object) };
         runner.cx.store.seeds.write(&keys, &seeds.held_by(holder)).unwrap();
         for peer in ServerId::ALL.into_iter().filter(|&peer| peer != holder) {
-            let port = Port::new(charter.clone(), &testing::key(peer), listener(peer)).unwrap();
+            let port = TlsNetwork::new(charter.clone(), &testing::key(peer), listener(peer)).unwrap();
             let deadline = Instant::now() + Duration::from_secs(60);
             let mut wire = port.dial(holder, deadline).unwrap();
             wire.send(&Hello::Fetch(Wanted::Seeds(keys.clone().into())), deadline).unwrap();

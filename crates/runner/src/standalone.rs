@@ -16,7 +16,7 @@ use gridlock_protocol::{Charter, Digest, SecretKey};
 
 use crate::{
     compute::committee_of,
-    links::{Links, Meter, Plan, Port},
+    links::{Links, Meter, Plan, Port, TlsNetwork},
 };
 use gridlock_rules::run::Servers;
 
@@ -30,7 +30,8 @@ pub fn with_member<T>(
     tuning: Tuning,
     work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
 ) -> io::Result<T> {
-    let (port, meter) = (Port::new(charter, key, listener)?, Arc::new(Meter::default()));
+    let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?);
+    let (port, meter) = (Port::new(&charter, key, network)?, Arc::new(Meter::default()));
     let links = connect(&port, members, tuning.channels(), &meter)?;
     let member = Member::new(port.me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
     Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))

@@ -2,11 +2,12 @@
 
 use std::io;
 
-use gridlock_clearing::Run;
 use gridlock_protocol::{RunId, RunStatus};
 use gridlock_rules::run::{ActiveRun, MEMBERS, RunStage, RunState, Setbacks, Suspects};
 use jiff::Timestamp;
 use parking_lot::Mutex;
+
+use crate::circuit::Circuit;
 
 #[derive(Default)]
 pub(crate) struct Report(Mutex<Option<Local>>);
@@ -54,7 +55,7 @@ impl Report {
         });
     }
 
-    pub fn set_step(&self, attempt_number: u32, run: &Run) {
+    pub fn set_step(&self, attempt_number: u32, run: &dyn Circuit) {
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         if let Some(local) = &mut *self.0.lock() {
             local.step = Some(StepReport {

@@ -17,7 +17,8 @@ use gridlock_rules::run::{
 use crate::{
     artifact::OnDisk,
     attempt,
-    checkpoint::{CheckpointManifest, SealedPart, Start},
+    checkpoint::{CheckpointManifest, SealedPart},
+    circuit::Start,
     context::Context,
     input::Books,
     member,

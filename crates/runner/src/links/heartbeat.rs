@@ -6,11 +6,11 @@ use std::{io::IoSlice, time::Duration};
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 
-use super::tls_connection::TlsConnection;
+use super::network::Connection;
 
 pub(crate) struct Heartbeats {
     /// Each with how long it has been silent.
-    wires: Vec<(ServerId, TlsConnection, Duration)>,
+    wires: Vec<(ServerId, Connection, Duration)>,
 }
 
 /// What one member's heartbeats show.
@@ -24,18 +24,18 @@ pub(crate) struct Liveness {
 }
 
 impl Heartbeats {
-    pub(super) fn new(wires: Vec<(ServerId, TlsConnection)>) -> Self {
+    pub(super) fn new(wires: Vec<(ServerId, Connection)>) -> Self {
         Self { wires: wires.into_iter().map(|(peer, wire)| (peer, wire, Duration::ZERO)).collect() }
     }
 
     /// Sends a heartbeat to each member and listens for theirs. Never blocks.
     pub fn beat(&mut self, since_last: Duration, kept_waiting: Duration) -> Result<Vec<Liveness>, Complaint> {
         let ours = u32::try_from(kept_waiting.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
-        let beat = |(peer, wire, silent_for): &mut (ServerId, TlsConnection, Duration)| {
+        let beat = |(peer, wire, silent_for): &mut (ServerId, Connection, Duration)| {
             let mut exchange = || {
-                if wire.flush()? {
-                    wire.queue(&[IoSlice::new(&ours)])?;
-                    wire.flush()?;
+                if wire.stream.flush()? {
+                    wire.stream.queue(&[IoSlice::new(&ours)])?;
+                    wire.stream.flush()?;
                 }
                 wire.fill(&mut [0; 4096])
             };

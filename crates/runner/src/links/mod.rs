@@ -10,11 +10,13 @@ mod heartbeat;
 mod inbox;
 mod meter;
 mod multiplexer;
+mod network;
 mod outbox;
 mod port;
 #[cfg(test)]
 mod tests;
-mod tls_connection;
+mod tls_network;
+mod tls_stream;
 mod transport;
 
 use std::{
@@ -33,12 +35,13 @@ pub(crate) use self::{
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
     multiplexer::Connections,
-    port::{Hello, LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES, Port},
+    port::{LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES, Port},
+    tls_network::TlsNetwork,
     transport::TlsTransport,
 };
 pub use self::{
-    port::Wanted,
-    tls_connection::{Session, TlsConnection},
+    network::{Answer, Connection, Event, Hello, Hold, Network, Stream, Wanted},
+    tls_stream::Session,
 };
 
 /// A call that takes longer is made afresh, unless the attempt is over by then.
@@ -107,7 +110,7 @@ impl Links {
             joined.into_iter().collect::<Result<Vec<_>, _>>()
         })?;
 
-        let sockets = wires.iter().map(|(.., wire)| wire.socket().clone()).collect();
+        let holds = wires.iter().map(|(.., wire)| wire.stream.hold_open()).collect();
         let (mut heartbeats, mut outgoing, mut incoming) = (Vec::new(), Vec::new(), Vec::new());
         for (peer, index, wire) in wires {
             match (index, port.me < peer) {
@@ -116,7 +119,7 @@ impl Links {
                 _ => incoming.push((peer, wire)),
             }
         }
-        let connections = Connections::start(outgoing, incoming, sockets, 1 + plan.channels, meter.clone())
+        let connections = Connections::start(outgoing, incoming, holds, 1 + plan.channels, meter.clone())
             .map_err(|_| local_fault)?;
         let channel = |index: usize| TlsChannel::new(connections.multiplexer().clone(), index as u16);
         Ok(Self {
@@ -129,13 +132,7 @@ impl Links {
 }
 
 /// Makes connection `index` to `peer`, unless the time runs out or the attempt ends.
-fn dial(
-    port: &Port,
-    plan: &Plan<'_>,
-    peer: ServerId,
-    index: usize,
-    deadline: Instant,
-) -> Option<TlsConnection> {
+fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Connection> {
     loop {
         let due = deadline.min(Instant::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
@@ -159,7 +156,7 @@ fn claim(
     peer: ServerId,
     index: usize,
     deadline: Instant,
-) -> Option<TlsConnection> {
+) -> Option<Connection> {
     loop {
         let wire = port.claim(peer, plan.attempt, index);
         if wire.is_some() || Instant::now() > deadline || !(plan.is_wanted)() {

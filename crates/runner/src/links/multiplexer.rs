@@ -3,7 +3,6 @@
 
 use std::{
     io,
-    net::TcpStream,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -15,14 +14,13 @@ use std::{
 use gridlock_mpc::MAX_MESSAGE_BYTES;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
-use rustix::event::{PollFd, PollFlags};
 
 use super::{
     frame::Header,
     inbox::Inbox,
     meter::{HALT_LATENCY, Meter},
+    network::{Connection, Event, Hold, READ_BYTES},
     outbox::Outbox,
-    tls_connection::{READ_BYTES, TlsConnection, wait_for_any},
 };
 
 /// How long the last messages of an attempt that went well may take to leave.
@@ -44,14 +42,14 @@ pub(crate) struct Connections {
     multiplexer: Arc<Multiplexer>,
     senders: Vec<JoinHandle<()>>,
     receivers: Vec<JoinHandle<()>>,
-    sockets: Vec<Arc<TcpStream>>,
+    holds: Vec<Hold>,
 }
 
 impl Connections {
     pub(super) fn start(
-        outgoing: Vec<(ServerId, TlsConnection)>,
-        incoming: Vec<(ServerId, TlsConnection)>,
-        sockets: Vec<Arc<TcpStream>>,
+        outgoing: Vec<(ServerId, Connection)>,
+        incoming: Vec<(ServerId, Connection)>,
+        holds: Vec<Hold>,
         channels: usize,
         meter: Arc<Meter>,
     ) -> io::Result<Self> {
@@ -66,7 +64,7 @@ impl Connections {
             meter,
             is_stopped: AtomicBool::new(false),
         });
-        let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), sockets };
+        let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), holds };
         for (peer, wire) in incoming {
             let sender = connections.spawn("link-sender", move |shared| shared.outbox(peer).run())?;
             connections.senders.push(sender);
@@ -88,7 +86,7 @@ impl Connections {
         self.senders.drain(..).for_each(|thread| drop(thread.join()));
         self.multiplexer.is_stopped.store(true, Relaxed);
         self.receivers.drain(..).for_each(|thread| drop(thread.join()));
-        self.sockets.clear();
+        self.holds.clear();
     }
 
     fn spawn(
@@ -112,12 +110,12 @@ impl Multiplexer {
         self.outboxes[peer.index()].as_ref().expect("it is a member")
     }
 
-    fn receive(&self, peer: ServerId, mut wire: TlsConnection) {
+    fn receive(&self, peer: ServerId, mut wire: Connection) {
         let (mut scratch, mut pending) = (vec![0; READ_BYTES], None);
         while !self.is_stopped.load(Relaxed) {
             let outcome = wire.fill(&mut scratch).and_then(|has_read| match has_read {
                 true => Ok(()),
-                false => wait_for_any(&mut [PollFd::new(&**wire.socket(), PollFlags::IN)], HALT_LATENCY),
+                false => wire.stream.wait(Event::Readable, HALT_LATENCY),
             });
             if let Err(complaint) = self.deliver(peer, &mut wire, &mut pending) {
                 self.meter.halt(complaint);
@@ -134,7 +132,7 @@ impl Multiplexer {
     fn deliver(
         &self,
         peer: ServerId,
-        wire: &mut TlsConnection,
+        wire: &mut Connection,
         pending: &mut Option<Header>,
     ) -> Result<(), Complaint> {
         let malformed = RunFault::CheckFailed.by(peer);

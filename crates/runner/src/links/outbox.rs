@@ -13,12 +13,11 @@ use std::{
 
 use gridlock_circuit::Urgency;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::event::{PollFd, PollFlags};
 
 use super::{
     frame::{Header, charge},
     meter::HALT_LATENCY,
-    tls_connection::{TlsConnection, wait_for_any},
+    network::{Connection, Event},
 };
 
 /// A message up to this long costs the link next to nothing, and passes all longer ones.
@@ -34,7 +33,7 @@ pub(super) struct Outbox {
 struct State {
     queue: Queue,
     /// `None` while a thread writes to it, and once it has failed.
-    wire: Option<TlsConnection>,
+    wire: Option<Connection>,
     /// The kernel has not taken all of the last write.
     is_full: bool,
     is_broken: bool,
@@ -65,8 +64,8 @@ struct Rank {
 }
 
 impl Outbox {
-    pub fn new(wire: TlsConnection, channels: usize) -> Self {
-        wire.keep_send_queue_short();
+    pub fn new(wire: Connection, channels: usize) -> Self {
+        wire.stream.keep_send_queue_short();
         let queue = Queue::new(channels);
         let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
         Self { state: state.into(), has_work: Condvar::new() }
@@ -134,11 +133,11 @@ impl Outbox {
         let flushed: io::Result<bool> = MutexGuard::unlocked(&mut state, || {
             match frames {
                 Some(frames) => {
-                    wire.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?
+                    wire.stream.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?
                 }
-                None => wait_for_any(&mut [PollFd::new(&**wire.socket(), PollFlags::OUT)], HALT_LATENCY)?,
+                None => wire.stream.wait(Event::Writable, HALT_LATENCY)?,
             }
-            wire.flush()
+            wire.stream.flush()
         });
         match flushed {
             Ok(is_flushed) if !state.is_broken => (state.wire, state.is_full) = (Some(wire), !is_flushed),

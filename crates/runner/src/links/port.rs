@@ -1,41 +1,18 @@
-//! The one port on which a server takes part in runs. Only the charter's servers get past the handshake.
+//! The one port on which a server takes part in runs, and what becomes of each kind of call.
 
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
-    net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    sync::{Arc, Weak},
-    thread,
     time::{Duration, Instant},
 };
 
-use gridlock_custody::SeedsRef;
-use gridlock_net::{
-    Rate, TokenBucket,
-    tls::{self, Audience},
-};
+use gridlock_net::{Rate, TokenBucket};
 use gridlock_protocol::{Charter, Digest, SecretKey};
-use gridlock_rules::run::BlobRef;
 use gridlock_sharing::ServerId;
 use parking_lot::{Condvar, Mutex};
-use rustix::event::{PollFd, PollFlags};
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
-use serde::{Deserialize, Serialize};
 
-use super::tls_connection::{Session, TlsConnection, wait_for_any};
+use super::network::{Connection, Hello, Network, Wanted};
 
-/// How long a caller has to say who it is and what it wants.
-const GREETING_TIME: Duration = Duration::from_secs(20);
-/// When more callers than this have not yet said so, the oldest is hung up on.
-const MAX_UNAUTHENTICATED: usize = 1024;
-/// One address's share of those, so that two servers cannot displace the others' calls. It has room for
-/// a whole committee on one machine.
-const UNAUTHENTICATED_AN_ADDRESS: usize = 256;
-/// A call is not displaced by another from the same address before it has had this long. Turning the
-/// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
-const GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
-pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 /// The most that one measurement of a link takes, and the pieces in which that is sent.
 pub(crate) const LONGEST_PROBE_BYTES: u32 = 48 << 20;
 pub(crate) const PROBE_PIECE_BYTES: usize = 64 << 10;
@@ -44,150 +21,51 @@ const PROBE_BYTES_A_PEER: Rate = Rate { a_second: 500_000, burst: 4 * LONGEST_PR
 const PROBE_TIME: Duration = Duration::from_secs(3);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;
-/// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
-const BACKLOG: i32 = 4096;
-/// Threads that take calls. Two liars with a thread each must not outrun them.
-const ACCEPT_THREADS: usize = 4;
-/// How long the first try to connect gets. Each further one gets a quarter more.
-const FIRST_TRY: Duration = Duration::from_millis(150);
 const POLL: Duration = Duration::from_millis(50);
-
-/// The first thing that a caller says.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Hello {
-    /// This connection is one of an attempt's links.
-    Link { attempt: Digest, index: usize },
-    /// Send me a file.
-    Fetch(Wanted),
-    /// Send me so many zeros, for me to measure the link.
-    Probe { bytes: u32 },
-}
-
-/// What a server can ask of another.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wanted {
-    /// A public file.
-    Blob(BlobRef),
-    /// Those seeds of a dealing that both servers may hold.
-    Seeds(Box<SeedsRef>),
-}
-
-/// A caller that has not said who it is. One that hangs up instead keeps its place for [`GRACE_PERIOD`], or
-/// else a flood of calls that end at once would get a thread for each.
-struct Unauthenticated {
-    address: IpAddr,
-    since: Instant,
-    /// Gone once the call has failed.
-    socket: Weak<TcpStream>,
-}
-
-/// Makes the session that a new connection will use.
-type WrapSession = Box<dyn Fn(rustls::Connection) -> Box<dyn Session> + Send + Sync>;
 
 pub(crate) struct Port {
     pub me: ServerId,
-    charter: Arc<Charter>,
-    listener: TcpListener,
-    answering: Arc<ServerConfig>,
-    calling: [Arc<ClientConfig>; ServerId::COUNT],
-    unauthenticated: Mutex<VecDeque<Unauthenticated>>,
-    pub(super) calls: Mutex<[TokenBucket; ServerId::COUNT]>,
+    network: Box<dyn Network>,
     probes: Mutex<[TokenBucket; ServerId::COUNT]>,
     /// Links may arrive before this server has read in the log that it is selected.
-    unclaimed: Mutex<[VecDeque<(Digest, usize, TlsConnection)>; ServerId::COUNT]>,
+    unclaimed: Mutex<[VecDeque<(Digest, usize, Connection)>; ServerId::COUNT]>,
     arrival: Condvar,
-    wrap_session: WrapSession,
 }
 
 impl Port {
-    pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
+    pub fn new(charter: &Charter, key: &SecretKey, network: Box<dyn Network>) -> io::Result<Self> {
         let me = charter.server_with(&key.public());
-        listener.set_nonblocking(true)?;
-        rustix::net::listen(&listener, BACKLOG)?;
         Ok(Self {
             me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
-            listener,
-            answering: tls::server_config(&charter, key, Audience::Peers),
-            calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
-            charter,
-            unauthenticated: Mutex::default(),
-            calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
+            network,
             probes: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(PROBE_BYTES_A_PEER))),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
-            wrap_session: Box::new(|tls| Box::new(tls)),
         })
     }
 
-    pub fn with(self, wrap_session: WrapSession) -> Self {
-        Self { wrap_session, ..self }
-    }
-
-    /// Connects to a peer, which has proved who it is when this returns.
-    pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<TlsConnection> {
-        let mut socket = Err(ErrorKind::AddrNotAvailable.into());
-        for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
-            socket = socket.or_else(|_: io::Error| connect(address, deadline));
-        }
-        let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
-        TlsConnection::establish(
-            Arc::new(socket?),
-            (self.wrap_session)(tls.map_err(io::Error::other)?.into()),
-            deadline,
-        )
+    /// See [`Network::dial`].
+    pub fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+        self.network.dial(peer, deadline)
     }
 
     /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
     pub fn listen(
         &self,
         is_open: impl Fn() -> bool + Sync,
-        serve: impl Fn(ServerId, Wanted, TlsConnection) -> io::Result<()> + Sync,
+        serve: impl Fn(ServerId, Wanted, Connection) -> io::Result<()> + Sync,
     ) {
-        thread::scope(|scope| {
-            (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(&is_open, &serve)))
-        });
-    }
-
-    fn take_calls(
-        &self,
-        is_open: impl Fn() -> bool,
-        serve: impl Fn(ServerId, Wanted, TlsConnection) -> io::Result<()> + Sync,
-    ) {
-        thread::scope(|scope| {
-            while is_open() {
-                let (socket, address) = match self.listener.accept() {
-                    Ok((socket, address)) => (Arc::new(socket), address.ip()),
-                    Err(error) => {
-                        self.await_caller(&error);
-                        continue;
-                    }
-                };
-                if !self.admit(Unauthenticated {
-                    address,
-                    since: Instant::now(),
-                    socket: Arc::downgrade(&socket),
-                }) {
-                    continue;
-                }
-                let serve = &serve;
-                let answer = move || match self.greet(socket)? {
-                    (peer, Hello::Fetch(wanted), wire) => serve(peer, wanted, wire),
-                    (peer, Hello::Probe { bytes }, wire) => self.answer_probe(peer, bytes, wire),
-                    (peer, Hello::Link { attempt, index }, wire) => {
-                        self.leave_for_claim(peer, (attempt, index, wire));
-                        Ok(())
-                    }
-                };
-                if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, answer)
-                {
-                    tracing::warn!(%error, "cannot take a call on the run port");
-                }
+        self.network.listen(&is_open, &|peer, hello, wire| match hello {
+            Hello::Fetch(wanted) => serve(peer, wanted, wire),
+            Hello::Probe { bytes } => self.answer_probe(peer, bytes, wire),
+            Hello::Link { attempt, index } => {
+                self.leave_for_claim(peer, (attempt, index, wire));
+                Ok(())
             }
-            self.unauthenticated.lock().drain(..).for_each(hang_up);
         });
     }
 
-    fn answer_probe(&self, peer: ServerId, bytes: u32, mut wire: TlsConnection) -> io::Result<()> {
+    fn answer_probe(&self, peer: ServerId, bytes: u32, mut wire: Connection) -> io::Result<()> {
         let (now, bytes) = (Instant::now(), bytes.min(LONGEST_PROBE_BYTES));
         if !self.probes.lock()[peer.index()].try_take(bytes.into(), now) {
             return Err(ErrorKind::ResourceBusy.into());
@@ -197,7 +75,7 @@ impl Port {
     }
 
     /// Waits a moment for a link that `peer` dials.
-    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<TlsConnection> {
+    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<Connection> {
         let mut unclaimed = self.unclaimed.lock();
         let links = &mut unclaimed[peer.index()];
         match links.iter().position(|link| (link.0, link.1) == (attempt, index)) {
@@ -209,48 +87,7 @@ impl Port {
         }
     }
 
-    fn await_caller(&self, error: &io::Error) {
-        let mut listener = [PollFd::new(&self.listener, PollFlags::IN)];
-        if error.kind() != ErrorKind::WouldBlock || wait_for_any(&mut listener, POLL).is_err() {
-            tracing::warn!(%error, "cannot accept on the run port");
-            thread::sleep(POLL);
-        }
-    }
-
-    /// Makes room for a caller, by hanging up on an older one if need be. False if it is turned away.
-    fn admit(&self, newcomer: Unauthenticated) -> bool {
-        let mut unauthenticated = self.unauthenticated.lock();
-        let is_neighbour = |caller: &Unauthenticated| caller.address == newcomer.address;
-        let displaced =
-            if unauthenticated.iter().filter(|it| is_neighbour(it)).count() >= UNAUTHENTICATED_AN_ADDRESS {
-                let oldest = unauthenticated.iter().position(is_neighbour);
-                let Some(at) = oldest.filter(|&at| unauthenticated[at].since.elapsed() > GRACE_PERIOD) else {
-                    return false;
-                };
-                Some(at)
-            } else {
-                (unauthenticated.len() >= MAX_UNAUTHENTICATED).then_some(0)
-            };
-        displaced.and_then(|at| unauthenticated.remove(at)).into_iter().for_each(hang_up);
-        unauthenticated.push_back(newcomer);
-        true
-    }
-
-    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, TlsConnection)> {
-        let deadline = Instant::now() + GREETING_TIME;
-        let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
-        let mut wire = TlsConnection::establish(socket.clone(), (self.wrap_session)(tls.into()), deadline)?;
-        let peer = tls::peer(&self.charter, wire.tls()).ok_or(ErrorKind::PermissionDenied)?;
-        // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
-        if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
-            return Err(ErrorKind::QuotaExceeded.into());
-        }
-        let hello = wire.recv(deadline);
-        self.unauthenticated.lock().retain(|caller| caller.socket.as_ptr() != Arc::as_ptr(&socket));
-        Ok((peer, hello?, wire))
-    }
-
-    fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, TlsConnection)) {
+    fn leave_for_claim(&self, peer: ServerId, link: (Digest, usize, Connection)) {
         let links = &mut self.unclaimed.lock()[peer.index()];
         links.push_back(link);
         if links.len() > MAX_UNCLAIMED {
@@ -258,21 +95,4 @@ impl Port {
         }
         self.arrival.notify_all();
     }
-}
-
-/// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
-fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
-    let mut timeout = FIRST_TRY;
-    loop {
-        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        match TcpStream::connect_timeout(&address, left.min(timeout)) {
-            Err(error) if error.kind() == ErrorKind::TimedOut => timeout += timeout / 4,
-            outcome => return outcome,
-        }
-    }
-}
-
-fn hang_up(Unauthenticated { socket, .. }: Unauthenticated) {
-    // It fails only if the caller has gone already.
-    socket.upgrade().and_then(|socket| socket.shutdown(std::net::Shutdown::Both).ok());
 }

@@ -13,16 +13,24 @@ use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
 use gridlock_net::tls;
 use gridlock_protocol::SecretKey;
 
-use super::{frame::Header, inbox::WINDOW_BYTES, *};
+use super::{frame::Header, inbox::WINDOW_BYTES, tls_stream::TlsStream, *};
 use crate::testing;
 
 const ONE: ServerId = ServerId::ALL[0];
 const TWO: ServerId = ServerId::ALL[1];
 
 fn ports() -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
+    ports_after(|_| {})
+}
+
+fn ports_after(prepare: impl Fn(&TlsNetwork)) -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
     let listeners = ServerId::ALL.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
     let charter = testing::charter(listeners.each_ref().map(|it| it.local_addr().unwrap().to_string()));
-    let port = |(server, listener)| Port::new(charter.clone(), &testing::key(server), listener).unwrap();
+    let port = |(server, listener)| {
+        let network = TlsNetwork::new(charter.clone(), &testing::key(server), listener).unwrap();
+        prepare(&network);
+        Port::new(&charter, &testing::key(server), Box::new(network)).unwrap()
+    };
     (charter.clone(), ServerId::ALL.into_iter().zip(listeners).map(port).collect())
 }
 
@@ -219,10 +227,10 @@ fn unauthenticated_callers_get_nothing_and_keep_nobody_out() {
     let deadline = Instant::now() + Duration::from_secs(60);
     let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
     let ask =
-        |mut wire: TlsConnection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+        |mut wire: Connection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let call = || TcpStream::connect(&charter.operator(ONE).run_address).unwrap();
     let answers = thread::scope(|scope| {
-        let name_the_caller = |peer, _, mut wire: TlsConnection| wire.send(&peer, deadline);
+        let name_the_caller = |peer, _, mut wire: Connection| wire.send(&peer, deadline);
         let (port, is_open) = (&ports[0], &is_open);
         scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
         let _idle: Vec<_> = (0..20).map(|_| call()).collect();
@@ -230,7 +238,8 @@ fn unauthenticated_callers_get_nothing_and_keep_nobody_out() {
         let config = tls::client_config(&charter, ONE, Some(&SecretKey::generate()));
         let outsider = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
         let outsider =
-            TlsConnection::establish(call().into(), Box::new(rustls::Connection::from(outsider)), deadline)
+            TlsStream::establish(call().into(), Box::new(rustls::Connection::from(outsider)), deadline)
+                .map(Connection::erased)
                 .and_then(ask);
         let answers = [outsider.ok(), ports[1].dial(ONE, deadline).and_then(ask).ok()];
         is_open.store(false, Ordering::Relaxed);
@@ -261,11 +270,11 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
         let jammed: Vec<_> = (0..300).map(jam).collect();
         // Wait until the port has begun to hang up on callers.
         let mut sockets: Vec<_> = jammed.iter().map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
-        tls_connection::wait_for_any(&mut sockets, Duration::from_secs(120)).unwrap();
+        tls_stream::wait_for_any(&mut sockets, Duration::from_secs(120)).unwrap();
 
         let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
         let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let wire = TlsConnection::establish(
+        let wire = TlsStream::establish(
             honest,
             Box::new(rustls::Connection::from(tls)),
             Instant::now() + Duration::from_secs(120),
@@ -300,15 +309,16 @@ fn calls_that_hang_up_at_once_use_up_the_places_of_their_address() {
 
 #[test]
 fn a_peer_that_has_used_up_its_calls_is_not_answered_and_others_are() {
-    let ((_, ports), is_open) = (ports(), AtomicBool::new(true));
-    let deadline = Instant::now() + Duration::from_secs(60);
-    let an_hour_of_calls = port::CALLS_A_PEER.burst + 3600 * port::CALLS_A_PEER.a_second;
-    ports[0].calls.lock()[TWO.index()].reserve(an_hour_of_calls, Instant::now());
+    let an_hour_of_calls = tls_network::CALLS_A_PEER.burst + 3600 * tls_network::CALLS_A_PEER.a_second;
+    let (_, ports) = ports_after(|network| {
+        _ = network.calls.lock()[TWO.index()].reserve(an_hour_of_calls, Instant::now())
+    });
+    let (is_open, deadline) = (AtomicBool::new(true), Instant::now() + Duration::from_secs(60));
     let hello = Hello::Fetch(Wanted::Blob(gridlock_rules::run::BlobRef::of(b"")));
     let ask =
-        |mut wire: TlsConnection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
+        |mut wire: Connection| wire.send(&hello, deadline).and_then(|()| wire.recv::<ServerId>(deadline));
     let answers = thread::scope(|scope| {
-        let name_the_caller = |peer, _, mut wire: TlsConnection| wire.send(&peer, deadline);
+        let name_the_caller = |peer, _, mut wire: Connection| wire.send(&peer, deadline);
         let (port, is_open) = (&ports[0], &is_open);
         scope.spawn(move || port.listen(|| is_open.load(Ordering::Relaxed), name_the_caller));
         let answers = [1, 2].map(|caller| ports[caller].dial(ONE, deadline).and_then(ask).ok());

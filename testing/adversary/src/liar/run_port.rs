@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use gridlock_clearing::{Error, Run};
+use gridlock_clearing::Error;
 use gridlock_mpc::{Member, Transport};
 use gridlock_mpc_harness::tampered;
 use gridlock_protocol::ServerId;
-use gridlock_runner::{FileServer, Host, Middleware, Runner, Session, TlsConnection, Wanted};
+use gridlock_runner::{Circuit, Connection, FileServer, Host, Middleware, Runner, Session, Wanted};
 use gridlock_server::node::Node;
 use gridlock_sharing::{Pair, random_bytes};
 
@@ -39,7 +39,7 @@ impl Middleware for RunPort {
         )
     }
 
-    fn step(&self, run: &mut Run, member: &mut Member) -> Result<(), Error> {
+    fn step(&self, run: &mut dyn Circuit, member: &mut Member) -> Result<(), Error> {
         let began = Instant::now();
         if tap::is_installed() { run.step(&mut TappedMember(member)) } else { run.step(member) }?;
         for_time::after_step(NODE.wait(), began, run.progress());
@@ -50,7 +50,7 @@ impl Middleware for RunPort {
         &self,
         peer: ServerId,
         wanted: Wanted,
-        mut wire: TlsConnection,
+        mut wire: Connection,
         files: FileServer<'_>,
     ) -> io::Result<()> {
         if as_a(Lie::SlowSender).is_some() {

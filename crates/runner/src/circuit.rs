@@ -1,0 +1,93 @@
+//! What a committee evaluates. A runner knows it only as steps, between any two of which it can be saved.
+
+use gridlock_circuit::{Backend, Column};
+use gridlock_clearing::{Cost, Error, Job, Output, PartId, Run};
+
+/// This server's shares of where the circuit stands.
+pub enum Start {
+    /// At its beginning.
+    Input(Column),
+    /// Between two steps.
+    Checkpoint {
+        /// See [`Circuit::cursor`].
+        cursor: Vec<u8>,
+        /// See [`Circuit::parts`].
+        parts: Vec<(PartId, Column)>,
+    },
+}
+
+/// A computation on shares. In a real cooperative it is the clearing, a [`Run`].
+pub trait Circuit {
+    /// Does the next piece of work.
+    fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error>;
+    /// Whether no step is left.
+    fn is_done(&self) -> bool;
+    /// Whether the next step is one of many like it.
+    fn is_iterating(&self) -> bool;
+    /// The share of the work that is done.
+    fn progress(&self) -> f64;
+    /// What the next step belongs to.
+    fn phase(&self) -> &'static str;
+    /// The work counted so far.
+    fn cost(&self) -> &Cost;
+    /// The public state.
+    fn cursor(&self) -> Vec<u8>;
+    /// The pieces of the secret state. One that changes gets a new id.
+    fn parts(&self) -> Vec<PartId>;
+    /// One of them.
+    fn part(&self, id: &PartId) -> Column;
+    /// The result.
+    fn finish(self: Box<Self>) -> Output;
+}
+
+impl Start {
+    /// The clearing of `job`, from here on.
+    pub(crate) fn clearing(self, job: &Job) -> Result<Box<dyn Circuit>, Error> {
+        Ok(Box::new(match self {
+            Self::Input(input) => Run::start(job, input)?,
+            Self::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts)?,
+        }))
+    }
+}
+
+impl Circuit for Run {
+    fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
+        self.step(backend)
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_done()
+    }
+
+    fn is_iterating(&self) -> bool {
+        self.is_iterating()
+    }
+
+    fn progress(&self) -> f64 {
+        self.progress()
+    }
+
+    fn phase(&self) -> &'static str {
+        self.phase()
+    }
+
+    fn cost(&self) -> &Cost {
+        self.cost()
+    }
+
+    fn cursor(&self) -> Vec<u8> {
+        self.cursor()
+    }
+
+    fn parts(&self) -> Vec<PartId> {
+        self.parts()
+    }
+
+    fn part(&self, id: &PartId) -> Column {
+        self.part(id)
+    }
+
+    fn finish(self: Box<Self>) -> Output {
+        Run::finish(*self)
+    }
+}

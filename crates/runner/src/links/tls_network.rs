@@ -1,0 +1,194 @@
+//! The [`Network`] of a real server: mutual TLS on its run port. Only the charter's servers get past the handshake.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    sync::{Arc, Weak},
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridlock_net::{
+    Rate, TokenBucket,
+    tls::{self, Audience},
+};
+use gridlock_protocol::{Charter, SecretKey};
+use gridlock_sharing::ServerId;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags};
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+
+use super::{
+    network::{Answer, Connection, Hello, Network},
+    tls_stream::{Session, TlsStream, wait_for_any},
+};
+
+/// How long a caller has to say who it is and what it wants.
+const GREETING_TIME: Duration = Duration::from_secs(20);
+/// When more callers than this have not yet said so, the oldest is hung up on.
+const MAX_UNAUTHENTICATED: usize = 1024;
+/// One address's share of those, so that two servers cannot displace the others' calls. It has room for
+/// a whole committee on one machine.
+const UNAUTHENTICATED_AN_ADDRESS: usize = 256;
+/// A call is not displaced by another from the same address before it has had this long. Turning the
+/// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
+pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
+/// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
+const BACKLOG: i32 = 4096;
+/// Threads that take calls. Two liars with a thread each must not outrun them.
+const ACCEPT_THREADS: usize = 4;
+/// How long the first try to connect gets. Each further one gets a quarter more.
+const FIRST_TRY: Duration = Duration::from_millis(150);
+const POLL: Duration = Duration::from_millis(50);
+
+/// A caller that has not said who it is. One that hangs up instead keeps its place for [`GRACE_PERIOD`], or
+/// else a flood of calls that end at once would get a thread for each.
+struct Unauthenticated {
+    address: IpAddr,
+    since: Instant,
+    /// Gone once the call has failed.
+    socket: Weak<TcpStream>,
+}
+
+/// Makes the session that a new connection will use.
+type WrapSession = Box<dyn Fn(rustls::Connection) -> Box<dyn Session> + Send + Sync>;
+
+pub(crate) struct TlsNetwork {
+    charter: Arc<Charter>,
+    listener: TcpListener,
+    answering: Arc<ServerConfig>,
+    calling: [Arc<ClientConfig>; ServerId::COUNT],
+    unauthenticated: Mutex<VecDeque<Unauthenticated>>,
+    pub(super) calls: Mutex<[TokenBucket; ServerId::COUNT]>,
+    wrap_session: WrapSession,
+}
+
+impl Network for TlsNetwork {
+    fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+        let mut socket = Err(ErrorKind::AddrNotAvailable.into());
+        for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
+            socket = socket.or_else(|_: io::Error| connect(address, deadline));
+        }
+        let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
+        TlsStream::establish(
+            Arc::new(socket?),
+            (self.wrap_session)(tls.map_err(io::Error::other)?.into()),
+            deadline,
+        )
+        .map(Connection::erased)
+    }
+
+    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>) {
+        thread::scope(|scope| {
+            (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(is_open, answer)))
+        });
+    }
+}
+
+impl TlsNetwork {
+    pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, BACKLOG)?;
+        Ok(Self {
+            listener,
+            answering: tls::server_config(&charter, key, Audience::Peers),
+            calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
+            charter,
+            unauthenticated: Mutex::default(),
+            calls: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(CALLS_A_PEER))),
+            wrap_session: Box::new(|tls| Box::new(tls)),
+        })
+    }
+
+    pub fn with(self, wrap_session: WrapSession) -> Self {
+        Self { wrap_session, ..self }
+    }
+
+    fn take_calls(&self, is_open: impl Fn() -> bool, answer: Answer<'_>) {
+        thread::scope(|scope| {
+            while is_open() {
+                let (socket, address) = match self.listener.accept() {
+                    Ok((socket, address)) => (Arc::new(socket), address.ip()),
+                    Err(error) => {
+                        self.await_caller(&error);
+                        continue;
+                    }
+                };
+                if !self.admit(Unauthenticated {
+                    address,
+                    since: Instant::now(),
+                    socket: Arc::downgrade(&socket),
+                }) {
+                    continue;
+                }
+                let call =
+                    move || self.greet(socket).and_then(|(peer, hello, wire)| answer(peer, hello, wire));
+                if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, call) {
+                    tracing::warn!(%error, "cannot take a call on the run port");
+                }
+            }
+            self.unauthenticated.lock().drain(..).for_each(hang_up);
+        });
+    }
+
+    fn await_caller(&self, error: &io::Error) {
+        let mut listener = [PollFd::new(&self.listener, PollFlags::IN)];
+        if error.kind() != ErrorKind::WouldBlock || wait_for_any(&mut listener, POLL).is_err() {
+            tracing::warn!(%error, "cannot accept on the run port");
+            thread::sleep(POLL);
+        }
+    }
+
+    /// Makes room for a caller, by hanging up on an older one if need be. False if it is turned away.
+    fn admit(&self, newcomer: Unauthenticated) -> bool {
+        let mut unauthenticated = self.unauthenticated.lock();
+        let is_neighbour = |caller: &Unauthenticated| caller.address == newcomer.address;
+        let displaced =
+            if unauthenticated.iter().filter(|it| is_neighbour(it)).count() >= UNAUTHENTICATED_AN_ADDRESS {
+                let oldest = unauthenticated.iter().position(is_neighbour);
+                let Some(at) = oldest.filter(|&at| unauthenticated[at].since.elapsed() > GRACE_PERIOD) else {
+                    return false;
+                };
+                Some(at)
+            } else {
+                (unauthenticated.len() >= MAX_UNAUTHENTICATED).then_some(0)
+            };
+        displaced.and_then(|at| unauthenticated.remove(at)).into_iter().for_each(hang_up);
+        unauthenticated.push_back(newcomer);
+        true
+    }
+
+    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Connection)> {
+        let deadline = Instant::now() + GREETING_TIME;
+        let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
+        let mut wire = TlsStream::establish(socket.clone(), (self.wrap_session)(tls.into()), deadline)?;
+        let peer = tls::peer(&self.charter, wire.stream.tls()).ok_or(ErrorKind::PermissionDenied)?;
+        // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
+        if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
+            return Err(ErrorKind::QuotaExceeded.into());
+        }
+        let hello = wire.recv(deadline);
+        self.unauthenticated.lock().retain(|caller| caller.socket.as_ptr() != Arc::as_ptr(&socket));
+        Ok((peer, hello?, wire.erased()))
+    }
+}
+
+/// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
+fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
+    let mut timeout = FIRST_TRY;
+    loop {
+        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+        match TcpStream::connect_timeout(&address, left.min(timeout)) {
+            Err(error) if error.kind() == ErrorKind::TimedOut => timeout += timeout / 4,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn hang_up(Unauthenticated { socket, .. }: Unauthenticated) {
+    // It fails only if the caller has gone already.
+    socket.upgrade().and_then(|socket| socket.shutdown(std::net::Shutdown::Both).ok());
+}
