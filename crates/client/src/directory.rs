@@ -21,6 +21,7 @@ use std::{
 use gridlock_book::Padding;
 use gridlock_protocol::{
     BookId, Charter, FirmId, Invalid, RunId, Saved, SecretKey, StatementBundle, VERSION, decode, encode,
+    version_of,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
@@ -220,14 +221,14 @@ impl Directory {
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
         let path = self.0.join(name);
         let parse = |bytes: Vec<u8>| match serde_json::from_slice(&bytes)? {
-            Versioned { version: VERSION, contents } => Ok(contents),
+            Versioned { version: ..=VERSION, contents } => Ok(contents),
             Versioned { version, .. } => Err(damaged(gridlock_protocol::DecodeError::Version(version))),
         };
         at(&path, files::read(&path).and_then(parse))
     }
 
     fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
-        let json = serde_json::to_vec(&Versioned { version: VERSION, contents });
+        let json = serde_json::to_vec(&Versioned { version: version_of(contents), contents });
         self.write(name, &at(&self.0.join(name), json.map_err(damaged))?)
     }
 

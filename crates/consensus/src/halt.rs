@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_protocol::CharterId;
+use gridlock_protocol::{CharterId, VERSION};
 
 use crate::store::StoreError;
 use crate::watched::Watched;
@@ -38,6 +38,11 @@ pub enum Halted {
          server recover`; otherwise more than two servers are faulty"
     )]
     Forked,
+    /// The charter has put a later version in force.
+    #[error(
+        "the cooperative has gone on to version {0}, and this release knows none after {VERSION}: upgrade it"
+    )]
+    Outdated(u8),
     /// A task that must run for ever ended, which is a bug.
     #[error("the {0} task ended unexpectedly")]
     TaskEnded(&'static str),

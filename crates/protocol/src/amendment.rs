@@ -5,7 +5,7 @@ use gridlock_sharing::ServerId;
 use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RunId, Signable, Terms};
+use crate::{Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RunId, Signable, Terms, version_of};
 
 /// Five operators' wish that other terms be in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +106,9 @@ impl Charter {
         terms.check()?;
         if terms.currency != self.terms().currency {
             return Err(CharterError::OtherCurrency);
+        }
+        if !(version_of(terms)..=terms.version).contains(&self.terms().version) {
+            return Err(CharterError::VersionTooLow);
         }
         let seats: Vec<_> = terms.seats_changed_from(self.terms()).collect();
         let [seat] = seats[..] else {

@@ -48,8 +48,8 @@ impl Request {
     /// Reads untrusted bytes. Only a book may be long, since lists take more memory than wire.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, Refusal> {
         // An encoding starts with the version, and then the number of the variant.
-        const SAVE: [u8; 2] = [VERSION, 1];
-        if bytes.len() > Self::MAX_PLAIN_BYTES && !bytes.starts_with(&SAVE) {
+        const SAVE: u8 = 1;
+        if bytes.len() > Self::MAX_PLAIN_BYTES && bytes[1] != SAVE {
             return Err(Refusal::TooLarge { max_bytes: Self::MAX_PLAIN_BYTES as u64 });
         }
         decode(bytes).map_err(|error| match error {
@@ -102,10 +102,9 @@ pub enum Response {
 impl Response {
     /// Reads the bytes of a server that may lie. As with requests, only a book or a statement may be long.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, DecodeError> {
-        const BOOK: [u8; 2] = [VERSION, 6];
-        const STATEMENT: [u8; 2] = [VERSION, 7];
-        let may_be_long = bytes.starts_with(&BOOK) || bytes.starts_with(&STATEMENT);
-        if bytes.len() > Request::MAX_PLAIN_BYTES && !may_be_long {
+        const BOOK: u8 = 6;
+        const STATEMENT: u8 = 7;
+        if bytes.len() > Request::MAX_PLAIN_BYTES && ![BOOK, STATEMENT].contains(&bytes[1]) {
             return Err(DecodeError::Malformed);
         }
         decode(bytes)
@@ -252,7 +251,7 @@ pub enum Refusal {
     /// The request cannot be decoded.
     #[error("the request is malformed")]
     Malformed,
-    /// The request comes from another release.
+    /// The request has a later version than this server reads, or than the charter has put in force.
     #[error("this server speaks version {supported} of the protocol: use a matching release")]
     Version {
         /// What the server speaks.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, decode, encode,
-    encoding::fixed_bytes,
+    encoding::fixed_bytes, version_of,
 };
 
 fixed_bytes! {
@@ -20,7 +20,8 @@ fixed_bytes! {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
-    /// The file's format.
+    /// The version of the formats and rules in force. Servers use nothing of a later one, and a server whose release
+    /// lacks this one stops. Amendments can only raise it.
     pub version: u8,
     /// The cooperative's name.
     pub name: String,
@@ -178,7 +179,7 @@ impl Terms {
     pub(crate) fn check(&self) -> Result<(), CharterError> {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
         let Self { version, currency, schedule, limits, operators, .. } = self;
-        require(*version == VERSION, CharterError::Version(*version))?;
+        require(*version >= version_of(self), CharterError::VersionTooLow)?;
         require(operators.len() == SERVERS, CharterError::NotSeven(operators.len()))?;
         let is_code = currency.len() == 3 && currency.bytes().all(|letter| letter.is_ascii_uppercase());
         require(is_code, CharterError::Currency(currency.clone()))?;
@@ -252,6 +253,16 @@ impl Charter {
 
     /// Reads a charter's text.
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
+        Self::from_readable_toml(text).map_err(|error| {
+            let version =
+                toml::from_str::<toml::Table>(text).ok().and_then(|it| it.get("version")?.as_integer());
+            let is_unreadable = matches!(error, CharterError::Syntax(_) | CharterError::History);
+            let later = version.filter(|&version| is_unreadable && version > VERSION.into());
+            later.map_or(error, CharterError::Version)
+        })
+    }
+
+    fn from_readable_toml(text: &str) -> Result<Self, CharterError> {
         let (terms, history) = parse(text)?;
         let Some(History { founding, enactments }) = history else { return Self::new(terms) };
         let mut charter = Self::new(from_hex(&founding)?)?;
@@ -297,6 +308,11 @@ impl Charter {
         &self.terms
     }
 
+    /// The version in force, if this release lacks it. A client may go on then, but no server.
+    pub fn unknown_version(&self) -> Option<u8> {
+        Some(self.terms.version).filter(|&version| version > VERSION)
+    }
+
     /// Its limits.
     pub fn limits(&self) -> &Limits {
         &self.terms.limits
@@ -333,9 +349,14 @@ pub enum CharterError {
     /// It is not TOML, or lacks something. The message names the line.
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    /// It comes from another release.
-    #[error("the charter has version {0}, and this program reads version {VERSION}")]
-    Version(u8),
+    /// It has terms that a later release added.
+    #[error("the charter has version {0}, and this program reads none after {VERSION}: upgrade it")]
+    Version(i64),
+    /// An amendment lowers the version, or sets a term of a version that is not in force.
+    #[error(
+        "the version cannot be lowered, and an amendment of its own must raise it before its terms are used"
+    )]
+    VersionTooLow,
     /// It lists too many or too few operators.
     #[error("a charter lists exactly seven operators, not {0}")]
     NotSeven(usize),

@@ -2,23 +2,31 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The version of every wire and file format in this crate. It is the first byte of each.
-pub const VERSION: u8 = 1;
+use crate::version::{FIRST, VERSION, in_lowest_version, in_version};
 
-/// Writes a message for the wire or for a file.
+/// Writes a message for the wire or for a file. The first byte is the lowest version that holds it.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
-    postcard::to_extend(message, vec![VERSION]).expect("our messages can all be serialised")
+    in_lowest_version(|version| append(message, vec![version]))
 }
 
-/// Reads what [`encode`] wrote, and nothing else.
+fn append<T: Serialize>(message: &T, head: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(message, head).expect("our messages can all be serialised")
+}
+
+/// Reads what [`encode`] wrote, in this release or an earlier one, and nothing else.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    match bytes.split_first() {
-        Some((&VERSION, rest)) => match postcard::take_from_bytes(rest) {
-            Ok((message, [])) => Ok(message),
-            _ => Err(DecodeError::Malformed),
-        },
-        Some((&version, _)) => Err(DecodeError::Version(version)),
-        None => Err(DecodeError::Malformed),
+    decode_up_to(VERSION, bytes)
+}
+
+/// The same as a release would whose [`VERSION`] is `newest`.
+pub fn decode_up_to<T: DeserializeOwned>(newest: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    let (&version, rest) = bytes.split_first().ok_or(DecodeError::Malformed)?;
+    if version > newest {
+        return Err(DecodeError::Version(version));
+    }
+    match in_version(version, || postcard::take_from_bytes(rest)) {
+        (Ok((message, [])), needed) if needed == version => Ok(message),
+        _ => Err(DecodeError::Malformed),
     }
 }
 
@@ -31,8 +39,8 @@ pub fn list_len(bytes: &[u8]) -> Option<usize> {
 /// Why bytes are not a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// They come from another release.
-    #[error("it has format version {0}, and this program reads version {VERSION}")]
+    /// They come from a later release.
+    #[error("it has format version {0}, and this program reads none after {VERSION}: upgrade it")]
     Version(u8),
     /// They are cut short, too long or nonsense.
     #[error("it is damaged, or is not what was expected")]
@@ -103,7 +111,8 @@ impl Digest {
 
     /// The hash of a value, in a namespace that no other kind of value uses.
     pub fn of<T: Serialize + ?Sized>(namespace: &str, value: &T) -> Self {
-        let bytes = postcard::to_stdvec(&(namespace, value)).expect("our messages can all be serialised");
-        Self::of_bytes(&bytes)
+        // No namespace is empty, so the bytes of the first version never begin with zero.
+        let head = |version| if version == FIRST { Vec::new() } else { vec![0, version] };
+        Self::of_bytes(&in_lowest_version(|version| append(&(namespace, value), head(version))))
     }
 }

@@ -21,6 +21,7 @@ mod receipt;
 mod refresh;
 mod schedule;
 mod status;
+mod version;
 
 pub use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub use self::{
     },
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms, Web},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
-    encoding::{DecodeError, Digest, NotHex, VERSION, decode, encode, list_len},
+    encoding::{DecodeError, Digest, NotHex, decode, decode_up_to, encode, list_len},
     enrolment::{Enrolment, FirmId, Member},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},
@@ -42,6 +43,7 @@ pub use self::{
     refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
     status::{Forecast, Health, Night, RunStatus, Status},
+    version::{Since, VERSION, version_of},
 };
 
 /// How many servers there are.

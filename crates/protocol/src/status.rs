@@ -14,6 +14,8 @@ pub struct Status {
     pub health: Health,
     /// The release that it runs.
     pub version: String,
+    /// The newest [version](crate::VERSION) of the formats that it reads.
+    pub newest_format: u8,
     /// The other servers that it has heard from lately.
     pub peers: Vec<ServerId>,
     /// How much of the log it has applied.

@@ -106,7 +106,7 @@ fn result() -> (StatementBundle, SealedAudit) {
     (StatementBundle { certificate, release: seeds(2), slice, path: tree.path(1) }, audit)
 }
 
-/// If one of these changes, so must [`VERSION`].
+/// None of these may change once it is released: see `docs/upgrade.md`.
 #[test]
 fn encodings_are_pinned() {
     let close = endorsed(EarlyClose { run: RunId(2), mode: ScheduleMode::UntilOptimal }, [3]);
@@ -139,7 +139,8 @@ fn bad_charters_say_what_is_wrong() {
     let [first, second] = [1, 2].map(|number| key(number).public().to_string());
     let six = sample().rsplit_once("[[operator]]").unwrap().0;
     for (from, to, complaint) in [
-        ("version = 1", "version = 2", "version 2"),
+        ("version = 1", "version = 200\nlater_term = 1", "version 200"),
+        ("version = 1", "version = 0", "cannot be lowered"),
         ("\"EUR\"", "\"euro\"", "three capital letters"),
         ("Europe/Ljubljana", "Europe/Atlantis", "unknown time zone"),
         ("22:00", "25:00", "line "),

@@ -8,7 +8,8 @@ use gridlock_book::FirmTag;
 use gridlock_protocol::{
     Abandonment, Account, Amendment, AuditShare, BookId, Charter, Digest, EarlyClose, Endorsed, Enrolment,
     Escrow, Forecast, Health, Member, Night, QUORUM, Question, Refresh, Refusal, Request, Rescheduling,
-    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status,
+    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status, VERSION,
+    version_of,
 };
 use gridlock_runner::{ARCHIVE_PART_BYTES, REFRESH_PART_BYTES};
 
@@ -67,7 +68,8 @@ impl Api {
             | Refusal::NotPublished
             | Refusal::CannotAbandon
             | Refusal::CannotReschedule
-            | Refusal::CannotAmend,
+            | Refusal::CannotAmend
+            | Refusal::Version { .. },
         ) = answer
         {
             // The caller may have heard from other servers what we are about to apply.
@@ -78,6 +80,14 @@ impl Api {
     }
 
     async fn try_handle(&self, session: Session, request: &Request) -> Result<Response, Refusal> {
+        let supported = self.node.core.enacted().terms().version;
+        if version_of(request) > supported {
+            return Err(if self.node.books.is_ready() {
+                Refusal::Version { supported }
+            } else {
+                catching_up()
+            });
+        }
         match request {
             Request::Status => Ok(Response::Status(Box::new(self.status()))),
             Request::Nights => Ok(Response::Nights(self.runs.nights())),
@@ -326,6 +336,7 @@ impl Api {
             has_erased_old_seeds: erased_for == state.runs().refreshed(),
             is_refresh_due: state.is_refresh_due(&core.enacted()),
             health,
+            newest_format: VERSION,
             version: env!("CARGO_PKG_VERSION").into(),
             peers,
             log_height,

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{Charter, DecodeError, ServerId, decode, encode};
+use gridlock_protocol::{Charter, DecodeError, ServerId, decode, decode_up_to, encode};
 use gridlock_rules::run::RunState;
 
+use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::Machine;
 use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::watched::Watched;
@@ -58,7 +59,9 @@ impl Replica {
 
 impl Machine for Replica {
     fn apply(&self, author: ServerId, payload: &[u8]) {
-        if let Ok(command) = decode(payload) {
+        // Peers on an earlier release could not read a later command, so all ignore it.
+        let version = self.charter.read().terms().version;
+        if let Ok(command) = decode_up_to(version, payload) {
             self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
         }
     }
@@ -67,7 +70,7 @@ impl Machine for Replica {
         self.state.update(|state| state.readmit(server));
     }
 
-    fn end_block(&self, block: BlockId) {
+    fn end_block(&self, block: BlockId) -> Result<(), Halted> {
         if self.state.read().is_amendment_due() {
             self.state.update(|state| {
                 let amended = state.enact(&self.charter.read(), (block.view, block.digest));
@@ -75,6 +78,7 @@ impl Machine for Replica {
             });
             self.announce(Changed::Everything);
         }
+        self.charter.read().unknown_version().map_or(Ok(()), |version| Err(Halted::Outdated(version)))
     }
 
     fn epoch(&self) -> u32 {
@@ -87,8 +91,12 @@ impl Machine for Replica {
 
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError> {
         let restored: State = decode(snapshot)?;
+        let enacted = self.charter.read().as_enacted(restored.enactments());
+        if let Some(version) = enacted.unknown_version() {
+            return Err(DecodeError::Version(version));
+        }
         self.state.update(|state| {
-            self.charter.update(|charter| *charter = Arc::new(charter.as_enacted(restored.enactments())));
+            self.charter.update(|charter| *charter = Arc::new(enacted));
             *state = restored;
         });
         self.announce(Changed::Everything);

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use gridlock_protocol::{Amendment, Charter, Endorsed, Terms};
+use gridlock_client::Client;
+use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms};
 use serde_json::{Value, json};
 
 use super::{CharterFile, Proposal, Report, Signing, founding};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Amend {
@@ -28,6 +32,7 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
         let text = "These terms are in force already.".into();
         Report { text, json: json!({ "submitted": true, "signatures_missing": 0 }) }
     } else {
+        check_releases(&client, terms.version).await.context("nothing was proposed")?;
         let wish = Endorsed::new(Amendment { replaces: charter.digest(), terms: terms.clone() });
         signing.begin(&client, Proposal::Amend(wish.into())).await?
     };
@@ -37,9 +42,25 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     Ok(report)
 }
 
+/// Fails if `version` is new and fewer than five servers could go on under it, since it can never be lowered.
+pub async fn check_releases(client: &Client, version: u8) -> anyhow::Result<()> {
+    if version <= client.charter().terms().version {
+        return Ok(());
+    }
+    let mut unready = client.statuses(STATUS_TIMEOUT).await;
+    unready.retain(|(_, status)| !status.as_ref().is_ok_and(|status| status.newest_format >= version));
+    let names = unready.iter().map(|(server, _)| server.to_string()).collect::<Vec<_>>().join(", ");
+    let warning = format!("these servers are down, or would stop until they read version {version}: {names}");
+    ensure!(SERVERS - unready.len() >= QUORUM, warning);
+    if !unready.is_empty() {
+        eprintln!("Warning: {warning}.");
+    }
+    Ok(())
+}
+
 pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     let (known, client) = (file.load()?.amendments(), file.connect().await?);
-    let answers = client.statuses(std::time::Duration::from_secs(3)).await;
+    let answers = client.statuses(STATUS_TIMEOUT).await;
     ensure!(answers.iter().any(|(_, status)| status.is_ok()), "no server answers: see `gridlock status`");
     if client.charter().amendments() > known {
         write(&file.charter, client.charter())?;

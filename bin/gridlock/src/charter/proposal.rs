@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM, Refresh,
-    Rescheduling, ScheduleMode, SecretKey, VERSION,
+    Abandonment, Amendment, Charter, DecodeError, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
+    Refresh, Rescheduling, ScheduleMode, SecretKey, VERSION, version_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -77,7 +77,7 @@ impl Signing {
 pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     let read = || {
         let ProposalFile::<Proposal> { version, proposal } = serde_json::from_slice(&fs::read(&args.file)?)?;
-        ensure!(version == VERSION, "it has version {version}, and this program reads version {VERSION}");
+        ensure!(version <= VERSION, DecodeError::Version(version));
         Ok(proposal)
     };
     let proposal = read().with_context(|| args.file.display().to_string())?;
@@ -89,6 +89,7 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     );
     if let Proposal::Amend(wish) = &proposal {
         amendment::check(client.charter(), &wish.message).context("nothing was signed")?;
+        amendment::check_releases(&client, wish.message.terms.version).await.context("nothing was signed")?;
     }
     if !args.keys.is_empty() || args.list.is_given() {
         args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;
@@ -125,7 +126,8 @@ impl Proposal {
             .missing_signatures(charter)
             .context("the proposal was altered, or is for another charter")?;
         if let Some(path) = out {
-            let text = serde_json::to_vec_pretty(&ProposalFile { version: VERSION, proposal: &self })?;
+            let text =
+                serde_json::to_vec_pretty(&ProposalFile { version: version_of(&self), proposal: &self })?;
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
         } else if missing > 0 && !keys.is_empty() {
             bail!("{missing} more operators must sign: give --out FILE, and pass that file on");

@@ -17,6 +17,7 @@ mod promises;
 mod refresh;
 mod secrets;
 mod suspension;
+mod upgrade;
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};

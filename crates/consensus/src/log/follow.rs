@@ -74,7 +74,7 @@ impl Follower {
                 continue;
             };
             for block in chain.into_iter().rev().take_while(|_| self.is_in_our_epoch()) {
-                self.apply(&block);
+                self.env.halt.unless(self.apply(&block)).await;
             }
             // Losing this write only means asking the peers again.
             drop(self.env.store.write(Batch::put(FINALITY_KEY, encode(&goal.certificate).into())));
@@ -103,7 +103,7 @@ impl Follower {
         Some(chain)
     }
 
-    fn apply(&self, block: &Block) {
+    fn apply(&self, block: &Block) -> Result<(), Halted> {
         let mut position = *self.progress.position.read();
         for entry in block.entries.iter().filter(|entry| position.cursors.advance(entry)) {
             if entry.is_readmission() {
@@ -112,7 +112,7 @@ impl Follower {
                 self.machine.apply(entry.author, &entry.payload);
             }
         }
-        self.machine.end_block(block.id);
+        self.machine.end_block(block.id)?;
         self.blocks.erase_rivals_of(block);
         position.tip = block.id;
         position.height += 1;
@@ -122,6 +122,7 @@ impl Follower {
             self.snapshots.take(&mut position);
         }
         self.move_to(position);
+        Ok(())
     }
 
     fn move_to(&self, position: Position) {

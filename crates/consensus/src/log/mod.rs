@@ -59,7 +59,7 @@ pub use self::rollback::waive_readmission;
 use self::rollback::{RollbackProtection, Standing};
 use self::simplex::Voter;
 use self::snapshot::Snapshots;
-use crate::halt::Halt;
+use crate::halt::{Halt, Halted};
 use crate::peers::Peers;
 use crate::platform::{Platform, Runtime};
 use crate::store::{Store, StoreError};
@@ -71,8 +71,8 @@ pub trait Machine: Send + Sync {
     fn apply(&self, author: ServerId, payload: &[u8]);
     /// `server` has started anew, and may have lost anything.
     fn readmit(&self, server: ServerId);
-    /// All entries of `block` have been applied.
-    fn end_block(&self, block: BlockId);
+    /// All entries of `block` have been applied. It fails if they put in force a version that this release lacks.
+    fn end_block(&self, block: BlockId) -> Result<(), Halted>;
     /// The [epoch](Charter::epoch) whose keys decide the next block.
     fn epoch(&self) -> u32;
     /// All of its state.

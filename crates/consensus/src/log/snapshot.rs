@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlock_protocol::{Digest, WITNESSES, decode, encode};
+use gridlock_protocol::{DecodeError, Digest, WITNESSES, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use super::env::Env;
 use super::progress::Position;
 use super::reports::Reports;
 use super::{Machine, Query, epoch};
+use crate::halt::Halted;
 use crate::peers;
 use crate::store::{Batch, StoreError};
 
@@ -128,7 +129,13 @@ impl Snapshots {
         let newest = kept.last().ok_or_else(damaged)?;
         let chunks = newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest));
         let state = chunks.collect::<Option<Vec<_>>>().ok_or_else(damaged)?.concat();
-        self.machine.restore(&state).map_err(|_| damaged())?;
+        self.machine.restore(&state).map_err(|error| match error {
+            // Its hashes are right, so it is not to be set aside.
+            DecodeError::Version(_) => {
+                StoreError::Failed(format!("the state is from a later release: {error}"))
+            }
+            DecodeError::Malformed => damaged(),
+        })?;
         let position = newest.position;
         *self.kept.lock() = kept;
         Ok(Some(position))
@@ -148,7 +155,10 @@ impl Snapshots {
         }
         epoch::is_current(&self.env).await.then_some(())?;
         if let Err(error) = self.machine.restore(&state) {
-            tracing::error!(%error, "the peers' snapshot cannot be read: do they run another release?");
+            tracing::error!(%error, "the peers' snapshot cannot be read");
+            if let DecodeError::Version(version) = error {
+                self.env.halt.because(Halted::Outdated(version));
+            }
             return None;
         }
         tracing::info!(height = manifest.position.height, "took over the peers' snapshot");

@@ -58,6 +58,9 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     let (key, charter, settings) = (dir.key()?, Arc::new(dir.charter()?), dir.settings()?);
     let me =
         charter.server_with(&key.public()).ok_or_else(|| ServerError::NotInCharter(dir.charter_path()))?;
+    if let Some(version) = charter.unknown_version() {
+        return Err(ServerError::Halted(Halted::Outdated(version)));
+    }
     if !dir.data_path().is_dir() {
         return Err(ServerError::NoData(dir.data_path()));
     }

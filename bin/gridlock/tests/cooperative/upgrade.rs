@@ -1,0 +1,105 @@
+//! A rolling upgrade to a release with other stored and wire formats. Firms and operators keep the earlier program.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use gridlock_client::Client;
+use gridlock_cluster::{Cluster, Lifetime};
+use gridlock_protocol::{FirmId, Limits, Member, SecretKey, ServerId, VERSION};
+
+use crate::amendments::Logs;
+use crate::firm::{CHARTER, Workdir};
+use crate::{BINARY, read};
+
+/// Makes the log grow by two snapshots, so that an empty server must take one from its peers.
+async fn outgrow_the_blocks(cluster: &Cluster, firms: Range<u32>) {
+    let key = SecretKey::generate().public();
+    let member = |number| Member::new(FirmId::new(format!("{number:0250}")).unwrap(), key, 16);
+    let members: Vec<_> = firms.map(member).collect();
+    let client = Client::new(cluster.operators().charter().clone());
+    assert_eq!(cluster.operators().enrol(&client, &members).await.unwrap(), []);
+}
+
+/// Has 60 firms send new books and fetch their statements, and compares those with a rehearsal.
+fn night(workdir: &Workdir, run: u64, once_closed: impl FnOnce()) {
+    let run_line = |line: String| workdir.run(&line).unwrap();
+    run_line(format!("generate --economy market --firms 60 --invoices 1200 --seed {run} --out e.csv"));
+    let simulate = |steps| run_line(format!("simulate {CHARTER} --invoices e.csv --steps {steps}"));
+    let after = if run > 1 { format!(" --after-run {}", run - 1) } else { String::new() };
+    simulate(format!("enrol,send,close{after}"));
+    once_closed();
+    let seed = simulate(format!("fetch --out run.csv{after}"))["seed"].take();
+    run_line(format!("rehearse --invoices e.csv --out clear.csv --seed {}", seed.as_str().unwrap()));
+    assert!(read(workdir.0, "run.csv") == read(workdir.0, "clear.csv"), "run {run} is not its rehearsal");
+}
+
+fn refusal_to_start(program: &Path, dir: PathBuf) -> String {
+    let output = Command::new(program).args(["server", "run", "--dir"]).arg(dir).output().unwrap();
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a second build, which tools/rolling-upgrade makes"]
+async fn servers_are_upgraded_one_by_one_through_a_night() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = &Workdir(dir.path());
+    let Logs(old) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let next = PathBuf::from(std::env::var_os("NEXT_RELEASE").unwrap());
+    let new = Cluster::open(&next, &dir.path().join("coop"), Lifetime::WithUs).unwrap();
+    let until_serving = |count| workdir.until(count, |status| status["health"] == "Serving");
+    let upgrade = |server: &ServerId| {
+        old.kill(&[*server]);
+        new.start(*server).unwrap();
+        until_serving(7);
+    };
+    let rebuild = |cluster: &Cluster, server| {
+        let log = cluster.server_dir(server).join("log");
+        cluster.wipe(server).unwrap();
+        std::fs::remove_file(&log).unwrap();
+        cluster.start(server).unwrap();
+        until_serving(7);
+        assert!(std::fs::read_to_string(log).unwrap().contains("took over the peers' snapshot"));
+    };
+    let stored_version = |server| std::fs::read(old.server_dir(server).join("data/nights")).unwrap()[0];
+    let [first, second, third, fourth, fifth, sixth, last] = ServerId::ALL;
+    night(workdir, 1, || ());
+
+    // Every committee has both releases in it from here on, and both must make the same snapshots.
+    night(workdir, 2, || [first, second, third].iter().for_each(upgrade));
+    upgrade(&fourth);
+    outgrow_the_blocks(old, 0..32_000).await;
+    rebuild(old, last);
+    assert_eq!(stored_version(first), VERSION);
+
+    // Until the amendment, a server can go back.
+    old.kill(&[first]);
+    old.start(first).unwrap();
+    let text = read(dir.path(), "coop/charter.toml");
+    let raised = text.replacen(&format!("version = {VERSION}"), &format!("version = {}", VERSION + 1), 1);
+    std::fs::write(dir.path().join("early.toml"), raised).unwrap();
+    let early = workdir.run(&format!("charter amend {CHARTER} --to early.toml --out early.json"));
+    assert!(early.unwrap_err().contains("1, 5, 6, 7"));
+    [first, fifth, sixth].iter().for_each(upgrade);
+
+    // The amendment comes in the middle of a run. The one server that is left behind stops, and says why.
+    night(workdir, 3, || workdir.amend(|terms| terms.version += 1));
+    assert!(!old.is_running(last));
+    assert!(refusal_to_start(BINARY.as_ref(), old.server_dir(last)).contains("upgrade it"));
+    upgrade(&last);
+    old.kill(&[second]);
+    assert!(refusal_to_start(BINARY.as_ref(), old.server_dir(second)).contains("upgrade it"));
+    upgrade(&second);
+
+    // This run closes by a command of the new version, and needs a server that has only the new snapshot.
+    night(workdir, 4, || ());
+    outgrow_the_blocks(old, 32_000..160_000).await;
+    rebuild(&new, last);
+    old.kill(&[second, third]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 5)["setoff_cents"], 3000);
+    assert_eq!(stored_version(first), VERSION + 1);
+    assert_eq!(workdir.run(&format!("report {CHARTER}")).unwrap()["nights"][0]["run"], 1);
+    workdir.run("generate --economy market --firms 60 --invoices 1200 --seed 1 --out e.csv").unwrap();
+    workdir.run(&format!("simulate {CHARTER} --invoices e.csv --steps fetch --run 1")).unwrap();
+}
