@@ -19,6 +19,8 @@ The charter already had a version and a way to change, which clients follow.
 ## What we nearly missed
 
 - The state refused an amendment whose version it did not know. An old server would have gone on under the old terms, beside upgraded peers. It now enacts it, and stops before that block is complete, so that it takes no snapshot there.
+- Our first rule for a new variant was that it holds one new field, and means nothing if that is empty. A review broke it: a liar labels such a variant as version 1, so that new servers decode it and old ones do not,
+  and inside a vote or a list no variant means nothing. A variant now has a wrapper of its own, with which both refuse it.
 - Bytes of two versions can be equal, so a hash includes the version, except for the first.
 - A mistyped version would stop all seven for good. Each signer's program asks the servers what they read.
 

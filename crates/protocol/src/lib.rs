@@ -43,7 +43,7 @@ pub use self::{
     refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
     status::{Forecast, Health, Night, RunStatus, Status},
-    version::{Since, VERSION, version_of},
+    version::{Since, VERSION, VariantSince, version_of},
 };
 
 /// How many servers there are.

@@ -1,6 +1,6 @@
 //! Versions of the formats, so that releases can follow one another without a stop. `docs/upgrade.md` has the rules.
 //!
-//! A format changes only by gaining a [`Since`] field, and every value is written in the *lowest* version that can
+//! A format changes only by gaining a [`Since`] field or a [`VariantSince`], and every value is written in the *lowest* version that can
 //! hold it. So two releases give the same bytes, hashes and signatures for whatever both can express, and old data
 //! is migrated as it is read.
 
@@ -22,6 +22,11 @@ impl<const V: u8, T> Default for Since<V, T> {
         Self(None)
     }
 }
+
+/// The contents of an enum's variant that version `V` added. No earlier version can hold it, so that two releases
+/// accept exactly the same bytes of a version that both know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VariantSince<const V: u8, T>(pub T);
 
 /// One pass over a value's fields.
 #[derive(Clone, Copy)]
@@ -56,33 +61,40 @@ pub fn version_of<T: Serialize>(value: &T) -> u8 {
     in_version(u8::MAX, || postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())).1
 }
 
-impl<const V: u8, T> Since<V, T> {
-    fn note(&self) {
-        let Pass { version, needed } = PASS.get();
-        PASS.set(Pass { version, needed: if self.0.is_some() { needed.max(V) } else { needed } });
-    }
+/// Notes that the value of this pass needs at least this version.
+fn require(version: u8) {
+    let pass = PASS.get();
+    PASS.set(Pass { needed: pass.needed.max(version), ..pass });
 }
 
 impl<const V: u8, T: Serialize> Serialize for Since<V, T> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        self.note();
-        if to.is_human_readable() || PASS.get().version >= V {
-            self.0.serialize(to)
-        } else {
-            // It may hold fields of still later versions.
-            let (inner, Pass { version, needed }) = (version_of(&self.0), PASS.get());
-            PASS.set(Pass { version, needed: needed.max(inner) });
-            to.serialize_unit()
-        }
+        self.0.iter().for_each(|_| require(V));
+        // If it is filled, a pass in an earlier version is thrown away, but must still see the fields inside.
+        let is_written = to.is_human_readable() || PASS.get().version >= V || self.0.is_some();
+        if is_written { self.0.serialize(to) } else { to.serialize_unit() }
     }
 }
 
 impl<'de, const V: u8, T: Deserialize<'de>> Deserialize<'de> for Since<V, T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let is_written = from.is_human_readable() || PASS.get().version >= V;
-        let field = Self(if is_written { Option::deserialize(from)? } else { None });
-        field.note();
-        Ok(field)
+        let field = if is_written { Option::deserialize(from)? } else { None };
+        Ok(Self(field.inspect(|_| require(V))))
+    }
+}
+
+impl<const V: u8, T: Serialize> Serialize for VariantSince<V, T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        require(V);
+        self.0.serialize(to)
+    }
+}
+
+impl<'de, const V: u8, T: Deserialize<'de>> Deserialize<'de> for VariantSince<V, T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        require(V);
+        T::deserialize(from).map(Self)
     }
 }
 
@@ -116,6 +128,15 @@ mod tests {
         }
         assert_eq!(decode_up_to::<New>(3, &[2, 7, 0, 1, 8]), Err(DecodeError::Malformed));
         assert_eq!(decode::<Old>(&[0, 7, 1, 8]), Err(DecodeError::Malformed));
+    }
+
+    #[test]
+    fn a_new_variant_cannot_be_passed_off_as_old() {
+        let new: Vec<Option<VariantSince<2, u8>>> = vec![None, Some(VariantSince(5))];
+        let mut bytes = encode(&new);
+        assert_eq!(decode_up_to(2, &bytes), Ok(new));
+        bytes[0] = FIRST;
+        assert_eq!(decode_up_to::<Vec<Option<VariantSince<2, u8>>>>(2, &bytes), Err(DecodeError::Malformed));
     }
 
     /// Otherwise a signature on the one would pass for a signature on the other.
