@@ -6,10 +6,12 @@
 //! ANDs that are only ever XORed together become one gate, which costs the traffic of one.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::ops::{BitAnd, BitOr, BitXor, Not};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use crate::tally::EXCHANGE_LAYERS;
 use crate::{Column, Route, Selection, Span};
 
 /// A vector of secret bits. It has no method that tells anything about their values.
@@ -25,6 +27,8 @@ pub(crate) struct Node {
     /// A function of public data alone. It has one plane, and an AND with it is linear.
     pub public: bool,
     pub state: RefCell<State>,
+    /// See [`Bits::depth`].
+    depth: u32,
     /// Scratch for the compiler: this node's register, if it has one.
     pub register: Cell<Option<u32>>,
 }
@@ -62,7 +66,14 @@ pub(crate) enum Binary {
 
 impl Bits {
     fn new(span: &Span, public: bool, state: State) -> Self {
+        let depth = match &state {
+            State::Constant(_) | State::Known(_) => 0,
+            State::Unary(_, only) => only.depth(),
+            State::Binary(gate, left, right) => left.depth().max(right.depth()) + u32::from(*gate == Binary::And),
+            State::ColumnBatch(_, columns) => columns.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32,
+        };
         Self(Rc::new(Node {
+            depth,
             span: span.clone(),
             public,
             state: RefCell::new(state),
@@ -142,16 +153,16 @@ impl Bits {
         no ^ &(self & &(yes ^ no))
     }
 
-    /// Where any of the vectors is set, by a tree of least depth.
+    /// Where any of the vectors is set, by a tree that joins the earliest first (Huffman, 1952).
     pub fn any(span: &Span, vectors: &[Self]) -> Self {
-        match vectors {
-            [] => Self::constant(span, false),
-            [only] => only.clone(),
-            _ => {
-                let (low, high) = vectors.split_at(vectors.len() / 2);
-                &Self::any(span, low) | &Self::any(span, high)
-            }
+        let mut vectors = vectors.to_vec();
+        vectors.sort_by_key(|bits| Reverse(bits.depth()));
+        while let Some(earliest) = vectors.pop() {
+            let Some(next) = vectors.pop() else { return earliest };
+            let either = earliest | next;
+            vectors.insert(vectors.partition_point(|bits| bits.depth() > either.depth()), either);
         }
+        Self::constant(span, false)
     }
 
     /// The XOR of some vectors. If they are products that nothing else uses, it is one gate.
@@ -190,6 +201,11 @@ impl Bits {
             }
             State::Unary(..) | State::Binary(..) | State::ColumnBatch(..) => unreachable!("it was evaluated"),
         }
+    }
+
+    /// About how many layers away its value is. Circuits take their earliest operands first by this.
+    pub(crate) fn depth(&self) -> u32 {
+        if matches!(*self.0.state.borrow(), State::Known(_)) { 0 } else { self.0.depth }
     }
 
     pub(crate) fn as_constant(&self) -> Option<bool> {

@@ -175,17 +175,6 @@ impl Int {
         self.is_nonzero() ^ self.is_negative()
     }
 
-    /// Where it is less than `other`.
-    pub fn is_below(&self, other: &Self) -> Bits {
-        (self - other).is_negative()
-    }
-
-    /// [`Int::is_below`] in a logarithmic number of layers, for about three times the gates.
-    pub fn shallow_is_below(&self, other: &Self) -> Bits {
-        let complement = Self::from_fn(!self.max..=!self.min, |i| !self.bit(i));
-        !other.shallow_add(&complement).is_negative()
-    }
-
     /// The smaller of the two.
     pub fn min(&self, other: &Self) -> Self {
         Self::choose(&self.is_below(other), self, other)
@@ -257,6 +246,11 @@ impl Int {
         ripple(-bound..=bound, |i| self.bit(i) ^ condition, &zero, condition.clone())
     }
 
+    /// `-1 - self`. This is free.
+    pub fn complement(&self) -> Self {
+        Self::from_fn(!self.max..=!self.min, |i| !self.bit(i))
+    }
+
     /// The absolute value.
     pub fn abs(&self) -> Self {
         self.negated_when(&self.is_negative()).assume_range(0..=self.max.max(-self.min))
@@ -270,31 +264,6 @@ impl Int {
     /// `self + other + carry`, for the price of one addition.
     pub fn add_with_carry(&self, other: &Self, carry: &Bits) -> Self {
         ripple(self.min + other.min..=self.max + other.max + 1, |i| self.bit(i), other, carry.clone())
-    }
-
-    /// The sum in a logarithmic number of layers, for about four times the gates (Sklansky, 1960).
-    pub fn shallow_add(&self, other: &Self) -> Self {
-        /// Turns each bit's (generates a carry, passes one on) into that of all bits up to it.
-        fn look_ahead(bits: &mut [(Bits, Bits)]) {
-            if bits.len() > 1 {
-                let (low, high) = bits.split_at_mut(bits.len() / 2);
-                look_ahead(low);
-                look_ahead(high);
-                let (carry, passed) = &low[low.len() - 1];
-                high.iter_mut().for_each(|(generates, passes)| {
-                    (*generates, *passes) = (&*generates ^ (&*passes & carry), &*passes & passed)
-                });
-            }
-        }
-        let range = self.min + other.min..=self.max + other.max;
-        let mut carries: Vec<_> = (1..width_of(&range))
-            .map(|i| (self.bit(i - 1) & other.bit(i - 1), self.bit(i - 1) ^ other.bit(i - 1)))
-            .collect();
-        look_ahead(&mut carries);
-        let carry = |i: usize| {
-            i.checked_sub(1).map_or(Bits::constant(self.span(), false), |below| carries[below].0.clone())
-        };
-        Self::from_fn(range, |i| self.bit(i) ^ other.bit(i) ^ carry(i))
     }
 
     /// The product with a number that is not negative, and that should be the shorter of the two.

@@ -40,6 +40,7 @@ mod rows;
 mod runs;
 mod schedule;
 mod segments;
+mod shallow;
 mod shifts;
 mod span;
 mod state;

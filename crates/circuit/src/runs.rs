@@ -37,7 +37,7 @@ impl Reduction {
     fn shallow(self, left: &Int, right: &Int) -> Int {
         match self {
             Self::Sum => left.shallow_add(right),
-            Self::Max => Int::choose(&left.shallow_is_below(right), right, left),
+            Self::Max => Int::choose(&left.is_below(right), right, left),
             Self::Union | Self::Xor => self.pipelined(left, right),
         }
     }

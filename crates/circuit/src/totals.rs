@@ -36,7 +36,12 @@ impl Machine<'_> {
             vectors.iter().map(|(how, values)| (*how, reduce(&lanes, *how, values))).collect();
         partial.iter().for_each(|(_, values)| self.schedule_early(values.bits()));
         let finish = |(how, values): &(Reduction, Int)| {
-            self.copy_to_all_lanes(values).map(|(values, copies)| reduce(&copies, *how, &values))
+            let (values, copies) = self.copy_to_all_lanes(values)?;
+            let of_lane = |lane| values.compress(&copies.select(|place, _| place == lane));
+            Ok(match how {
+                Reduction::Sum => Int::shallow_sum(&Vec::from_iter((0..copies.longest()).map(of_lane))),
+                _ => reduce(&copies, *how, &values),
+            })
         };
         partial.iter().map(finish).collect()
     }

@@ -47,6 +47,10 @@ proptest! {
         let lengths = x.abs().prompt_thermometer().readings(&y.is_positive());
         check(Int::select(lengths.iter().enumerate().map(|(k, is)| (is, &y << k))), &|x, y| y.max(0) << (64 - x.abs().leading_zeros()));
         check(x.shallow_add(&y), &|x, y| x + y);
+        check(x.shallow_sub(&y), &|x, y| x - y);
+        check(Int::shallow_sum(&[&x, &y, &x, &-&x, &y, &x].map(Int::clone)), &|x, y| 2 * x + 2 * y);
+        check(Int::from(&x.is_below(&y)), &|x, y| i64::from(x < y));
+        check(Int::from(&Int::constant(&span, low + 40).is_below(&x.shallow_add(&y))), &|x, y| i64::from(low + 40 < x + y));
         check(x.abs(), &|x, _| x.abs());
         check(x.positive_part(), &|x, _| x.max(0));
         check(x.times(&y.abs()), &|x, y| x * y.abs());
@@ -158,7 +162,7 @@ proptest! {
         let segments = Segments::new(vec![firms.iter().map(Vec::len).collect()]);
         let (groups, x) = (Groups::new(&segments, size), secret(machine, segments.inner(), 9, &firms.concat()));
         let (split, eight) = (groups.split(&x), Int::constant(x.span(), 8));
-        let marks = groups.first_in_each(&!x.shallow_is_below(&eight));
+        let marks = groups.first_in_each(&!x.is_below(&eight));
         let marks = marks.when(&groups.first_group(&marks.groups()));
 
         let (mut firsts, mut rest) = (Vec::new(), firms.clone());

@@ -52,7 +52,7 @@ fn compare(opener: &mut Opener, table: &Rows, width: usize, pairs: &[[u32; 2]]) 
     let span = Span::even(opener.lanes(), pairs.len());
     let rows = Int::unsigned(&table.pick_runs(&span, width, |i| pairs[i][0] as usize));
     let pivots = Int::unsigned(&table.pick(&span, width, |i| pairs[i][1] as usize));
-    let is_above = pivots.shallow_is_below(&rows);
+    let is_above = pivots.is_below(&rows);
     drop((rows, pivots));
     opener.open(&is_above, Leak::OrderOfShuffledKeys)
 }

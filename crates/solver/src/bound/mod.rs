@@ -106,7 +106,7 @@ fn tighten_along_links(machine: &mut Oblivious, graph: &Graph, capacity: &Int) -
     let link = [excess.positive_part(), excess, Int::constant(capacity.span(), 1)];
     let join = |[loss, excess, is_whole]: &[Int; 3], [own_loss, own_excess, own_is_whole]: &[Int; 3]| {
         let passed_on = loss.shallow_add(own_excess);
-        let counts = own_is_whole.bit(0) & own_loss.shallow_is_below(&passed_on);
+        let counts = own_is_whole.bit(0) & own_loss.is_below(&passed_on);
         [
             Int::choose(&counts, &passed_on, own_loss).assume_range(own_loss.range()),
             excess.shallow_add(own_excess),

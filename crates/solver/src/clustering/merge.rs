@@ -74,7 +74,7 @@ fn wants_to_move(
 
     // Priorities never fall along the draws. Of two cells that drew each other, the smaller moves.
     let rank = |parts: [&Int; 3]| Int::unsigned(&parts.map(Int::bits).concat());
-    let is_junior = rank([&survey.fingerprint, size, priority]).shallow_is_below(&rank([
+    let is_junior = rank([&survey.fingerprint, size, priority]).is_below(&rank([
         &survey.target_fingerprint,
         &target_size,
         &target_priority,

@@ -96,7 +96,7 @@ impl Sweeps<'_, '_, '_> {
         self.state.put(self.machine, &parts)?;
 
         let most = partition.max(self.machine, &wide)?;
-        let root = partition.first(self.machine, &!wide.shallow_is_below(&most))?;
+        let root = partition.first(self.machine, &!wide.is_below(&most))?;
         self.state.put(self.machine, &[ROOT.with(&Int::from(&root))])?;
         Ok((change, unit))
     }
