@@ -27,8 +27,7 @@ pub fn clear(
 ) -> Result<Int, Abort> {
     let residual = (capacity - flow).assume_range(capacity.range());
     let priority = graph.copy_to_reverse_arcs(machine, &floating_point(&residual))?;
-    let lesser =
-        |[one]: &[Int; 1], [other]: &[Int; 1]| [Int::choose(&one.is_below(other), one, other)];
+    let lesser = |[one]: &[Int; 1], [other]: &[Int; 1]| [Int::choose(&one.is_below(other), one, other)];
     let [least] = fold_links(machine, ports, &priority, &[residual], lesser)?;
     Ok((flow + least).assume_range(capacity.range()))
 }

@@ -241,7 +241,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let payables = self.graph.accounts(Payable);
         let [rough_change, is_inside, is_inexact] =
             [ROUGH_CHANGE, IS_INSIDE, IS_INEXACT].map(|key| self.payables(key));
-        let is_unbalanced = Int::from(&self.sweeps().is_unbalanced()?);
+        let is_unbalanced = Int::from(&self.sweeps().is_unbalanced());
         let change = (&rough_change + self.sweeps().change()).assume_range(rough_change.range());
         let of_firms = [(Reduction::Union, is_unbalanced), (Reduction::Sum, payables.sum(&change))];
         let of_cells = self.partition.reduce(self.machine, &of_firms)?;

@@ -90,6 +90,7 @@ impl Sweeps<'_, '_, '_> {
         let wide = sum(&is_wide, Payable) + sum(&is_wide, Receivable);
         let mut parts = vec![UNIT.with(&unit), FIRST_BELOW.with(&below)];
         parts.extend([RESIDUAL[0].with(&below), RESIDUAL[1].with(&above)]);
+        parts.extend([RECEIVABLES_RESIDUAL.with(&aboves[Receivable]), EXCESS.with(&surplus)]);
         parts.extend([BASE[0].with(&bases[0]), BASE[1].with(&bases[1])]);
         parts.extend(Side::BOTH.map(|side| GAIN[side].with(&gain[side])));
         self.machine.schedule_early(wide.bits());
@@ -105,25 +106,20 @@ impl Sweeps<'_, '_, '_> {
     pub fn flood(&mut self, number: usize, first: usize) -> Result<Option<usize>, Abort> {
         let Self { graph, partition, schedule, .. } = *self;
         let sweep = &schedule.sweeps[number];
+        let excess = wrapped(&self.state.get(EXCESS, &graph.firms));
         let mut flood = if first == 0 {
-            let (residuals, excess) = self.residuals_and_excess(number)?;
-            let excess = wrapped(&excess);
+            let residuals = self.accounts(Sides([RESIDUAL[number % 2], RECEIVABLES_RESIDUAL]));
             let root = self.state.get(ROOT, &graph.firms).bit(0);
             let gains = self.accounts(GAIN);
             let lengths = Lengths { graph, sweep, direction: Direction::of_phase(number) };
             let arcs = lengths.measure(self.machine, partition, &residuals, &gains, &excess, &root)?;
-            self.state.put(
-                self.machine,
-                &[EXCESS.with(&excess), RECEIVABLES_RESIDUAL.with(&residuals[Receivable])],
-            )?;
             Flood::new(graph, sweep, arcs, &root)
         } else {
             Flood::load(self.state, graph, sweep)
         };
         let steps = sweep.passes.div_ceil(schedule.sizes.flood_passes);
         let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
-        let sinks = self.state.get(EXCESS, &graph.firms).is_negative();
-        flood.advance(self.machine, number, first..end, &sinks)?;
+        flood.advance(self.machine, number, first..end, &excess.is_negative())?;
         flood.store(self.machine, self.state, end)?;
         Ok((end < sweep.passes).then_some(end))
     }
@@ -145,20 +141,27 @@ impl Sweeps<'_, '_, '_> {
             }
             false => None,
         };
-        let excess = self.state.take(EXCESS, &graph.firms);
+        let excess = wrapped(&self.state.take(EXCESS, &graph.firms));
         let amount = push::amounts(self.machine, &forest, &excess, &most, most_back.as_ref(), sweep.looks)?;
 
         let own = payables.spread(&modulo(&amount));
         let creditors = graph.of_creditors(self.machine, &modulo(&-&amount))?;
         let moved = Int::select([(&forest.to_parent(Payable), own), (forest.to_child(Payable), creditors)]);
         let (ahead, back) = (modulo(&(ahead - &moved)), modulo(&(back + &moved)));
-        self.state.put(self.machine, &[RESIDUAL[turn].with(&ahead), RESIDUAL[1 - turn].with(&back)])?;
+
+        // The next sweep goes the other way. Its sums begin on the low bits while the high bits are still on theirs.
+        let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &ahead)?;
+        let sums = payables.sum(&back) + graph.accounts(Receivable).sum(&receivables);
+        let excess = self.state.get(BASE[1 - turn], &graph.firms) + sums;
+        let mut parts = vec![RESIDUAL[turn].with(&ahead), RESIDUAL[1 - turn].with(&back)];
+        parts.extend([RECEIVABLES_RESIDUAL.with(&receivables), EXCESS.with(&excess)]);
+        self.state.put(self.machine, &parts)?;
         forest.forget(self.machine)
     }
 
     /// The firms at which the flow does not balance, between two sweeps.
-    pub fn is_unbalanced(&mut self) -> Result<Bits, Abort> {
-        Ok(self.residuals_and_excess(0)?.1.is_nonzero())
+    pub fn is_unbalanced(&mut self) -> Bits {
+        self.state.get(EXCESS, &self.graph.firms).is_nonzero()
     }
 
     /// The cents that the sweeps have added to each payable's flow.
@@ -172,20 +175,12 @@ impl Sweeps<'_, '_, '_> {
 
     /// Takes the sweeps out of the state.
     pub fn retire(state: &mut SecretState) {
-        let keys = [UNIT, ROOT, FIRST_BELOW].into_iter().chain(RESIDUAL).chain(BASE).chain(GAIN.0);
+        let keys = [UNIT, ROOT, FIRST_BELOW, EXCESS, RECEIVABLES_RESIDUAL]
+            .into_iter()
+            .chain(RESIDUAL)
+            .chain(BASE)
+            .chain(GAIN.0);
         keys.for_each(|key| state.remove(key));
-    }
-
-    /// Both in the direction of a sweep. A receivable's residual capacity is its payable's in the other.
-    fn residuals_and_excess(&mut self, sweep: usize) -> Result<(Sides<Int>, Int), Abort> {
-        let (graph, turn) = (self.graph, sweep % 2);
-        let [ahead, back] =
-            [turn, 1 - turn].map(|way| self.state.get(RESIDUAL[way], graph.accounts(Payable).inner()));
-        let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &back)?;
-        let residuals = Sides([ahead, receivables]);
-        let sum = |side| graph.accounts(side).sum(&residuals[side]);
-        let excess = self.state.get(BASE[turn], &graph.firms) + sum(Payable) + sum(Receivable);
-        Ok((residuals, excess))
     }
 
     fn accounts(&mut self, keys: Sides<Key<Vector>>) -> Sides<Int> {
@@ -213,6 +208,7 @@ const RESIDUAL: [Key<Vector>; 2] =
     [Key::new("sweeps: residual capacities below"), Key::new("sweeps: residual capacities above")];
 const BASE: [Key<Vector>; 2] =
     [Key::new("sweeps: bases of surpluses"), Key::new("sweeps: bases of shortfalls")];
-/// These two are of the sweep that is under way.
+/// These two are of the sweep that is under way, or of the next. A receivable's residual capacity is its payable's in
+/// the other direction.
 const EXCESS: Key<Vector> = Key::new("sweeps: excesses");
 const RECEIVABLES_RESIDUAL: Key<Vector> = Key::new("sweeps: receivables' residual capacities");

@@ -4,7 +4,7 @@
 //! recurrence is as deep as the forest, so it is solved by a few Jacobi iterations, called *looks*. Each is
 //! one sum over all subtrees, and corrects the arcs below which the look before was right.
 
-use gridlock_circuit::{Abort, Int, Machine};
+use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::Forest;
 
 use super::wrapped;
@@ -27,9 +27,21 @@ pub fn amounts(
     let mut added = clamp(&excess, &least, &most);
     for _ in 1..looks {
         let inflow = forest.descendant_sums(machine, &wrapped(&added))?;
-        // In a one-way sweep a negative inflow is an error of the last look, which is not to be made up for.
-        let lowest = if is_two_way { &least - &inflow } else { -&inflow.positive_part() };
-        added = clamp(&excess, &lowest, &(&most - &inflow));
+        let (lowest, highest) = (&least - &inflow, &most - &inflow);
+        added = match is_two_way {
+            true => clamp(&excess, &lowest, &highest),
+            // A negative inflow is an error of the last look, which is not to be made up for. Both cases are worked
+            // out side by side, since its sign comes last.
+            false => {
+                let is_error = inflow.is_negative();
+                let is_under = is_error.choose(&excess.is_negative(), &excess.is_below(&lowest));
+                choose_among(
+                    &excess,
+                    (is_under, &lowest.when(&!is_error)),
+                    (highest.is_below(&excess), &highest),
+                )
+            }
+        };
     }
     let wish = wrapped(&(forest.descendant_sums(machine, &wrapped(&added))? + &excess));
     let amount = clamp(&wish, &least, &most).assume_range(*least.range().start()..=*most.range().end());
@@ -38,7 +50,11 @@ pub fn amounts(
 
 /// Both comparisons run side by side. `low` must not exceed `high`.
 fn clamp(value: &Int, low: &Int, high: &Int) -> Int {
-    let (is_under, is_over) = (value.is_below(low), high.is_below(value));
+    choose_among(value, (value.is_below(low), low), (high.is_below(value), high))
+}
+
+/// Either bound where its condition is set, and elsewhere the value.
+fn choose_among(value: &Int, (is_under, low): (Bits, &Int), (is_over, high): (Bits, &Int)) -> Int {
     Int::select([
         (&is_under, low.clone()),
         (&is_over, high.clone()),
