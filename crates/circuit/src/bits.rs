@@ -69,8 +69,12 @@ impl Bits {
         let depth = match &state {
             State::Constant(_) | State::Known(_) => 0,
             State::Unary(_, only) => only.depth(),
-            State::Binary(gate, left, right) => left.depth().max(right.depth()) + u32::from(*gate == Binary::And),
-            State::ColumnBatch(_, columns) => columns.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32,
+            State::Binary(gate, left, right) => {
+                left.depth().max(right.depth()) + u32::from(*gate == Binary::And)
+            }
+            State::ColumnBatch(_, columns) => {
+                columns.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32
+            }
         };
         Self(Rc::new(Node {
             depth,

@@ -181,7 +181,7 @@ impl Segments {
     }
 
     /// Reduces each tree. Also returns, for each level, the left children that have a sibling.
-    fn up(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
+    pub(crate) fn up(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
         let (mut values, mut lefts) = (values.clone(), Vec::new());
         for level in &self.levels {
             let all_left = values.compress(&level.left);
@@ -195,7 +195,7 @@ impl Segments {
     }
 
     /// A left child inherits its parent's value. A right child combines it with its sibling's.
-    fn down(&self, roots: &Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
+    pub(crate) fn down(&self, roots: &Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
         self.levels.iter().zip(lefts).rfold(roots.clone(), |parents, (level, left)| {
             let right = combine(&parents.compress(&level.paired), left);
             level.interleave(&parents, &right)

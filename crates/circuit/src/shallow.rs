@@ -23,7 +23,10 @@ impl Int {
         let place = |i: usize| {
             let (own, other) = (self.bit(i), other.bit(i));
             let outcome = if own.as_constant().is_some() { !&own } else { other.clone() };
-            Place { is_equal: !(own ^ other), outcome: if is_signed && i + 1 == width { !outcome } else { outcome } }
+            Place {
+                is_equal: !(own ^ other),
+                outcome: if is_signed && i + 1 == width { !outcome } else { outcome },
+            }
         };
         let places = Vec::from_iter((0..width).map(place));
 
@@ -82,7 +85,11 @@ impl Int {
             }
             terms = [vec![sum], carries].concat();
         }
-        terms.into_iter().reduce(|sum, term| sum.shallow_add(&term)).expect("there is a term").assume_range(range)
+        terms
+            .into_iter()
+            .reduce(|sum, term| sum.shallow_add(&term))
+            .expect("there is a term")
+            .assume_range(range)
     }
 }
 

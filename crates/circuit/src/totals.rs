@@ -48,18 +48,28 @@ impl Machine<'_> {
 
     /// For each position, the sum of all the values before it in the whole vector.
     pub fn prefix_sums(&mut self, values: &Int) -> Result<Int, Abort> {
-        let lanes = Segments::lanes(values.span());
-        let (sums, copies) = self.copy_to_all_lanes(&lanes.sum(values))?;
-        // Each lane that has any values starts from the sums of the lanes before it.
-        let (count, ranges) = (copies.inner().pieces()[0], lanes.outer().ranges());
-        let earlier = Selection::from_fn(copies.inner(), |i| i % count < ranges[i / count].start);
-        let in_use = Selection::from_fn(copies.outer(), |lane| !ranges[lane].is_empty());
-        let start = copies.sum(&sums.when(&Bits::marking(&earlier))).compress(&in_use);
-        let len = values.span().len() as i128;
-        Ok(lanes
-            .prefix_sums(&start, values)
-            .0
-            .assume_range(len * values.range().start().min(&0)..=len * values.range().end()))
+        self.prefix_sums_of([values]).map(|[sums]| sums)
+    }
+
+    /// The same for several vectors on one span, all at the same time.
+    pub fn prefix_sums_of<const N: usize>(&mut self, vectors: [&Int; N]) -> Result<[Int; N], Abort> {
+        let lanes = Segments::lanes(vectors[0].span());
+        let trees = vectors.map(|values| lanes.up(values, |left, right| left + right));
+        trees.iter().for_each(|(sums, _)| self.schedule_early(sums.bits()));
+        let mut results = vectors.map(Int::clone);
+        for (values, (sums, lefts)) in results.iter_mut().zip(trees) {
+            // Each lane that has any values starts from the sums of the lanes before it.
+            let (sums, copies) = self.copy_to_all_lanes(&sums)?;
+            let (count, ranges) = (copies.inner().pieces()[0], lanes.outer().ranges());
+            let earlier = Selection::from_fn(copies.inner(), |i| i % count < ranges[i / count].start);
+            let in_use = Selection::from_fn(copies.outer(), |lane| !ranges[lane].is_empty());
+            let start = copies.sum(&sums.when(&Bits::marking(&earlier))).compress(&in_use);
+            let len = values.span().len() as i128;
+            let range = len * values.range().start().min(&0)..=len * values.range().end().max(&0);
+            *values = lanes.down(&start, &lefts, |before, left| (before + left).assume_range(range.clone()));
+            *values = values.assume_range(range);
+        }
+        Ok(results)
     }
 
     /// Gives every lane a copy of a short vector, as one segment.

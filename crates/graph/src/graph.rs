@@ -12,7 +12,7 @@ use crate::partition::PartitionCache;
 use crate::sides::Sides;
 
 /// The accounts in a group.
-const GROUP_ACCOUNTS: usize = 8;
+pub(crate) const GROUP_ACCOUNTS: usize = 8;
 
 /// The accounts of all firms, and the routes between each and its reverse arc.
 pub struct Graph {

@@ -7,9 +7,10 @@
 mod tour;
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot, Segments};
+use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
 
-use self::tour::{Places, Tour, in_first_lane};
+use self::tour::{Places, Tour};
+use crate::graph::GROUP_ACCOUNTS;
 use crate::{Graph, Oblivious, Sides};
 
 /// Each firm has a parent at the far end of one of its accounts, or is a root.
@@ -110,44 +111,41 @@ impl<'a> Parents<'a> {
 
     fn places(&self, machine: &mut Machine) -> Result<Places, Abort> {
         let Self { graph, marks, has_parent, to_child } = self;
-        let len = has_parent.span().len();
-        let last_place = 2 * len as i128 - 1;
+        let last_place = 2 * graph.firms.len() as i128 - 1;
         let place = |value: &Int| value.assume_range(0..=last_place);
-        let to_child = Sides::from_fn(|side| Int::from(&to_child[side]));
-        let on_payables = graph.accounts(Payable).sum(&to_child[Payable]);
-        let children = &on_payables + graph.accounts(Receivable).sum(&to_child[Receivable]);
+        let to_child = Sides::from_fn(|side| graph.groups(side).split(&Int::from(&to_child[side])));
+        let in_groups = Sides::from_fn(|side| Int::shallow_sum(&to_child[side]));
+        let groups = |side| graph.groups(side).by_segment();
+        let on_payables = groups(Payable).sum(&in_groups[Payable]);
+        let children = &on_payables + groups(Receivable).sum(&in_groups[Receivable]);
 
-        let firms: Segments = in_first_lane(machine.lanes(), len);
-        let table = machine.regroup(&[&[!has_parent], children.bits()].concat(), 0, firms.inner())?;
-        let (is_root, children) = (&table[0], children.with_bits(&table[1..]));
-        let zero = Int::constant(firms.outer(), 0);
-        let (first, last_root) = firms.prefix_sums(&zero, &children.plus(1));
-        let first = place(&first);
-        let last = place(&(&first + children));
-        let earlier_roots = firms.prefix_sums(&zero, &Int::from(is_root)).0;
-        let as_root = place(&(Int::constant(firms.inner(), last_place) - &earlier_roots));
-        let after_root = Int::choose(
-            &earlier_roots.is_nonzero(),
-            &place(&as_root.plus(1)),
-            &place(&firms.spread(&last_root)),
-        );
-        [&last, &as_root, &after_root].iter().for_each(|value| machine.schedule_early(value.bits()));
+        let is_root = !has_parent;
+        let [earlier_children, earlier_roots] = machine.prefix_sums_of([&children, &Int::from(&is_root)])?;
+        let first = place(&(earlier_children + Int::positions(&graph.firms)));
+        let as_root = place(&(Int::constant(&graph.firms, last_place) - &earlier_roots));
 
-        // A parent tells each of its accounts the place that a child there would have.
-        let start = first.with_bits(&machine.regroup(first.bits(), 0, has_parent.span())?);
-        let starts = Sides([start.clone(), place(&(start + on_payables))]);
+        // A parent tells each of its accounts the place that a child there would have. To spare most of an adder
+        // for each account, the carry out of the lowest bits travels as a bit of its own, and the child adds it.
+        let starts = Sides([first.clone(), place(&(&first + on_payables))]);
+        let low_bits = GROUP_ACCOUNTS.ilog2() as usize;
         let told = Sides::from_fn(|side| {
-            place(&graph.accounts(side).prefix_sums(&starts[side], &to_child[side]).0).bits().to_vec()
+            let start = place(&groups(side).prefix_sums(&starts[side], &in_groups[side]).0);
+            let mut low = vec![Int::unsigned(&start.low_bits(low_bits))];
+            for is_child in &to_child[side][..GROUP_ACCOUNTS - 1] {
+                low.push(&low[low.len() - 1] + is_child);
+            }
+            let groups = graph.groups(side);
+            let high = groups.join(&vec![&start >> low_bits; GROUP_ACCOUNTS]);
+            [groups.join(&low).bits(), high.bits()].concat()
         });
         let heard = graph.swap(machine, &told)?;
-        let as_child = graph.read(marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
-        let as_child = Int::unsigned(&machine.regroup(as_child.bits(), 0, firms.inner())?);
-        let after_child = place(&as_child.shallow_add(&Int::constant(firms.inner(), 1)));
+        let heard = graph.read(marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
+        let as_child =
+            heard.assume_range(0..=(2 << low_bits) - 1) + (&(&heard >> (low_bits + 1)) << low_bits);
         Ok(Places {
-            entry: Int::choose(is_root, &as_root, &as_child),
-            after_entry: first,
-            exit: last,
-            after_exit: Int::choose(is_root, &after_root, &after_child),
+            entry: Int::choose(&is_root, &as_root, &place(&as_child)),
+            exit: place(&(first + children)),
+            is_first_root: is_root & !earlier_roots.is_nonzero(),
         })
     }
 }

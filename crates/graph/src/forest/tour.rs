@@ -6,20 +6,15 @@
 
 use gridlock_circuit::{Abort, Bits, Int, Leak, Machine, Opener, Route, Segments, Selection, Span};
 
-/// `len` positions as one segment in the first lane, so that no sum waits for another lane.
-pub fn in_first_lane(lanes: usize, len: usize) -> Segments {
-    Segments::new((0..lanes).map(|lane| Vec::from_iter((lane == 0).then_some(len))).collect())
-}
-
-/// For each firm, the places of its two stops and of the stops that follow them.
+/// For each firm, the places of its two stops.
 ///
 /// The places are those of a list that has, firm after firm, the entries of its children and then its own
 /// exit. The entries of the roots come last, in reverse order.
 pub struct Places {
     pub entry: Int,
-    pub after_entry: Int,
     pub exit: Int,
-    pub after_exit: Int,
+    /// The firm whose entry has the last place.
+    pub is_first_root: Bits,
 }
 
 /// The route between the stops in the order of the firms and in the order of the walk.
@@ -37,34 +32,38 @@ struct NotOneCycle;
 
 impl Tour {
     pub fn new(opener: &mut Opener, places: &Places) -> Result<Self, Abort> {
-        let (lanes, len) = (opener.lanes(), 2 * places.entry.span().len());
-        let stops = in_first_lane(lanes, len);
-        let (span, [entries, exits]) = (stops.inner(), even_and_odd(stops.inner()));
-        let stop = Int::positions(span);
-        let of_stops = |entry: &Int, exit: &Int| {
-            entry.expand(&entries).xor(&exit.expand(&exits)).assume_range(stop.range())
-        };
-        let own = of_stops(&places.entry, &places.exit);
-        let next = of_stops(&places.after_entry, &places.after_exit);
-
-        // Each stop sends a fresh name to its own place and to the next one's. One route does both.
+        // All stops lie in the first lane, so that no sum waits for another.
+        let len = 2 * places.entry.span().len();
+        let stops =
+            Segments::new((0..opener.lanes()).map(|lane| vec![len; usize::from(lane == 0)]).collect());
+        let (span, stop) = (stops.inner(), Int::positions(stops.inner()));
         let width = stop.bits().len();
-        let name = Int::unsigned(&opener.shuffle(stop.bits().to_vec())?.pick(span, width, |row| row));
-        let both = in_first_lane(lanes, 2 * len);
-        let [even, odd] = even_and_odd(both.inner());
-        let interleave = |first: &Int, second: &Int| first.expand(&even).xor(&second.expand(&odd));
-        let message = interleave(&Int::unsigned(&[name.bits(), stop.bits()].concat()), &name);
-        let destination =
-            interleave(&(&own << 1), &(&next << 1).plus(1)).assume_range(0..=2 * len as i128 - 1);
-        let met = opener.scatter(message.bits(), &destination, both.inner(), Leak::ShuffledPermutation)?;
-        let met = Int::unsigned(&met);
+        let [entries, exits] = [0, 1].map(|parity| stops.select(|i, _| i % 2 == parity));
+        let of_firms =
+            [places.entry.low_bits(width), places.exit.low_bits(width), vec![places.is_first_root.clone()]];
+        let of_firms = opener.regroup(&of_firms.concat(), 0, entries.chosen())?;
+        let [entry, exit] = [0, width].map(|first| stop.with_bits(&of_firms[first..]));
+        let (place, is_first_root) = (entry.expand(&entries).xor(&exit.expand(&exits)), &of_firms[2 * width]);
 
-        // A row has its predecessor's name, whether it is the first root's entry, its name, and its stop.
+        // Each place draws a fresh name. Each stop fetches that of its own place, and that of the next.
+        let name_at = stop.with_bits(&opener.shuffle(stop.bits().to_vec())?.pick(span, width, |row| row));
+        let next = stops.shift(1);
+        let from_places = opener.route(&place, span, Leak::ShuffledPermutation)?.inverse(span);
+        let name = opener.send(&from_places, &name_at)?;
+        let name_after = opener.send(&from_places, &name_at.moved(|bit| next.earlier(bit)))?;
+        opener.forget(from_places)?;
+
+        // An exit leads to the place after its firm's entry, and an entry to the place after the previous firm's
+        // exit. The first firm's entry leads to the first place, and the first root's exit to the place after the
+        // last firm's exit.
+        let only = |values: &Int, at: usize| values.when(&Bits::marking(&stops.select(|i, _| i == at)));
+        let first_of_roots = stops.spread(&stops.xor(&only(&name_after, len - 1))).compress(&exits);
+        let successor = (name_after.moved(|bit| next.later(bit)).xor(&only(&name_at, 0)))
+            .xor(&first_of_roots.when(is_first_root).expand(&exits));
+
         // The names and this shuffle serve this one opening, and never leave this function.
-        let mut table = met.compress(&odd).low_bits(width);
-        table.push(Bits::marking(&Selection::from_fn(span, |place| place + 1 == len)));
-        table.extend_from_slice(met.compress(&even).bits());
-        let table = opener.shuffle(table)?;
+        let is_start = is_first_root.expand(&entries);
+        let table = opener.shuffle([name.bits(), &[is_start], successor.bits(), stop.bits()].concat())?;
         let opened = 2 * width + 1;
         let rows = opener.open_rows(&table.pick(span, opened, |row| row), Leak::TourUnderRandomNames)?;
         let walk = walk(&rows, width).ok_or_else(|| Abort::new(NotOneCycle))?;
@@ -92,23 +91,20 @@ impl Tour {
     }
 }
 
-fn even_and_odd(span: &Span) -> [Selection; 2] {
-    [0, 1].map(|parity| Selection::from_fn(span, |i| i % 2 == parity))
-}
-
-/// The opened rows in the order of the walk, or `None` if it does not visit each exactly once.
+/// The opened rows in the order of the walk, or `None` if it does not visit each exactly once. A row has its
+/// name, whether the walk starts there, and its successor's name.
 fn walk(rows: &[u64], width: usize) -> Option<Vec<usize>> {
     let name = |row: u64, from: usize| (row >> from) as usize & ((1 << width) - 1);
-    let mut successor = vec![None; rows.len()];
+    let mut row_of = vec![None; rows.len()];
     for (position, &row) in rows.iter().enumerate() {
-        *successor.get_mut(name(row, 0))? = Some(position);
+        *row_of.get_mut(name(row, 0))? = Some(position);
     }
     let start = rows.iter().position(|row| row >> width & 1 == 1)?;
     let (mut walk, mut position) = (Vec::with_capacity(rows.len()), start);
     for _ in rows {
         walk.push(position);
-        // A link is taken out when it is used, so a row that came twice would find none.
-        position = successor.get_mut(name(rows[position], width + 1))?.take()?;
+        // A row is taken out when it is reached, so none is reached twice.
+        position = row_of.get_mut(name(rows[position], width + 1))?.take()?;
     }
     (position == start).then_some(walk)
 }
@@ -119,12 +115,12 @@ mod tests {
 
     #[test]
     fn only_one_cycle_through_all_rows_is_a_walk() {
-        let rows = |predecessors: [u64; 4]| {
+        let rows = |successors: [u64; 4]| {
             Vec::from_iter(
-                (0..).zip(predecessors).map(|(name, before)| before | u64::from(name == 2) << 2 | name << 3),
+                (0..).zip(successors).map(|(name, next)| name | u64::from(name == 2) << 2 | next << 3),
             )
         };
-        assert_eq!(walk(&rows([3, 2, 0, 1]), 2), Some(vec![2, 1, 3, 0]));
+        assert_eq!(walk(&rows([3, 2, 0, 1]), 2), Some(vec![2, 0, 3, 1]));
         for broken in [[1, 0, 3, 2], [0, 3, 1, 2], [2, 2, 0, 1], [3, 2, 2, 1]] {
             assert_eq!(walk(&rows(broken), 2), None);
         }
