@@ -50,7 +50,7 @@ proptest! {
         check(x.shallow_sub(&y), &|x, y| x - y);
         check(Int::shallow_sum(&[&x, &y, &x, &-&x, &y, &x].map(Int::clone)), &|x, y| 2 * x + 2 * y);
         check(Int::from(&x.is_below(&y)), &|x, y| i64::from(x < y));
-        check(Int::from(&Int::constant(&span, low + 40).is_below(&x.shallow_add(&y))), &|x, y| i64::from(low + 40 < x + y));
+        check(Int::from(&Int::constant(&span, (low + 40).into()).is_below(&x.shallow_add(&y))), &|x, y| i64::from(low + 40 < x + y));
         check(x.abs(), &|x, _| x.abs());
         check(x.positive_part(), &|x, _| x.max(0));
         check(x.times(&y.abs()), &|x, y| x * y.abs());
