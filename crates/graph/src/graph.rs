@@ -12,7 +12,8 @@ use crate::partition::PartitionCache;
 use crate::sides::Sides;
 
 /// The accounts in a group.
-pub(crate) const GROUP_ACCOUNTS: usize = 8;
+pub(crate) const GROUP_ACCOUNTS: usize = 1 << GROUP_BITS;
+pub(crate) const GROUP_BITS: usize = 3;
 
 /// The accounts of all firms, and the routes between each and its reverse arc.
 pub struct Graph {

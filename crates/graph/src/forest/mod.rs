@@ -10,7 +10,7 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
 
 use self::tour::{Places, Tour};
-use crate::graph::GROUP_ACCOUNTS;
+use crate::graph::{GROUP_ACCOUNTS, GROUP_BITS};
 use crate::{Graph, Oblivious, Sides};
 
 /// Each firm has a parent at the far end of one of its accounts, or is a root.
@@ -127,21 +127,20 @@ impl<'a> Parents<'a> {
         // A parent tells each of its accounts the place that a child there would have. To spare most of an adder
         // for each account, the carry out of the lowest bits travels as a bit of its own, and the child adds it.
         let starts = Sides([first.clone(), place(&(&first + on_payables))]);
-        let low_bits = GROUP_ACCOUNTS.ilog2() as usize;
         let told = Sides::from_fn(|side| {
             let start = place(&groups(side).prefix_sums(&starts[side], &in_groups[side]).0);
-            let mut low = vec![Int::unsigned(&start.low_bits(low_bits))];
+            let mut low = vec![Int::unsigned(&start.low_bits(GROUP_BITS))];
             for is_child in &to_child[side][..GROUP_ACCOUNTS - 1] {
                 low.push(&low[low.len() - 1] + is_child);
             }
             let groups = graph.groups(side);
-            let high = groups.join(&vec![&start >> low_bits; GROUP_ACCOUNTS]);
+            let high = groups.join(&vec![&start >> GROUP_BITS; GROUP_ACCOUNTS]);
             [groups.join(&low).bits(), high.bits()].concat()
         });
         let heard = graph.swap(machine, &told)?;
         let heard = graph.read(marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
         let as_child =
-            heard.assume_range(0..=(2 << low_bits) - 1) + (&(&heard >> (low_bits + 1)) << low_bits);
+            heard.assume_range(0..=(2 << GROUP_BITS) - 1) + (&(&heard >> (GROUP_BITS + 1)) << GROUP_BITS);
         Ok(Places {
             entry: Int::choose(&is_root, &as_root, &place(&as_child)),
             exit: place(&(first + children)),
