@@ -15,7 +15,7 @@ use gridlock_protocol::Digest;
 use gridlock_sharing::HeldSeeds;
 use parking_lot::Mutex;
 
-/// The length of the 15 seeds with which an encoded deposit ends.
+/// The length of the 15 seeds with which the stored record of them ends.
 pub const SEEDS_BYTES: usize = HeldSeeds::COUNT * 32;
 /// The hash of the key, and then the seeds. That is one sector, so a torn write spoils no neighbour.
 const RECORD_BYTES: usize = 32 + SEEDS_BYTES;
@@ -65,7 +65,7 @@ impl BookSeedFile {
         Ok(())
     }
 
-    /// The seeds that were cut from the end of the deposit under `key`, if `record` has them.
+    /// The seeds that were cut from the end of the value under `key`, if `record` has them.
     pub fn get(&self, key: &[u8], record: Record) -> io::Result<Option<Vec<u8>>> {
         Ok(self.read(record)?.strip_prefix(&Digest::of_bytes(key).0).map(<[u8]>::to_vec))
     }

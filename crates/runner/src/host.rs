@@ -30,6 +30,11 @@ pub trait Host: Send + Sync {
 
     /// A book that the roster names, checked against its header. No refresh has covered it.
     fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook>;
+
+    /// The same, but the blob may be left empty.
+    fn book_without_slots(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
+        self.book(firm, book)
+    }
 }
 
 /// The part of a deposit that a run reads.

@@ -125,6 +125,19 @@ impl<'a> KeptBooks<'a> {
     }
 
     pub fn get(&self, firm: FirmTag, book: BookId) -> io::Result<SealedBook<'_>> {
+        self.refreshed_or(book, || self.host.book(firm, book))
+    }
+
+    /// The same for a caller that will not [add its slots](SealedBook::add_slots).
+    pub fn without_slots(&self, firm: FirmTag, book: BookId) -> io::Result<SealedBook<'_>> {
+        self.refreshed_or(book, || self.host.book_without_slots(firm, book))
+    }
+
+    fn refreshed_or(
+        &self,
+        book: BookId,
+        deposited: impl FnOnce() -> io::Result<HeldBook>,
+    ) -> io::Result<SealedBook<'_>> {
         if let Some((records, seeds)) = &self.refreshed
             && let Some(record) = records.get(&book)
         {
@@ -133,7 +146,7 @@ impl<'a> KeptBooks<'a> {
                 form: Form::Refreshed(record),
             });
         }
-        let HeldBook { blob, escrow, seeds } = self.host.book(firm, book)?;
+        let HeldBook { blob, escrow, seeds } = deposited()?;
         Ok(SealedBook { seeds, form: Form::Deposited { blob, escrow } })
     }
 }

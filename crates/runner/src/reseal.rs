@@ -74,7 +74,8 @@ impl Secrets {
                 }
             }
             (books, pieces).into_par_iter().try_for_each(|(&KeptBook { key, slot_bytes }, mut planes)| {
-                let book = kept.get(key.0, key.1)?;
+                let book =
+                    if slot_bytes > 0 { kept.get(key.0, key.1) } else { kept.without_slots(key.0, key.1) }?;
                 book.add_escrow(cut(&mut planes, ESCROW_BYTES));
                 if slot_bytes > 0 { book.add_slots(planes) } else { Ok(()) }
             })

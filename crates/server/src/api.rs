@@ -13,7 +13,6 @@ use gridlock_protocol::{
 };
 use gridlock_runner::{ARCHIVE_PART_BYTES, REFRESH_PART_BYTES};
 
-use crate::books::as_kept;
 use crate::node::Node;
 use crate::rate_limit::Spending;
 use gridlock_rules::state::{Command, State};
@@ -130,7 +129,7 @@ impl Api {
                 let bytes = state().firm(firm)?.book(id).ok_or(Refusal::NotKept)?.summary.bytes();
                 let turn = turn_to_read(bytes).await?;
                 let deposit = turn.work(|| books.get((firm, id))).ok_or(Refusal::NotYet)?;
-                Ok(Response::Book(Box::new(as_kept(&state(), (firm, id), deposit))))
+                Ok(Response::Book(Box::new(deposit)))
             }
             Question::Escrow(firm, id) => {
                 let book = *state().firm(firm)?.book(id).ok_or(Refusal::NotKept)?;

@@ -7,9 +7,11 @@ use gridlock_book::FirmTag;
 use gridlock_clearing::{History, Mode};
 use gridlock_client::SealedBook;
 use gridlock_protocol::{
-    Admission, BookId, Charter, Deposit, Digest, PublicKey, Receipt, RunId, ServerId, decode,
+    Admission, BookId, Charter, Deposit, Digest, PublicKey, Receipt, RunId, ServerId, SignedHeader, decode,
 };
 use gridlock_rules::run::Roster;
+use gridlock_server::books;
+use gridlock_sharing::HeldSeeds;
 use parking_lot::Mutex;
 
 use super::model;
@@ -191,9 +193,27 @@ impl Checker {
             let is_refreshed = book.is_some_and(|book| state.is_refreshed(book));
             deposit.check_kept(me).is_ok() && deposit.seeds.is_erased() == is_refreshed
         };
-        let whole = |bytes: &Bytes| decode::<Deposit>(bytes).ok().filter(is_as_it_should_be);
+        let records = disk.lock().records.clone();
+        let whole = |(name, bytes): (&Vec<u8>, &Bytes)| {
+            let (signed, body): (SignedHeader, _) = decode(bytes).ok()?;
+            let key = (signed.header.firm, signed.header.id());
+            let seeds = match records.get(&books::Record::Seeds.of(key)) {
+                Some(bytes) => {
+                    let (_, escrow, seeds): (Digest, [u8; 32], HeldSeeds) = decode(bytes).ok()?;
+                    (escrow == signed.header.escrow && !seeds.is_erased()).then_some(seeds)?
+                }
+                None => HeldSeeds::erased(me),
+            };
+            let deposit = Some(Deposit { signed, body, seeds }).filter(is_as_it_should_be)?;
+            (*name == books::Record::Contents.of(key)).then_some(deposit.signed.header)
+        };
+        // Seeds without their book are read as a book, and fail.
+        let has_its_book = |name: &[u8]| {
+            let rest = name.strip_prefix(books::Record::Seeds.prefix());
+            rest.is_some_and(|rest| records.contains_key(&[books::Record::Contents.prefix(), rest].concat()))
+        };
         let headers: Option<Vec<_>> =
-            disk.lock().records.values().map(|it| Some(whole(it)?.signed.header)).collect();
+            records.iter().filter(|(name, _)| !has_its_book(name)).map(whole).collect();
         let Some(mut headers) = headers else { return false };
         headers.retain(|header| !state.firm(header.firm).unwrap().is_pending_at(me, header.id()));
         let needed = state.firms().values().flat_map(|firm| &firm.books).map(|book| book.summary.id);

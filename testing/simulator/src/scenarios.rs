@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridlock_protocol::{
-    Deposit, Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedQuestion,
-    decode, encode,
+    BookBody, Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedHeader,
+    SignedQuestion, decode, encode,
 };
+use gridlock_server::books;
 
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
@@ -232,8 +233,10 @@ fn three_lost_disks_stop_the_log_until_one_operator_waives_readmission() {
     simulate(13, 0, async |world| {
         let (lost, kept) = ServerId::ALL.split_at(3);
         start_with_books(world).await;
-        until(world, "the repairs", || world.honest().all(|it| world.disks(it)[1].lock().records.len() == 6))
-            .await;
+        until(world, "the repairs", || {
+            world.honest().all(|it| world.disks(it)[1].lock().records.len() == 2 * 6)
+        })
+        .await;
         lost.iter().for_each(|&server| world.crash(server));
         world.rng.pause(1_000..1_100).await;
         let height = || world.api(kept[0]).unwrap().status().log_height;
@@ -392,10 +395,11 @@ fn accounts_are_alike_whatever_signature_a_server_holds() {
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
         world.rng.pause(2_000..2_100).await;
-        for stored in world.disks(other)[1].lock().records.values_mut() {
-            let mut deposit: Deposit = decode(stored).unwrap();
-            deposit.signed.signature.0[0] ^= 1;
-            *stored = encode(&deposit).into();
+        let is_contents = |(key, _): &(&Vec<u8>, _)| key.starts_with(books::Record::Contents.prefix());
+        for (_, stored) in world.disks(other)[1].lock().records.iter_mut().filter(is_contents) {
+            let (mut signed, body): (SignedHeader, BookBody) = decode(stored).unwrap();
+            signed.signature.0[0] ^= 1;
+            *stored = encode(&(signed, body)).into();
         }
         let account = async |server| {
             let (charter, question) = (world.charter.id(), Question::Account(owner.tag));

@@ -6,12 +6,12 @@
 //! fetches. The seeds of a book are stored, repaired and erased by [`gridlock_custody`].
 //!
 //! Only the books [in use](gridlock_rules::state::State::books_in_use) are indexed in memory, and only they are
-//! read before a server takes part, so neither grows with the nights. `scrub` looks after the older ones.
-//! After a refresh, `erasure` overwrites the seeds of all that it covered.
+//! read before a server takes part, so neither grows with the nights. `scrub` looks after the older ones,
+//! and erases the seeds of all that a refresh has covered.
 
-mod erasure;
 mod intake;
 mod reconcile;
+mod records;
 pub mod repair;
 mod scrub;
 
@@ -23,18 +23,18 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use gridlock_book::FirmTag;
-use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, ServerId, decode, encode};
+use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub use self::erasure::as_kept;
+pub use self::records::Record;
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::watched::Watched;
-use gridlock_rules::state::{BookKey, SMALL_BOOK_BYTES, Summary};
+use gridlock_rules::state::{BookKey, SMALL_BOOK_BYTES, State, Summary};
+use gridlock_sharing::HeldSeeds;
 
-const KEY_PREFIX: &[u8] = b"book/";
 /// Batches being repaired at once.
 const REPAIRERS: usize = 4;
 const REPAIR_POLL: Duration = Duration::from_millis(20);
@@ -110,8 +110,9 @@ struct Entry {
     waiting: Vec<(Summary, oneshot::Sender<Result<Receipt, Refusal>>)>,
 }
 
-fn store_key((firm, id): BookKey) -> Vec<u8> {
-    [KEY_PREFIX, &firm.0.to_be_bytes(), &id.0].concat()
+/// Whether the state holds this book under the seeds of a refresh.
+fn is_refreshed(state: &State, (firm, id): BookKey) -> bool {
+    state.firm(firm).ok().and_then(|firm| firm.book(id)).is_some_and(|book| state.is_refreshed(book))
 }
 
 impl Entry {
@@ -147,7 +148,6 @@ impl Books {
         let mut tasks = vec![
             ("reconcile", self.clone().reconcile().boxed()),
             ("scrub", self.clone().scrub().boxed()),
-            ("erasure", self.clone().erase_refreshed_seeds().boxed()),
             ("intake", self.clone().log_stored().boxed()),
         ];
         tasks.extend((0..REPAIRERS).map(|_| ("repair", self.clone().repair().boxed())));
@@ -164,6 +164,11 @@ impl Books {
         self.is_complete.load(Ordering::Acquire)
     }
 
+    /// The latest refresh from before which no book's seeds are left.
+    pub fn erased_for(&self) -> Option<RunId> {
+        *self.erased_for.lock()
+    }
+
     /// How many admitted books have yet to be fetched.
     pub fn missing(&self) -> usize {
         self.index.lock().missing.len()
@@ -174,7 +179,8 @@ impl Books {
         self.index.lock().holds(key)
     }
 
-    /// A book, checked against its id. One that is missing or has gone bad is fetched.
+    /// A book, checked against its id, and without seeds if a refresh has covered it. One that is missing or has gone
+    /// bad is fetched.
     pub fn get(&self, key: BookKey) -> Option<Deposit> {
         if self.index.lock().entries.get(&key).is_some_and(|entry| !entry.is_durable) {
             return None;
@@ -196,23 +202,33 @@ impl Books {
         kept.or_else(|| Some(self.get(key)?.signed.header))
     }
 
+    /// The escrow and the seeds alone, of an admitted book that no refresh has covered.
+    pub fn seeds(&self, key: BookKey) -> Option<([u8; 32], HeldSeeds)> {
+        let found = records::read_seeds(&*self.store, self.core.me, key);
+        let found = found.or_else(|| self.get(key).map(|it| (it.signed.header.escrow, it.seeds)));
+        found.filter(|_| !is_refreshed(&self.core.replica.state.read(), key))
+    }
+
     fn load(&self, key: BookKey) -> Option<Deposit> {
-        let is_the_book = |deposit: &Deposit| {
-            let header = &deposit.signed.header;
-            (header.firm, header.id()) == key && deposit.check_kept(self.core.me).is_ok()
-        };
-        let stored = self.store.get(&store_key(key)).transpose()?;
-        let intact = stored.ok().and_then(|bytes| decode(&bytes).ok()).filter(is_the_book);
-        if intact.is_none() {
-            tracing::warn!(book = %key.1, "a stored book is damaged");
+        let deposit = records::read_book(&*self.store, self.core.me, key)?;
+        if is_refreshed(&self.core.replica.state.read(), key) {
+            return Some(deposit.without_seeds());
         }
-        intact
+        (!deposit.seeds.is_erased()).then_some(deposit)
     }
 
     /// Queues the erasure of books. If it is lost, the next start erases them again.
     fn erase(&self, index: &mut Index, keys: Vec<Vec<u8>>) {
         if !keys.is_empty() {
             index.last_erasure = Some(self.store.write(Batch::remove(keys)).shared());
+        }
+    }
+
+    /// Waits until those that were queued so far are done.
+    async fn await_erasures(&self) {
+        let erasure = self.index.lock().last_erasure.clone();
+        if let Some(erasure) = erasure {
+            self.core.halt.unless(erasure.await.map_err(Halted::by_books)).await;
         }
     }
 
@@ -236,19 +252,20 @@ impl Books {
         deposits: Vec<(BookKey, Deposit)>,
     ) -> impl Future<Output = ()> + use<> {
         let keys: Vec<_> = deposits.iter().map(|(key, _)| *key).collect();
-        let encoded: Vec<_> =
-            deposits.into_iter().map(|(key, deposit)| (key, encode(&deposit), deposit)).collect();
+        let encoded: Vec<_> = deposits
+            .into_iter()
+            .map(|(key, deposit)| (key, records::encode_records(key, &deposit), deposit))
+            .collect();
         // No refresh may come between this look at the state and the write being queued.
         let state = self.core.replica.state.read();
         let (mut index, mut batch) = (self.index.lock(), Batch::default());
-        for (key, bytes, deposit) in encoded {
+        for (key, [contents, seeds], deposit) in encoded {
             let entry = index.entries.entry(key).or_default();
             entry.pins += 1;
             entry.describe(&deposit.signed.header);
             if !entry.is_durable {
-                let is_refreshed = erasure::is_refreshed(&state, key);
-                let bytes = if is_refreshed { encode(&deposit.without_seeds()) } else { bytes };
-                batch.0.push((store_key(key), Some(bytes.into())));
+                batch.0.push((Record::Contents.of(key), Some(contents)));
+                batch.0.push((Record::Seeds.of(key), (!is_refreshed(&state, key)).then_some(seeds)));
             }
         }
         let (written, books) = (self.store.write(batch), self.clone());

@@ -7,7 +7,7 @@ use gridlock_book::FirmTag;
 use gridlock_protocol::{Admission, Receipt, Refusal};
 use tokio::sync::oneshot;
 
-use super::{Books, Index, Priority, keys_of, store_key};
+use super::{Books, Index, Priority, Record, keys_of};
 use gridlock_rules::state::{BookKey, State};
 
 /// Firms looked at under one hold of the locks, and so roughly the receipts under one signature.
@@ -64,7 +64,10 @@ impl Books {
                 self.review_entries(&state, &mut index, firm, &mut actions);
                 self.review_missing(&state, &mut index, firm);
             }
-            self.erase(&mut index, actions.erase.into_iter().map(store_key).collect());
+            self.erase(
+                &mut index,
+                actions.erase.iter().flat_map(|&key| Record::ALL.map(|it| it.of(key))).collect(),
+            );
         }
         if !actions.receipts.is_empty() {
             let (admissions, replies): (Vec<_>, Vec<_>) = actions.receipts.into_iter().unzip();

@@ -16,10 +16,8 @@ use gridlock_sharing::{HeldSeeds, outgoing::ForPeer};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::erasure::{as_kept, is_refreshed};
-use super::{Books, Priority, store_key};
+use super::{Books, Priority, Record, is_refreshed};
 use crate::rate_limit::Spending;
-use gridlock_consensus::halt::Halted;
 use gridlock_consensus::peers::Query;
 use gridlock_rules::state::BookKey;
 
@@ -62,7 +60,7 @@ impl Books {
         let _one_query_at_a_time = self.copying_for[asker.index()].lock();
         let (mut copies, mut bytes, mut one_at_a_time) = (Vec::new(), 0, None);
         for &key in keys.iter().take(BOOKS_A_BATCH) {
-            let size = self.store.size(&store_key(key)).ok().flatten().unwrap_or(0);
+            let size = self.store.size(&Record::Contents.of(key)).ok().flatten().unwrap_or(0);
             let cost = if with_contents { size } else { size / READS_FOR_A_BYTE_SENT } + COST_OF_A_KEY;
             if bytes > ANSWER_BYTES || self.core.rate_limits.take(Spending::Copied(asker), cost).is_err() {
                 break;
@@ -72,7 +70,6 @@ impl Books {
             }
             bytes += size;
             let deposit = if size > 0 { self.get(key) } else { None };
-            let deposit = deposit.map(|deposit| as_kept(&self.core.replica.state.read(), key, deposit));
             copies.push(deposit.map(|Deposit { signed, body, seeds }| {
                 let seeds = if seeds.is_erased() { Vec::new() } else { seeds.for_peer(asker) };
                 BookCopy { contents: with_contents.then_some((signed, body)), seeds }
@@ -117,10 +114,7 @@ impl Books {
     /// Indexes the books that are on our disk and intact, and gives the others.
     async fn look_on_disk(&self, keys: Vec<BookKey>) -> Vec<BookKey> {
         // A book may have been admitted just after we decided to erase it.
-        let erasure = self.index.lock().last_erasure.clone();
-        if let Some(erasure) = erasure {
-            self.core.halt.unless(erasure.await.map_err(Halted::by_books)).await;
-        }
+        self.await_erasures().await;
         let headers: Vec<_> = keys.par_iter().map(|&key| Some(self.load(key)?.signed.header)).collect();
         let (mut index, mut absent) = (self.index.lock(), Vec::new());
         for (&key, header) in keys.iter().zip(headers) {

@@ -1,7 +1,8 @@
 //! The older books, which are not indexed in memory: there can be 35 for each firm.
 //!
 //! At each start and after each run, the store's keys are compared with the replicated state, a range at a time.
-//! What the state has dropped is erased, and what the store lacks is listed for repair. After a start, every
+//! What the state has dropped is erased, and so are the seeds that a refresh has covered.
+//! What the store lacks is listed for repair. After a start, every
 //! older book is also read once, slowly, so that damage is found before the book is needed.
 
 use std::collections::BTreeSet;
@@ -14,7 +15,7 @@ use gridlock_book::FirmTag;
 use gridlock_consensus::halt::Halted;
 use gridlock_rules::state::Summary;
 
-use super::{Books, KEY_PREFIX, Priority, REPAIR_POLL, keys_of, store_key};
+use super::{Books, Priority, REPAIR_POLL, Record, is_refreshed, keys_of};
 
 /// The comparison waits while this many older books are queued for repair, which bounds the queue's memory.
 const MAX_QUEUED: usize = 1 << 14;
@@ -24,7 +25,7 @@ const READ_BYTES: u64 = 1 << 20;
 const READ_GAP: Duration = Duration::from_millis(10);
 
 /// The firms whose tags, and so whose keys in the store, begin with this byte.
-pub(super) fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
+fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
     let first = u64::from(first_byte) << 56;
     FirmTag(first)..=FirmTag(first | u64::MAX >> 8)
 }
@@ -49,16 +50,31 @@ impl Books {
     async fn compare_when_due(&self) {
         self.is_scrub_due.when(|&is_due| is_due).await;
         self.is_scrub_due.update(|is_due| *is_due = false);
+        let refreshed = self.core.replica.state.read().runs().refreshed();
+        if refreshed > self.erased_for() {
+            // Seeds that were queued before the refresh must be there to be listed. None are queued after it.
+            self.erase(&mut self.index.lock(), vec![Record::Seeds.prefix().into()]);
+            self.await_erasures().await;
+        }
         for first_byte in 0..=u8::MAX {
-            let stored = self.store.keys(&[KEY_PREFIX, &[first_byte]].concat());
-            let stored = self.core.halt.unless(stored.map_err(Halted::by_books)).await;
-            if !self.compare(firms_from(first_byte), stored.into_iter().collect()) {
+            let mut stored = BTreeSet::new();
+            for record in Record::ALL {
+                let keys = self.store.keys(&[record.prefix(), &[first_byte]].concat());
+                stored.extend(self.core.halt.unless(keys.map_err(Halted::by_books)).await);
+            }
+            let has_older = self.compare(firms_from(first_byte), stored);
+            self.await_erasures().await;
+            if !has_older {
                 continue;
             }
             self.core.platform.sleep(RANGE_GAP).await;
             while self.index.lock().repairs[Priority::Background as usize].len() > MAX_QUEUED {
                 self.core.platform.sleep(REPAIR_POLL).await;
             }
+        }
+        if let Some(run) = refreshed.filter(|&run| Some(run) > self.erased_for()) {
+            tracing::info!(%run, "erased the books' seeds from before the refresh");
+            *self.erased_for.lock() = refreshed;
         }
     }
 
@@ -70,12 +86,20 @@ impl Books {
         for (&tag, firm) in state.firms().range(firms) {
             let older = firm.books.len() - state.books_in_use(firm).len();
             has_older |= older > 0;
-            for (place, key) in firm.books.iter().map(|book| book.summary.key()).enumerate() {
-                if !stored.remove(&store_key(key)) && place < older {
-                    index.list_missing(key, Priority::Background, now);
+            // Takes a book's records off the list, and tells whether they were all on it.
+            let mut spare = |key, has_seeds: bool| {
+                stored.remove(&Record::Contents.of(key))
+                    & (!has_seeds || stored.remove(&Record::Seeds.of(key)))
+            };
+            for (place, book) in firm.books.iter().enumerate() {
+                if !spare(book.summary.key(), !state.is_refreshed(book)) && place < older {
+                    index.list_missing(book.summary.key(), Priority::Background, now);
                 }
             }
-            index.entries.range(keys_of(tag)).for_each(|(&key, _)| _ = stored.remove(&store_key(key)));
+            index
+                .entries
+                .range(keys_of(tag))
+                .for_each(|(&key, _)| _ = spare(key, !is_refreshed(&state, key)));
         }
         self.erase(&mut index, stored.into_iter().collect());
         has_older

@@ -17,7 +17,6 @@ use gridlock_runner::{HeldBook, Host, Runner};
 
 use super::nights::Nights;
 use crate::api::Runs;
-use crate::books::as_kept;
 use crate::node::Node;
 use gridlock_rules::state::Command;
 
@@ -44,12 +43,18 @@ impl Host for Node {
         let deposit = self.books.get((firm, book));
         let deposit =
             deposit.ok_or_else(|| io::Error::other("a book is still being copied from the peers"))?;
-        let deposit = as_kept(&self.core.replica.state.read(), (firm, book), deposit);
         if deposit.seeds.is_erased() {
             return Err(io::Error::other("a book has been refreshed since the run began"));
         }
         let (escrow, seeds) = (deposit.signed.header.escrow, deposit.seeds);
         Ok(HeldBook { blob: Arc::unwrap_or_clone(deposit.body).blob, escrow, seeds })
+    }
+
+    fn book_without_slots(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
+        let found = self.books.seeds((firm, book));
+        let (escrow, seeds) =
+            found.ok_or_else(|| io::Error::other("a book's seeds are missing or erased"))?;
+        Ok(HeldBook { blob: Vec::new(), escrow, seeds })
     }
 }
 

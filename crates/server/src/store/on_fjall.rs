@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, Failure, Store, StoreError};
+use crate::books;
 
 /// A group stops growing at this size, so that small writes do not wait long behind large ones.
 const GROUP_BYTES: usize = 16 << 20;
@@ -66,8 +67,8 @@ impl FjallStore {
         Self::open_with(dir, false)
     }
 
-    /// The same for deposits, whose seeds are overwritten as they are removed. A key must always be given
-    /// the same value, but for its seeds. If a crash or damage parts a value from its seeds, it comes back without them.
+    /// The same for books, whose [seeds](books::Record::Seeds) are overwritten as they are removed. A key must always be given
+    /// the same value. If a crash or damage parts a value from its seeds, it comes back without them.
     pub fn open_for_books(dir: &Path) -> Result<Self, StoreError> {
         Self::open_with(dir, true)
     }
@@ -222,21 +223,27 @@ impl Files {
         self.keyspace.prefix(prefix).map(|item| Ok(item.key().map_err(classify)?.to_vec())).collect()
     }
 
+    fn seeds_under(&self, key: &[u8]) -> Option<&Seeds> {
+        self.seeds.as_ref().filter(|_| key.starts_with(books::Record::Seeds.prefix()))
+    }
+
     /// The part of a value that goes into fjall, and the rest.
-    fn split<'a>(&self, value: &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
-        let parts = self.seeds.as_ref().and(value.split_last_chunk::<SEEDS_BYTES>());
+    fn split<'a>(&self, key: &[u8], value: &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
+        let parts = self.seeds_under(key).and(value.split_last_chunk::<SEEDS_BYTES>());
         parts.map_or((value, None), |(head, seeds)| (head, Some(seeds)))
     }
 
     fn commit(&self, changes: &BTreeMap<Vec<u8>, Option<Bytes>>) -> Result<(), StoreError> {
         let mut group = self.database.batch().durability(Some(PersistMode::SyncData));
-        let of_values =
-            changes.iter().map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(it).1)));
+        let of_values = changes
+            .iter()
+            .filter(|(key, _)| self.seeds_under(key).is_some())
+            .map(|(key, value)| (&key[..], value.as_ref().and_then(|it| self.split(key, it).1)));
         let erased =
             self.seeds.as_ref().map_or(Ok(Vec::new()), |seeds| seeds.write(of_values, &mut group))?;
         for (key, value) in changes {
             match value {
-                Some(value) => group.insert(&self.keyspace, &key[..], self.split(value).0),
+                Some(value) => group.insert(&self.keyspace, &key[..], self.split(key, value).0),
                 None => group.remove(&self.keyspace, &key[..]),
             }
         }
@@ -251,7 +258,7 @@ impl Files {
 impl Store for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let Some(head) = self.files.keyspace.get(key).map_err(classify)? else { return Ok(None) };
-        let seeds = self.files.seeds.as_ref().map_or(Ok(None), |seeds| seeds.get(key))?;
+        let seeds = self.files.seeds_under(key).map_or(Ok(None), |seeds| seeds.get(key))?;
         Ok(Some(match seeds {
             Some(seeds) => [&head[..], &seeds].concat().into(),
             None => Bytes::from_owner(head),
@@ -334,10 +341,10 @@ mod tests {
             fixtures::book(&charter, &fixtures::firm(firm, 0).1, 1, None, 4).deposit(ServerId::ALL[0])
         });
         let store = FjallStore::open_for_books(dir.path()).unwrap();
-        for (key, deposit) in [("gone", &gone), ("kept", &kept)] {
+        for (key, deposit) in [("seed/gone", &gone), ("seed/kept", &kept)] {
             block_on(store.write(Batch::put(key, encode(deposit).into()))).unwrap();
         }
-        block_on(store.write(Batch::remove([b"gone".to_vec()]))).unwrap();
+        block_on(store.write(Batch::remove([b"seed/gone".to_vec()]))).unwrap();
         let mut image = Vec::new();
         for bytes in files(dir.path()).iter().map(|path| fs::read(path).unwrap()) {
             bytes
@@ -357,9 +364,9 @@ mod tests {
 
         drop(store);
         let store = FjallStore::open_for_books(dir.path()).unwrap();
-        block_on(store.write(Batch::put("later", encode(&later).into()))).unwrap();
-        assert_eq!(store.get(b"kept").unwrap().unwrap(), encode(&kept));
-        assert_eq!(store.get(b"later").unwrap().unwrap(), encode(&later));
+        block_on(store.write(Batch::put("seed/later", encode(&later).into()))).unwrap();
+        assert_eq!(store.get(b"seed/kept").unwrap().unwrap(), encode(&kept));
+        assert_eq!(store.get(b"seed/later").unwrap().unwrap(), encode(&later));
     }
 
     #[test]
