@@ -3,6 +3,8 @@
 //! The two differ only in where they keep each business term (BT), so each is a table of paths.
 //! This is not a validator. The parser refuses a DTD, and with it entity bombs and outside entities.
 
+use std::collections::HashSet;
+
 use roxmltree::{Document, Node};
 
 use crate::date::parse_date;
@@ -13,6 +15,9 @@ use crate::settings::key;
 use crate::{DateOrder, DecimalMark, Problem, Question, Scope, Settings};
 
 const CORRECTED_INVOICE: &str = "384";
+/// The parser's work grows with the square of one element's attributes, and with elements times namespaces.
+const MAX_ATTRIBUTES: usize = 256;
+const MAX_NAMESPACES: usize = 64;
 
 /// Paths of local names. `*` is any element.
 struct Syntax {
@@ -81,6 +86,9 @@ const CII: Syntax = Syntax {
 };
 
 pub(crate) fn read(xml: &str, settings: &Settings) -> Reading {
+    if is_out_of_proportion(xml) {
+        return Reading::failed(1, Problem::BadXml("it has too many attributes or namespaces".into()));
+    }
     let document = match Document::parse(xml) {
         Ok(document) => document,
         Err(error) => return Reading::failed(error.pos().row as usize, Problem::BadXml(error.to_string())),
@@ -97,6 +105,15 @@ pub(crate) fn read(xml: &str, settings: &Settings) -> Reading {
         Err(problem) => reading.problems.push(problem),
     }
     reading
+}
+
+/// It may count too many, since it does not parse. But no tag has a `<` inside it.
+fn is_out_of_proportion(xml: &str) -> bool {
+    let attributes = |tag: &str| {
+        tag.split('=').skip(1).filter(|value| value.trim_start().starts_with(['"', '\''])).count()
+    };
+    let prefixes: HashSet<_> = xml.split('=').filter_map(|name| Some(name.split_once("xmlns:")?.1)).collect();
+    prefixes.len() > MAX_NAMESPACES || xml.split('<').any(|tag| attributes(tag) > MAX_ATTRIBUTES)
 }
 
 impl Syntax {

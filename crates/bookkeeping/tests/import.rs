@@ -382,6 +382,33 @@ fn a_pdf_is_read_as_the_attachment_that_the_standard_names() {
     assert_eq!(read("%PDF-1.7").findings[0].problem.code(), "unsupported_file");
 }
 
+/// A supplier writes these. Twice compressed, a table of objects could be a million times the file.
+#[test]
+fn a_pdf_with_a_stream_that_is_compressed_twice_is_not_opened() {
+    let invoices_with = |filter: &str| {
+        let mut pdf = fixture("factur-x.pdf");
+        pdf[0].bytes.extend(format!("\n99 0 obj %\n<<{filter}>>stream\nendstream\n").bytes());
+        import(&pdf, FIRM, &settings()).items.len()
+    };
+    assert_eq!(["/Filter/FlateDecode", "/Filter[/ASCII85Decode/FlateDecode]"].map(invoices_with), [1; 2]);
+    let twice = ["/Filter[/FlateDecode/FlateDecode]", "/F[/Fl/L#5aW]", "/Filter 7 0 R", "/Filter[/Fl 7 0 R]"];
+    assert_eq!(twice.map(invoices_with), [0; 4]);
+}
+
+/// With 20,000 of either, a file of under a megabyte took minutes.
+#[test]
+fn an_einvoice_with_too_many_attributes_or_namespaces_is_not_parsed() {
+    let code = |count, each: fn(usize) -> String| {
+        read(&format!("<Invoice><a{}/></Invoice>", String::from_iter((0..count).map(each)))).findings[0]
+            .problem
+            .code()
+    };
+    let [attribute, namespace]: [fn(usize) -> String; 2] =
+        [|i| format!(" a{i} = ''"), |i| format!("/><a xmlns:a{i}='u'")];
+    assert_eq!([code(256, attribute), code(64, namespace)], ["missing_field"; 2]);
+    assert_eq!([code(257, attribute), code(65, namespace)], ["bad_xml"; 2]);
+}
+
 #[test]
 fn an_encoding_that_the_file_does_not_show_is_asked_about_once() {
     let file =
