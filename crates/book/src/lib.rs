@@ -272,3 +272,37 @@ pub enum BookError {
     #[error("the length does not fit the book's shape")]
     WrongLength,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_side_has_an_account_at_least_and_no_more_accounts_than_slots() {
+        let is_valid = |(slots, accounts)| {
+            let [first, second] = [([slots, 4], [accounts, 4]), ([4, slots], [4, accounts])]
+                .map(|(slots, accounts)| Shape { slots, accounts }.is_valid());
+            assert_eq!(first, second);
+            first
+        };
+        assert_eq!([(1, 1), (MAX_SLOTS_A_SIDE, MAX_SLOTS_A_SIDE)].map(is_valid), [true; 2]);
+        assert_eq!([(0, 0), (4, 0), (4, 5), (MAX_SLOTS_A_SIDE + 1, 1)].map(is_valid), [false; 4]);
+    }
+
+    #[test]
+    fn books_and_statements_are_read_only_at_their_exact_length() {
+        let entry =
+            |side| Entry { side, counterparty: FirmTag(1), reference: ReferenceTag(2), amount_cents: 3 };
+        let Book { shape, mut bytes, .. } =
+            Book::lay_out(&Side::BOTH.map(entry), Padding::default()).unwrap();
+        bytes[23] = 0x80;
+        let slots = read_book(shape, &bytes).unwrap();
+        assert!([slots[0], slots[4]] == Side::BOTH.map(entry) && slots.len() == 8);
+        assert!(read_book(shape, &bytes[1..]).is_err());
+
+        let words: Vec<u8> = (0..16u64).flat_map(u64::to_le_bytes).collect();
+        let last = read_statement(shape, &words).unwrap().pop().unwrap();
+        assert_eq!((last.open_cents, last.setoff_cents), (14, 15));
+        assert!(read_statement(shape, &words[1..]).is_err());
+    }
+}

@@ -119,3 +119,41 @@ impl Spare {
 fn offset(record: Record) -> u64 {
     record * RECORD_BYTES as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_syncs::Disk;
+
+    use super::*;
+
+    #[test]
+    fn a_record_belongs_to_one_key_and_is_used_again_only_when_released() {
+        let disk = Disk::default();
+        let file = BookSeedFile::open(&disk.path().join("seeds")).unwrap();
+        let write = |key: u8, record| file.write(&[key], record, &[key; SEEDS_BYTES]).unwrap();
+        assert_eq!([write(1, None), write(2, Some(0)), write(1, Some(0)), write(3, None)], [0, 1, 0, 2]);
+        assert_eq!(
+            [0, 1, 9].map(|record| file.get(&[2], record).unwrap()),
+            [None, Some(vec![2; SEEDS_BYTES]), None]
+        );
+        assert_eq!([0, 1].map(|record| file.erase(&[2], Some(record)).unwrap()), [None, Some(1)]);
+        assert_eq!((file.get(&[2], 1).unwrap(), write(4, None)), (None, 3));
+        file.release(vec![1]);
+        assert_eq!(write(5, None), 1);
+    }
+
+    #[test]
+    fn synced_seeds_survive_a_power_cut_until_a_start_finds_them_unused() {
+        let disk = Disk::default();
+        let open = || BookSeedFile::open(&disk.path().join("seeds")).unwrap();
+        let file = open();
+        (1..4).for_each(|key| _ = file.write(&[key], None, &[key; SEEDS_BYTES]).unwrap());
+        file.sync().unwrap();
+        assert_eq!(disk.after_a_cut("seeds").unwrap().len(), 3 * RECORD_BYTES);
+
+        let file = open();
+        file.reclaim([Ok(0), Ok(2), Ok(9)].into_iter()).unwrap();
+        assert_eq!([1, 2, 3].map(|key| disk.has_a_trace_of(&[key; SEEDS_BYTES])), [true, false, true]);
+        assert_eq!([4, 5].map(|key| file.write(&[key], None, &[key; SEEDS_BYTES]).unwrap()), [1, 3]);
+    }
+}

@@ -154,6 +154,27 @@ mod tests {
     }
 
     #[test]
+    fn seeds_survive_a_power_cut_once_written_and_not_once_erased() {
+        let (disk, seeds, [me, peer, ..]) = (gridlock_syncs::Disk::default(), Seeds::deal(), ServerId::ALL);
+        let (owner, object) = Publication::audit_context(RunId::FIRST);
+        let audit = SealedAudit { commitments: seeds.commit(owner, &object), blob: Vec::new() };
+        let public =
+            SeedsRef { purpose: Purpose::Audit(RunId::FIRST), commitments: audit.commitments.clone() };
+        let (store, bytes) =
+            (RunSeedStore::open(disk.path()).unwrap(), encode(&seeds.held_by(me).for_disk()));
+
+        store.write(&public, &seeds.held_by(me)).unwrap();
+        assert_eq!(disk.after_a_cut(format!("{FILES}/{}", public.name())).as_ref(), Some(&bytes));
+        store.retain(|name| name == public.name()).unwrap();
+        assert_eq!(store.for_peer(&public, peer).unwrap().len(), 10);
+        assert!(
+            store.for_auditor(RunId::FIRST, &audit).is_ok() && store.for_auditor(RunId(2), &audit).is_err()
+        );
+        store.retain(|_| false).unwrap();
+        assert!(!disk.has_a_trace_of(&bytes));
+    }
+
+    #[test]
     fn seeds_are_overwritten_however_their_file_ends() {
         let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
         let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());

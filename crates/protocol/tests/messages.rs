@@ -142,6 +142,10 @@ fn bad_charters_say_what_is_wrong() {
         ("version = 1", "version = 200\nlater_term = 1", "version 200"),
         ("version = 1", "version = 0", "cannot be lowered"),
         ("\"EUR\"", "\"euro\"", "three capital letters"),
+        ("\"EUR\"", "\"eur\"", "three capital letters"),
+        ("[limits]", "[web]\npage_sha256 = '1'\n[limits]", "64 hexadecimal"),
+        ("[limits]", "[web]\nurls = ['wss://one']\n[limits]", "none or seven"),
+        ("[limits]", "[web]\nurls = ['1', '2', '3', '4', '5', '6', '7']\n[limits]", "begin with wss"),
         ("Europe/Ljubljana", "Europe/Atlantis", "unknown time zone"),
         ("22:00", "25:00", "line "),
         ("book_expiry_runs", "book_expiry_days", "unknown field"),
@@ -260,6 +264,91 @@ fn only_a_book_or_a_statement_may_be_a_long_answer() {
     assert_eq!(answers.map(|answer| Response::from_wire(&encode(&answer)).is_ok()), [true, true, false]);
 }
 
+#[test]
+fn only_a_book_may_be_a_long_request() {
+    let mut book = deposit(ServerId::ALL[0]);
+    Arc::make_mut(&mut book.body).backup = vec![0; Request::MAX_PLAIN_BYTES];
+    assert!(Request::from_wire(&encode(&Request::Save(book.into()))).is_ok());
+    let refusal = |bytes| Request::from_wire(&vec![0; bytes]).unwrap_err();
+    assert_eq!(refusal(Request::MAX_PLAIN_BYTES), Refusal::Malformed);
+    assert!(matches!(refusal(Request::MAX_PLAIN_BYTES + 1), Refusal::TooLarge { .. }));
+    let answer = |bytes: usize| encode(&Response::Enrolled { rejected: vec![0; bytes - 5] });
+    assert!(Response::from_wire(&answer(Request::MAX_PLAIN_BYTES)).is_ok());
+}
+
+#[test]
+fn a_header_needs_its_firms_signature_a_sequence_number_and_a_backup_in_proportion() {
+    let Deposit { signed, .. } = deposit(ServerId::ALL[0]);
+    assert_eq!([9, 8].map(|it| signed.verify(charter().id(), &key(it).public()).is_ok()), [true, false]);
+    let longest = BookHeader::MAX_BACKUP_BYTES_A_SLOT * signed.header.shape.slots() as u64;
+    let holds =
+        |(sequence, backup_bytes)| BookHeader { sequence, backup_bytes, ..signed.header }.check().is_ok();
+    assert_eq!([(1, longest), (1, longest + 1), (0, 0)].map(holds), [true, false, false]);
+    assert_eq!([Question::Account(FIRM).firm(), Question::Audit(RunId(1)).firm()], [Some(FIRM), None]);
+}
+
+#[test]
+fn a_kept_book_may_lack_its_seeds_and_nothing_else() {
+    let [first, second, ..] = ServerId::ALL;
+    assert_eq!(deposit(first).check_kept(second), Err(Invalid::Seed));
+    let mut kept = deposit(first).without_seeds();
+    assert_eq!((kept.check_kept(first), kept.check(first)), (Ok(()), Err(Invalid::Seed)));
+    Arc::make_mut(&mut kept.body).blob[0] ^= 1;
+    assert_eq!(kept.check_kept(first), Err(Invalid::Contents));
+}
+
+#[test]
+fn a_firms_record_follows_only_the_one_that_it_names() {
+    let first = enrolment().members.remove(0);
+    let second = first.successor(key(8).public(), 64);
+    let of_another = Member { id: FirmId::new("SI1").unwrap(), ..second.clone() };
+    assert!(first.follows(None) && second.follows(Some(&first)));
+    assert!(!first.follows(Some(&first)) && !second.follows(None) && !of_another.follows(Some(&first)));
+
+    let batch =
+        |count| endorsed(Enrolment { members: vec![first.clone(); count] }, 1..=3).check(&charter()).err();
+    assert_eq!([0, 1].map(|more| batch(Enrolment::MAX_MEMBERS + more)), [None, Some(Invalid::BatchTooLarge)]);
+}
+
+/// A book's seeds come from here.
+#[test]
+fn a_derived_secret_depends_on_the_key_the_purpose_and_the_input() {
+    let derived = [(1, "a", 0), (2, "a", 0), (1, "b", 0), (1, "a", 1)];
+    let derived = derived.map(|(number, purpose, input)| *key(number).derive(purpose, &[input]));
+    assert!(!derived[1..].contains(&derived[0]));
+}
+
+#[test]
+fn a_key_comes_back_from_its_synced_file_and_from_a_recovery_code_without_mistakes() {
+    let disk = gridlock_syncs::Disk::default();
+    key(9).save(&disk.path().join("key")).unwrap();
+    assert!(
+        disk.has_a_trace_of(key(9).to_text().as_bytes()) && key(8).save(&disk.path().join("key")).is_err()
+    );
+
+    let read = |code: &str| SecretKey::from_recovery_code(code).map(|key| key.public());
+    let code = key(9).recovery_code();
+    assert_eq!(read(&code.to_lowercase().replace(' ', "-")), Some(key(9).public()));
+    assert_eq!(read(&code.replacen('9', "8", 1)), None);
+}
+
+#[test]
+fn a_refreshed_audit_opens_only_to_the_seeds_that_were_committed_to() {
+    let (StatementBundle { certificate, .. }, audit) = result();
+    let opened = |in_escrow: Seeds| {
+        let mut sealed: Vec<u8> =
+            gridlock_sharing::Pair::all().flat_map(|pair| *in_escrow.expose(pair)).collect();
+        seeds(5).seal(&Escrow::label(), &mut sealed);
+        let share = |server| AuditShare {
+            certificate: certificate.clone(),
+            audit: audit.clone(),
+            seeds: AuditSeeds::InEscrow(Escrow { sealed: sealed.clone(), seeds: seeds(5).held_by(server) }),
+        };
+        AuditShare::combine(&ServerId::ALL.map(share)[..3])
+    };
+    assert_eq!([seeds(3), seeds(4)].map(opened), [Some(b"audit".into()), None]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -336,6 +425,28 @@ fn an_amended_charter_survives_writing_and_a_move_but_no_other_edit() {
     assert_eq!(edited("one.example", "elsewhere.example").unwrap().digest(), amended.digest());
     assert!(matches!(edited("22:00", "23:00"), Err(CharterError::Edited)));
     assert!(matches!(edited(&euro, &dollar), Err(CharterError::History)));
+}
+
+#[test]
+fn terms_seats_and_retention_follow_the_amendments() {
+    let (founded, certified) = (charter(), replacement(&charter(), 1..=5));
+    let amended = founded.follow(&certified).unwrap();
+    assert_eq!([&founded, &amended].map(|it| (it.amendments(), it.epoch())), [(0, 0), (1, 1)]);
+    assert_eq!([amended.enactments(), &amended.enactments_after(0)], [std::slice::from_ref(&certified); 2]);
+    assert_eq!([4, 5].map(|run| amended.terms_of(RunId(run))), [founded.terms(), amended.terms()]);
+    assert!(founded.has_the_seats_of(&founded) && !founded.has_the_seats_of(&amended));
+    assert_eq!(amended.as_enacted(&[]), founded);
+
+    let edited = |from, to| Charter::from_toml(&amended.to_toml().replacen(from, to, 1));
+    assert!(!edited("one.example", "elsewhere.example").unwrap().has_the_seats_of(&amended));
+    assert!(matches!(edited("one.example:7400", "one.example"), Err(CharterError::Address(_))));
+
+    // Runs up to 4 kept one statement each. That is not undone when run 5 keeps 35.
+    let mut brief = founded.terms().clone();
+    brief.limits.statement_retention_runs = 1;
+    let amendment = Amendment { terms: founded.terms().clone(), ..certified.message.amendment };
+    let longer = Charter::new(brief).unwrap().as_enacted(&[Enactment { amendment, ..certified.message }]);
+    assert_eq!([3, 4, 5, 39].map(|run| longer.oldest_retained(RunId(run)).0), [3, 4, 4, 5]);
 }
 
 #[test]

@@ -225,3 +225,45 @@ impl Drop for Draft {
         fs::remove_file(&self.path).ok();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_custody::Purpose;
+    use gridlock_protocol::RunId;
+    use gridlock_sharing::{Seeds, ServerId};
+    use gridlock_syncs::Disk;
+
+    use super::*;
+
+    #[test]
+    fn a_written_blob_survives_a_power_cut_and_a_damaged_one_is_discarded() {
+        let disk = Disk::default();
+        let store = RunStore::open(&disk.path().join("runs")).unwrap();
+        let blob = store.pin().write_blob(b"sealed").unwrap();
+        assert_eq!(disk.after_a_cut(format!("runs/{BLOBS}/{}", blob.digest)).unwrap(), b"sealed");
+        assert_eq!(store.read_blob(blob).unwrap(), b"sealed");
+        fs::write(store.path(blob.digest), b"Sealed").unwrap();
+        assert!(store.read_blob(blob).is_err() && !store.has_blob(blob));
+    }
+
+    #[test]
+    fn a_sweep_spares_what_is_pinned_or_needed_and_all_until_it_is_allowed() {
+        let (disk, seeds) = (Disk::default(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let keys = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let store = RunStore::open(disk.path()).unwrap();
+        let mut pin = store.pin();
+        pin.write_seeds(&keys, &seeds.held_by(ServerId::ALL[0])).unwrap();
+        let [needed, loose] = [b"needed", b"loose!"].map(|bytes| store.pin().write_blob(bytes).unwrap());
+        let blobs = [pin.write_blob(b"pinned").unwrap(), needed, loose];
+        let left = || {
+            store.sweep(|| Some([needed.digest].into())).unwrap();
+            (store.seeds.read(&keys).is_ok(), blobs.map(|blob| store.has_blob(blob)))
+        };
+        assert_eq!(left(), (true, [true; 3]));
+        store.allow_sweeps();
+        assert_eq!(left(), (true, [true, true, false]));
+        drop(pin);
+        assert_eq!(left(), (false, [false, true, false]));
+    }
+}

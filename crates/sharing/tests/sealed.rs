@@ -78,6 +78,23 @@ fn commitments_bind_seed_owner_object_and_pair() {
 
 /// Stored blobs must stay readable, so the derivation may never change by accident.
 #[test]
+fn fresh_seeds_differ_and_never_pass_for_erased() {
+    let ([first, second], server) = ([Seeds::deal(), Seeds::deal()], ServerId::ALL[0]);
+    assert!(Pair::all().all(|pair| first.expose(pair) != second.expose(pair)));
+    assert!(HeldSeeds::erased(server).is_erased() && !first.held_by(server).is_erased());
+}
+
+#[test]
+fn a_peer_is_offered_the_ten_seeds_that_it_holds_too_and_the_log_all_fifteen() {
+    let (seeds, [me, peer, ..]) = (Seeds::deal(), ServerId::ALL);
+    let offered = seeds.held_by(me).for_peer(peer);
+    assert!(offered.iter().map(|it| it.pair()).eq(me.held_pairs().filter(|pair| !pair.contains(peer))));
+    assert!(offered.iter().all(|it| it.as_bytes() == seeds.expose(it.pair())));
+    let all = me.held_pairs().map(|pair| (pair, *seeds.expose(pair)));
+    assert!(seeds.held_by(me).for_release().into_iter().eq(all));
+}
+
+#[test]
 fn the_encoding_is_pinned() {
     // AES-128 of the zero block under the zero key, from the GCM specification.
     let mut block = [0; 16];

@@ -41,3 +41,13 @@ pub fn try_lock(path: &Path) -> io::Result<Option<Lock>> {
 
 /// Waits until all that was written would outlive this program, as it already would.
 pub async fn kept() {}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_written_file_survives_a_power_cut() {
+        let disk = gridlock_syncs::Disk::default();
+        super::write(&disk.path().join("receipts"), b"five").unwrap();
+        assert_eq!(disk.after_a_cut("receipts").unwrap(), b"five");
+    }
+}

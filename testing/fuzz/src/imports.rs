@@ -1,0 +1,161 @@
+//! A firm's exports, and the e-invoices and PDFs that other firms write to it.
+
+use std::io::{Cursor, Write};
+
+use gridlock_book::{Book, Line, Padding};
+use gridlock_bookkeeping::{Firm, Heading, Settings, Source, Statement, import, read_contacts};
+use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
+
+use crate::{Target, records};
+
+macro_rules! fixtures {
+    ($($name:literal),*) => {
+        vec![$(include_bytes!(concat!("../../../crates/bookkeeping/tests/fixtures/", $name)).to_vec()),*]
+    };
+}
+
+const SETTINGS: &str = r#"{"contacts": {"Miller": "DE811111111", "Other": null}, "encoding": "windows-1250",
+    "mappings": [{"columns": {"name": "Name", "number": "Beleg", "amount": "Offen"}}], "meanings": []}"#;
+
+/// A file, and optionally the firm's settings.
+pub const TABLE: Target = Target {
+    name: "table",
+    seeds: || {
+        let files = fixtures![
+            "offene-posten.csv",
+            "quickbooks-ap-aging.csv",
+            "quickbooks-open-invoices.csv",
+            "xero-aged-payables.csv",
+            "xero-invoices.csv"
+        ];
+        let ours = b"side,counterparty,number,amount\npayable,DE811111111,INV-42,1250.00\n";
+        let contacts = b"Name,VAT ID\nMiller,DE811111111\n";
+        let files = files.into_iter().chain([ours.to_vec(), contacts.to_vec()]);
+        files.map(|file| records::join([(0, file), (0, SETTINGS.into())])).collect()
+    },
+    run: |input| {
+        let mut records = records::split(input);
+        let (side, file) = records.next().unwrap_or_default();
+        let settings = records.next().and_then(|(_, json)| serde_json::from_slice(json).ok());
+        let side = gridlock_book::Side::BOTH.get(usize::from(side % 3)).copied();
+        read(Source { side, ..Source::new("file", file.into()) }, &settings.unwrap_or_default());
+    },
+    memory: (4, 1000),
+};
+
+pub const EINVOICE: Target = Target {
+    name: "einvoice",
+    seeds: || fixtures!["credit-note.xml", "einvoices/cii.xml", "einvoices/ubl.xml"],
+    run: read_file,
+    memory: (4, 200),
+};
+
+pub const PDF: Target = Target {
+    name: "pdf",
+    seeds: || [fixtures!["factur-x.pdf"], vec![compressed_pdf()]].concat(),
+    run: read_file,
+    memory: (64, 2000),
+};
+
+pub const WORKBOOK: Target =
+    Target { name: "workbook", seeds: || fixtures!["open-items.xlsx"], run: read_file, memory: (64, 2000) };
+
+/// The XML inside a workbook, which mutations of the compressed file hardly reach.
+pub const SHEET: Target = Target {
+    name: "sheet",
+    seeds: || vec![records::join((0..).zip(WORKBOOK_PARTS.map(|(_, xml)| xml.into())))],
+    run: |input| {
+        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+        let stored = SimpleFileOptions::default().compression_method(CompressionMethod::Stored);
+        for ((name, _), (_, xml)) in WORKBOOK_PARTS.iter().zip(records::split(input)) {
+            zip.start_file(*name, stored).unwrap();
+            zip.write_all(xml).unwrap();
+        }
+        read_file(&zip.finish().unwrap().into_inner());
+    },
+    memory: (1024, 2000),
+};
+
+const WORKBOOK_PARTS: [(&str, &str); 6] = [
+    (
+        "_rels/.rels",
+        r#"<Relationships><Relationship Id="rId1" Target="xl/workbook.xml"
+        Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/officeDocument"/></Relationships>"#,
+    ),
+    (
+        "xl/workbook.xml",
+        r#"<workbook><workbookPr date1904="0"/><sheets><sheet name="A" sheetId="1" r:id="rId1"/></sheets></workbook>"#,
+    ),
+    (
+        "xl/_rels/workbook.xml.rels",
+        r#"<Relationships><Relationship Id="rId1" Target="worksheets/sheet1.xml"
+        Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet"/></Relationships>"#,
+    ),
+    (
+        "xl/sharedStrings.xml",
+        r#"<sst count="4" uniqueCount="4"><si><t>side</t></si><si><r><t>counterparty</t></r></si>
+        <si><t>number</t></si><si><t>amount</t></si></sst>"#,
+    ),
+    (
+        "xl/styles.xml",
+        r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="yyyy-mm-dd"/></numFmts>
+        <cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>"#,
+    ),
+    (
+        "xl/worksheets/sheet1.xml",
+        r#"<worksheet><dimension ref="A1:F2"/><sheetData><row r="1"><c r="A1" t="s"><v>0</v></c>
+        <c t="s"><v>1</v></c><c t="s"><v>2</v></c><c t="s"><v>3</v></c></row>
+        <row r="2"><c r="A2" t="inlineStr"><is><t>payable</t></is></c><c t="str"><v>DE811111111</v></c>
+        <c><v>17</v></c><c><v>12.5</v></c><c s="1"><v>46000</v></c><c t="b"><v>1</v></c></row></sheetData></worksheet>"#,
+    ),
+];
+
+/// One with a cross-reference stream, an object stream and a compressed attachment, as most programs write.
+fn compressed_pdf() -> Vec<u8> {
+    let deflate = |bytes: &[u8]| miniz_oxide::deflate::compress_to_vec_zlib(bytes, 0);
+    let objects = "1 0 2 99 ".to_owned()
+        + &format!("{:99}", "<</Type/Catalog/Pages 2 0 R/Names<</EmbeddedFiles<</Names[(a) 6 0 R]>>>>>>")
+        + "<</Type/Pages/Count 0/Kids[]>>";
+    let mut pdf = b"%PDF-1.7\n6 0 obj<</F(factur-x.xml)/EF<</F 4 0 R>>>>endobj\n".to_vec();
+    let mut add = |number: u8, entries: &str, data: Vec<u8>| {
+        let start = pdf.len() as u16;
+        writeln!(pdf, "{number} 0 obj<<{entries}/Filter/FlateDecode/Length {}>>stream", data.len()).unwrap();
+        pdf.extend(data);
+        pdf.extend(b"\nendstream endobj\n");
+        start
+    };
+    let of_objects = add(3, "/Type/ObjStm/N 2/First 9", deflate(objects.as_bytes()));
+    let of_invoice = add(4, "", deflate(&fixtures!["einvoices/ubl.xml"][0]));
+    let rows =
+        [(0, 0, 0), (2, 3, 0), (2, 3, 1), (1, of_objects, 0), (1, of_invoice, 0), (0, 0, 0), (1, 9, 0)];
+    let rows =
+        rows.map(|(kind, place, index): (u8, u16, u8)| [0, kind, (place >> 8) as u8, place as u8, index]);
+    let entries = "/Type/XRef/Size 7/W[1 2 1]/Root 1 0 R/DecodeParms<</Predictor 12/Columns 4>>";
+    let of_table = add(5, entries, deflate(rows.as_flattened()));
+    [pdf, format!("startxref\n{of_table}\n%%EOF\n").into()].concat()
+}
+
+fn read_file(bytes: &[u8]) {
+    read(Source::new("file", bytes.into()), &Settings::default());
+}
+
+/// Whatever is imported must fit in a book, and must be harmless in a statement.
+fn read(source: Source, settings: &Settings) {
+    read_contacts(&source, settings);
+    let found = import(&[source], Firm { id: "DE800000000", currency: "EUR" }, settings);
+    found.findings.iter().for_each(|finding| drop(finding.to_string()));
+    let entries: Vec<_> = found.items.iter().map(|item| item.invoice.entry()).collect();
+    let book = Book::lay_out(&entries, Padding::default()).unwrap();
+    let slots = gridlock_book::read_book(book.shape, &book.bytes).unwrap();
+    assert!(entries.iter().zip(book.slot_of).all(|(entry, slot)| slots[slot as usize] == *entry));
+
+    let [cooperative, firm, currency, date] = ["C", "F", "EUR", "2026-01-01"].map(String::from);
+    let heading = Heading { cooperative, firm, currency, run: 2, summed_from: Some(1), date };
+    let lines = found.items.into_iter().map(|item| {
+        let open_cents = item.invoice.amount_cents;
+        (item.invoice, Line { open_cents, setoff_cents: open_cents })
+    });
+    let statement = Statement::new(heading, lines).unwrap();
+    statement.write_csv(Vec::new()).unwrap();
+    assert!(!statement.to_html().contains("<script"));
+}

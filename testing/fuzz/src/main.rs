@@ -1,0 +1,99 @@
+//! A fuzz target for every decoder and importer. `tools/fuzz` builds this with libFuzzer and runs it.
+//!
+//! Besides not panicking or overflowing, a target must keep to its bound on memory, and whatever it decodes
+//! must survive being written and read again. Built without libFuzzer, this only repeats the files that it is given.
+
+#![cfg_attr(fuzzing, no_main)]
+
+mod firm;
+mod imports;
+mod messages;
+mod records;
+mod run_files;
+mod server;
+mod sockets;
+mod state;
+
+use std::{fs, path::Path, process::exit};
+
+use peak_alloc::PeakAlloc;
+
+#[global_allocator]
+static MEMORY: PeakAlloc = PeakAlloc;
+
+struct Target {
+    name: &'static str,
+    /// Valid inputs, from which the search starts.
+    seeds: fn() -> Vec<Vec<u8>>,
+    run: fn(&[u8]),
+    /// The most that one input may allocate: so many MiB, and so many bytes for each of its own.
+    memory: (usize, usize),
+}
+
+const TARGETS: &[Target] = &[
+    messages::REQUEST,
+    messages::RESPONSE,
+    messages::CHARTER,
+    messages::BOOK,
+    state::COMMANDS,
+    state::SNAPSHOT,
+    server::LIVE,
+    server::RESTART,
+    sockets::HANDSHAKE,
+    sockets::CALLS,
+    sockets::ANSWERS,
+    sockets::RUN_PORT,
+    sockets::COMMITTEE,
+    run_files::TARGET,
+    firm::DIRECTORY,
+    firm::PARTNER_LIST,
+    imports::TABLE,
+    imports::EINVOICE,
+    imports::WORKBOOK,
+    imports::SHEET,
+    imports::PDF,
+];
+
+impl Target {
+    /// Acts on the options with two dashes, which libFuzzer ignores.
+    fn from_options() -> &'static Self {
+        let option = |name| std::env::args().find_map(|it| it.strip_prefix(name).map(String::from));
+        let name = option("--target=");
+        let Some(target) = TARGETS.iter().find(|it| Some(it.name) == name.as_deref()) else {
+            TARGETS.iter().for_each(|target| println!("{}", target.name));
+            exit(option("--list").is_none().into());
+        };
+        if let Some(dir) = option("--seed=") {
+            for (number, seed) in (target.seeds)().iter().enumerate() {
+                fs::write(Path::new(&dir).join(format!("seed-{number}")), seed).unwrap();
+            }
+        }
+        // Whatever a target builds once is not charged to an input.
+        (target.run)(&[]);
+        target
+    }
+
+    fn check(&self, input: &[u8]) {
+        MEMORY.reset_peak_usage();
+        let before = MEMORY.current_usage();
+        (self.run)(input);
+        let (taken, (mebibytes, a_byte)) = (MEMORY.peak_usage().saturating_sub(before), self.memory);
+        assert!(taken <= (mebibytes << 20) + a_byte * input.len(), "{} bytes took {taken}", input.len());
+    }
+}
+
+#[cfg(fuzzing)]
+static TARGET: std::sync::OnceLock<&Target> = std::sync::OnceLock::new();
+
+#[cfg(fuzzing)]
+libfuzzer_sys::fuzz_target!(init: TARGET.get_or_init(Target::from_options), |input: &[u8]| {
+    TARGET.wait().check(input)
+});
+
+#[cfg(not(fuzzing))]
+fn main() {
+    let target = Target::from_options();
+    for file in std::env::args().skip(1).filter(|it| !it.starts_with('-')) {
+        target.check(&fs::read(file).unwrap());
+    }
+}
