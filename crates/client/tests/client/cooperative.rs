@@ -63,7 +63,8 @@ pub struct Model {
 }
 
 impl Cooperative {
-    pub async fn start(limits: Limits) -> Arc<Self> {
+    /// A charter, with its servers' keys and ports.
+    pub async fn found(limits: Limits) -> (Charter, [SecretKey; SERVERS], Vec<TcpListener>) {
         let keys = ServerId::ALL.map(|_| SecretKey::generate());
         let (mut sockets, mut operators) = (Vec::new(), Vec::new());
         for key in &keys {
@@ -80,6 +81,11 @@ impl Cooperative {
             sockets.push(socket);
         }
         let charter = Charter::new(Terms { limits, ..Terms::new("Model", "EUR", operators) }).unwrap();
+        (charter, keys, sockets)
+    }
+
+    pub async fn start(limits: Limits) -> Arc<Self> {
+        let (charter, keys, sockets) = Self::found(limits).await;
         let (members, books, closed, abandoned, published, setoffs) = Default::default();
         let conduct = [Conduct::Honest; SERVERS];
         let model = Model { conduct, members, books, closed, abandoned, published, setoffs };

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Long enough only for tests in which waiting longer could not help.
-const BRIEFLY: Duration = Duration::from_millis(700);
+pub const BRIEFLY: Duration = Duration::from_millis(700);
 
 /// Alters what it can of any answer.
 const FORGER: Conduct = Liar(|mut response| {

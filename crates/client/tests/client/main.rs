@@ -4,6 +4,7 @@ mod accounts;
 mod cooperative;
 mod liars;
 mod nights;
+mod quorums;
 
 use gridlock_book::{Invoice, Side};
 use gridlock_client::{Basis, Firm};

@@ -249,6 +249,11 @@ fn a_fixed_result_cannot_be_aborted_and_goes_out_with_five_true_signatures_and_a
     let release = log.release.clone();
     assert_eq!(log.release_to_log(one, one, &release), None);
 
+    let mut of_another_run = log.outcome();
+    of_another_run.publication.run = RUN.next();
+    log.cast(committee, Vote::Finish(of_another_run));
+    assert_eq!(log.committee(), Some(committee));
+
     log.cast(committee, Vote::Finish(log.outcome()));
     log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
     assert!(matches!(&log.active().stage, RunStage::Releasing(release) if release.seeds.is_empty()));

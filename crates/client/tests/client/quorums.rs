@@ -1,0 +1,287 @@
+//! What the client believes, from servers that follow a script.
+
+use std::{
+    fs,
+    sync::{Arc, Mutex},
+};
+
+use gridlock_book::FirmTag;
+use gridlock_client::{Client, Draft, Error, Firm, Owner, SealedBook};
+use gridlock_net::{ListenerLimits, serve_api};
+use gridlock_protocol::*;
+use gridlock_sharing::Seeds;
+
+use crate::{cooperative::Cooperative, liars::BRIEFLY};
+
+type Script = dyn Fn(usize, Request) -> Option<Response> + Send + Sync;
+
+/// Seven servers that answer as the script says, or not at all.
+struct Stage {
+    charter: Charter,
+    keys: [SecretKey; SERVERS],
+    script: Arc<Mutex<Arc<Script>>>,
+}
+
+impl Stage {
+    async fn new() -> Self {
+        let (charter, keys, sockets) = Cooperative::found(Limits::default()).await;
+        let script = Arc::new(Mutex::new(Arc::new(|_, _| None) as Arc<Script>));
+        for (index, socket) in sockets.into_iter().enumerate() {
+            let script = script.clone();
+            let handler = move |_, request| {
+                let answer = script.lock().unwrap()(index, request);
+                async move { if let Some(answer) = answer { answer } else { std::future::pending().await } }
+            };
+            let (charter, key) = (charter.clone(), keys[index].clone());
+            tokio::spawn(serve_api(socket, charter, key, ListenerLimits::default(), handler));
+        }
+        Self { charter, keys, script }
+    }
+
+    fn play(&self, script: impl Fn(usize, Request) -> Option<Response> + Send + Sync + 'static) -> Client {
+        *self.script.lock().unwrap() = Arc::new(script);
+        Client::new(self.charter.clone())
+    }
+
+    /// The first `count` servers give one answer to everything, and the rest another.
+    fn split(&self, count: usize, first: Response, rest: Option<Response>) -> Client {
+        let client =
+            self.play(move |server, _| if server < count { Some(first.clone()) } else { rest.clone() });
+        if count < QUORUM { client.with_timeout(BRIEFLY) } else { client }
+    }
+
+    fn endorsed<T: Signable>(&self, message: T, signers: usize) -> Endorsed<T> {
+        let mut endorsed = Endorsed::new(message);
+        self.keys[..signers].iter().for_each(|key| endorsed.endorse(&self.charter, key).unwrap());
+        endorsed
+    }
+
+    /// The charter after `count` amendments.
+    fn amended(&self, count: u32, edit: impl Fn(&mut Terms)) -> Charter {
+        (0..count).fold(self.charter.clone(), |charter, _| {
+            let mut amendment = Amendment { replaces: charter.digest(), terms: charter.terms().clone() };
+            edit(&mut amendment.terms);
+            let (open_run, block) = (RunId(1), (1, Digest([0; 32])));
+            let enactment = Enactment { amendment, open_run, first_unpublished: open_run, block };
+            charter.follow(&self.endorsed(enactment, QUORUM)).unwrap()
+        })
+    }
+
+    fn book(&self) -> SealedBook {
+        let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+        SealedBook::seal(&self.charter, &owner, Draft::blank(1, None, 4).unwrap())
+    }
+}
+
+fn member() -> Member {
+    Member::new(FirmId::new("A").unwrap(), SecretKey::generate().public(), 64)
+}
+
+fn account(amendments: u32) -> Response {
+    Response::Account(Box::new(Account {
+        amendments,
+        is_suspended: false,
+        generation: 0,
+        max_slots: 64,
+        sequence: 0,
+        book: None,
+        open_run: RunId(1),
+        published: None,
+        statements: Vec::new(),
+        abandoned: Vec::new(),
+    }))
+}
+
+#[tokio::test]
+async fn an_operator_believes_five_servers_and_not_four() {
+    let stage = Stage::new().await;
+    let close = stage.endorsed(EarlyClose { run: RunId(1), mode: ScheduleMode::Fixed }, QUORUM);
+    let (record, other) = (member(), member());
+    let batch = stage.endorsed(Enrolment { members: vec![record.clone()] }, WITNESSES);
+    for count in [QUORUM - 1, QUORUM] {
+        let closed = stage.split(count, Response::Closed, Some(Response::Abandoned)).close(&close).await;
+        assert_eq!(closed.is_ok(), count == QUORUM);
+
+        let rejected = |place| Response::Enrolled { rejected: vec![place] };
+        let enrolled = stage.split(count, rejected(7), Some(rejected(8))).enrol(&batch).await;
+        assert_eq!(enrolled.ok(), (count == QUORUM).then(|| vec![7]));
+
+        let [ours, theirs] = [&record, &other].map(|it| Response::Member(it.clone().into()));
+        let stated = stage.split(count, ours, Some(theirs)).member(record.id.tag(), &stage.keys[0]).await;
+        assert_eq!(stated.ok(), (count == QUORUM).then(|| record.clone()));
+    }
+}
+
+#[tokio::test]
+async fn a_wish_with_too_few_signatures_is_not_sent() {
+    let (stage, run) = (Stage::new().await, RunId(1));
+    let client = stage.split(0, Response::Closed, None);
+    let errors = [
+        client.enrol(&stage.endorsed(Enrolment { members: vec![member()] }, 2)).await.err(),
+        client.close(&stage.endorsed(EarlyClose { run, mode: ScheduleMode::Fixed }, 4)).await.err(),
+        client.abandon(&stage.endorsed(Abandonment { run }, 4)).await.err(),
+        client
+            .reschedule(&stage.endorsed(Rescheduling { run, revision: 0, cutoff: Default::default() }, 4))
+            .await
+            .err(),
+        client.refresh(&stage.endorsed(Refresh { after: Default::default() }, 4)).await.err(),
+    ];
+    assert!(errors.iter().all(|error| matches!(error, Some(Error::Invalid(_)))), "{errors:?}");
+}
+
+/// Or former operators could collect a firm's seeds.
+#[tokio::test]
+async fn no_book_is_sent_until_five_confirm_the_charter() {
+    let stage = Stage::new().await;
+    let newcomer = SecretKey::generate().public();
+    let replaced = stage.amended(1, |terms| terms.operators[6].key = newcomer).enactments().to_vec();
+    let mut forged = replaced.clone();
+    forged[0].signatures.pop();
+    let save = async |confirming, others: &[_]| {
+        let others = others.to_vec();
+        let client = stage.play(move |server, request| match request {
+            Request::Enactments(0) if server >= confirming => Some(Response::Enactments(others.clone())),
+            Request::Enactments(_) => Some(Response::Enactments(Vec::new())),
+            _ => Some(Refusal::UnknownFirm.into()),
+        });
+        let is_hopeless = confirming == QUORUM - 1;
+        (if is_hopeless { client.with_timeout(BRIEFLY) } else { client })
+            .save(&stage.book())
+            .await
+            .unwrap_err()
+    };
+    assert!(matches!(save(5, &forged).await, Error::Refused(Refusal::UnknownFirm)));
+    assert!(matches!(save(4, &forged).await, Error::NoQuorum(_)));
+    assert!(matches!(save(3, &replaced).await, Error::Refused(Refusal::OldEpoch)));
+}
+
+#[tokio::test]
+async fn amendments_are_followed_to_the_last_and_an_account_counts_only_under_that() {
+    let stage = Stage::new().await;
+    let count = Enactment::MAX_AN_ANSWER as u32 + 1;
+    let amended = stage.amended(count, |terms| terms.limits.statement_retention_runs += 1);
+    let servers = |said: u32| {
+        let amended = amended.clone();
+        stage.play(move |server, request| match request {
+            _ if server >= QUORUM => None,
+            // Only the last to be needed knows.
+            Request::Enactments(known) if server == 4 => {
+                Some(Response::Enactments(amended.enactments_after(known)))
+            }
+            Request::Enactments(_) => Some(Response::Enactments(Vec::new())),
+            _ => Some(account(said)),
+        })
+    };
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let client = servers(count - 1);
+    client.follow_amendments().await;
+    assert_eq!(client.charter(), &amended);
+    assert!(matches!(client.with_timeout(BRIEFLY).account(&owner).await, Err(Error::NoQuorum(_))));
+
+    let client = servers(count);
+    assert_eq!(client.account(&owner).await.unwrap().amendments, count);
+    assert_eq!(client.charter(), &amended);
+}
+
+#[tokio::test]
+async fn a_charter_is_trusted_for_300_days_after_five_confirmed_it() {
+    let (stage, dir) = (Stage::new().await, tempfile::tempdir().unwrap());
+    stage.split(SERVERS, account(0), None);
+    let (path, id) = (dir.path(), FirmId::new("A").unwrap());
+    let firm = Firm::create(path, &stage.charter, id.clone(), &SecretKey::generate()).unwrap();
+    let age = |days: u64| {
+        let file = path.join("confirmed.json");
+        let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        json["contents"] = (json["contents"].as_u64().unwrap() - days * 86_400).into();
+        fs::write(file, json.to_string()).unwrap();
+    };
+    for _ in 0..2 {
+        age(299);
+        firm.fetch_statements().await.unwrap();
+    }
+    age(301);
+    assert!(matches!(firm.fetch_statements().await, Err(Error::CharterTooOld)));
+    assert!(firm.clone().renew_charter(&Stage::new().await.charter).is_err());
+    firm.renew_charter(&stage.charter).unwrap();
+    Firm::open(path).unwrap().fetch_statements().await.unwrap();
+
+    // A creation that was cut short goes on only with the same key.
+    fs::remove_file(path.join("firm.json")).unwrap();
+    assert!(Firm::create(path, &stage.charter, id, &SecretKey::generate()).is_err());
+}
+
+#[tokio::test]
+async fn a_true_answer_to_another_question_is_refused() {
+    let stage = Stage::new().await;
+    let (book, other) = (stage.book(), stage.book());
+    let owner = Owner { tag: book.header().firm, key: SecretKey::generate() };
+    let held = book.clone();
+    let client =
+        stage.play(move |server, _| Some(Response::Book(held.deposit(ServerId::ALL[server]).into())));
+    assert_eq!(client.book(&owner, book.id()).await.unwrap().id(), book.id());
+    assert!(client.with_timeout(BRIEFLY).book(&owner, other.id()).await.is_err());
+
+    let (run, seeds, slice) =
+        (RunId(1), Seeds::deal(), Slice { firm: owner.tag, book: book.id(), sealed: vec![] });
+    let commit = |(owner, object): (_, [u8; 8])| seeds.commit(owner, &object);
+    let mut audit =
+        SealedAudit { commitments: commit(Publication::audit_context(run)), blob: b"audit".into() };
+    seeds.seal(&Publication::audit_label(&[0; 32]), &mut audit.blob);
+    let tree = MerkleTree::new(vec![Slice::leaf(slice.firm, slice.book, &[])]);
+    let publication = Publication {
+        run,
+        cutoff: Default::default(),
+        attempt: [0; 32],
+        root: tree.root(),
+        firms: 1,
+        release: commit(Publication::release_context(run)),
+        audit: audit.digest(),
+        seed: Digest([0; 32]),
+        blocks: 0,
+        certified: None,
+    };
+    let certificate = stage.endorsed(publication, QUORUM);
+
+    let bundle = StatementBundle {
+        certificate: certificate.clone(),
+        release: seeds.clone(),
+        slice,
+        path: tree.path(0),
+    };
+    let client = stage.split(SERVERS, Response::Statement(bundle.into()), None);
+    assert!(client.statement(&owner, run).await.unwrap().is_some());
+    let (hasty, stranger) =
+        (client.with_timeout(BRIEFLY), Owner { tag: FirmTag::of("B"), key: owner.key.clone() });
+    let (of_another_run, of_another_firm) =
+        tokio::join!(hasty.statement(&owner, run.next()), hasty.statement(&stranger, run));
+    assert!(of_another_run.is_err() && of_another_firm.is_err());
+
+    let client = stage.play(move |server, _| {
+        let seeds = AuditSeeds::Held(seeds.held_by(ServerId::ALL[server]));
+        Some(Response::Audit(
+            AuditShare { certificate: certificate.clone(), audit: audit.clone(), seeds }.into(),
+        ))
+    });
+    assert_eq!(client.audit(&owner.key, run).await.unwrap(), b"audit");
+    assert!(client.with_timeout(BRIEFLY).audit(&owner.key, run.next()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_receipt_counts_only_from_its_signer_and_for_its_book() {
+    let stage = Stage::new().await;
+    let book = stage.book();
+    let admission = Admission { firm: book.header().firm, book: book.id(), sequence: 1, run: RunId(1) };
+    let receipt = |signer: usize, admission| {
+        let (charter, server) = (stage.charter.id(), ServerId::ALL[signer]);
+        Response::Receipt(
+            Receipt::sign_batch(charter, server, &stage.keys[signer], &[admission]).remove(0).into(),
+        )
+    };
+    let mut receipts: Vec<_> = (0..4).map(|server| receipt(server, admission)).collect();
+    receipts.extend([receipt(0, admission), receipt(5, Admission { book: stage.book().id(), ..admission })]);
+    let client = stage.play(move |server, request| match request {
+        Request::Enactments(_) => Some(Response::Enactments(Vec::new())),
+        _ => receipts.get(server).cloned(),
+    });
+    assert!(client.with_timeout(BRIEFLY).save(&book).await.is_err());
+}
