@@ -214,9 +214,12 @@ fn a_checkpoint_takes_all_five_and_outlives_its_committee() {
     log.cast(committee.without(last), vote.clone());
     log.cast(committee.without(last), vote.clone());
     assert_eq!(log.active().checkpoint, None);
-    log.cast(committee, vote);
+    log.cast(committee, vote.clone());
     let first = log.active().checkpoint;
     assert!(first.is_some());
+    let before = log.state.clone();
+    log.cast(committee.without(last), vote);
+    assert_eq!(log.state, before);
 
     log.cast(committee.without(last), log.checkpoint(2, Servers::default()));
     log.cast(committee, log.checkpoint(3, Servers::default()));

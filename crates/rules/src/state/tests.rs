@@ -164,6 +164,37 @@ fn books_that_never_reach_five_do_not_pile_up_or_displace_other_servers_word() {
 }
 
 #[test]
+fn a_server_vouches_for_its_last_two_books_of_a_firm_and_only_so_many_an_entry() {
+    for (sequence, run) in [(1, None), (2, Some(1)), (3, Some(1))] {
+        let mut coop = Cooperative::new();
+        (1..=3).for_each(|it| _ = coop.store(&ALL[..1], coop.book(0, it, 0)));
+        assert_eq!(coop.store(&ALL[1..5], coop.book(0, sequence, 0)), Ok(run));
+    }
+    let mut coop = Cooperative::new();
+    let book = coop.book(0, 1, 0);
+    for (count, run) in [(BOOKS_AN_ENTRY + 1, None), (BOOKS_AN_ENTRY, Some(1))] {
+        coop.say(&ALL[..1], Command::Stored(vec![book; count], 0));
+        assert_eq!(coop.store(&ALL[1..5], book), Ok(run));
+    }
+}
+
+#[test]
+fn five_operators_move_the_open_runs_cutoff_and_books_that_waited_are_then_admitted() {
+    const DAY_MS: i64 = 86_400_000;
+    let mut coop = Cooperative::new();
+    coop.say(&ALL, Command::Clock(0));
+    coop.now_ms = 4 * DAY_MS;
+    let book = coop.book(0, 1, 0);
+    assert_eq!(coop.store(&ALL[..5], book), Ok(None));
+    for (run, signers, admitted) in [(2, 5, None), (1, 4, None), (1, 5, Some(1))] {
+        let cutoff = Timestamp::from_millisecond(5 * DAY_MS).unwrap();
+        let wish = Rescheduling { run: RunId(run), revision: 0, cutoff };
+        coop.say(&ALL[..1], Command::Reschedule(fixtures::endorsed(&coop.charter, wish, &ALL[..signers])));
+        assert_eq!(coop.store(&[], book), Ok(admitted));
+    }
+}
+
+#[test]
 fn a_replaced_key_voids_its_pending_books_and_cannot_be_brought_back() {
     let mut coop = Cooperative::new();
     let book = coop.book(0, 1, 0);
