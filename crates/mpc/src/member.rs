@@ -104,6 +104,11 @@ impl Member {
         Ok(bytemuck::cast_slice(&words)[..secret.len().div_ceil(8)].to_vec())
     }
 
+    /// Verifies everything computed so far. An opening does that anyway, but this can run while it is prepared.
+    pub fn check(&mut self) -> Result<(), Fault> {
+        self.verify().map(drop)
+    }
+
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
     pub fn open_route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
         let (half, shuffled) = self.exchanges.start_route(destination, ways)?;

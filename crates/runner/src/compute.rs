@@ -67,7 +67,9 @@ pub(crate) fn compute(
     let mut run = cx.middleware.circuit(job, start).map_err(|error| evaluator.blame(&error))?;
 
     let mut interval = Interval::first(context.selected_at, &*run);
+    let mut kept_pages = None;
     while !run.is_done() {
+        kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
         // The step comes first, so that every checkpoint is further on than the one before.
         evaluator.step(&mut *run)?;
         cx.report.set_step(active.attempt_number, &*run);
@@ -114,7 +116,6 @@ impl Evaluator<'_> {
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
     fn step(&mut self, run: &mut dyn Circuit) -> Result<(), Complaint> {
         let (phase, began) = (run.phase(), Instant::now());
-        let _pages = run.is_iterating().then(KeepFreedPages::for_now);
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.context.meter.bytes_sent());
@@ -138,13 +139,9 @@ impl Evaluator<'_> {
         // The cursor follows from opened values alone, and each was verified when it was opened.
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
         self.sealings += 1;
-        let mut fresh = Vec::new();
-        for id in parts.difference(&self.sealed) {
-            let part = run.part(id);
-            let mask = checkpoint::mask(&keys.seeds, id, self.sealings, part.len());
-            let blob = self.member.seal(&part, mask).map_err(|fault| complaint_of(&fault))?;
-            fresh.push((id.clone(), part.len(), blob));
-        }
+        let fresh = parts.difference(&self.sealed).map(|id| (id.clone(), run.part(id)));
+        let fresh = checkpoint::seal(&mut self.member, &keys.seeds, self.sealings, fresh)
+            .map_err(|fault| complaint_of(&fault))?;
         let kept = parts.intersection(&self.sealed).cloned().collect();
         self.sealed = parts;
         let bytes: usize = fresh.iter().map(|(.., blob)| blob.len()).sum();

@@ -3,6 +3,8 @@
 //! The circuit's state is a public cursor and named secret parts. Most parts do not change from one
 //! checkpoint to the next, so a manifest refers to old blobs, and only new parts are sealed.
 
+mod sealing;
+
 use std::io::{self, ErrorKind};
 
 use gridlock_circuit::Column;
@@ -10,10 +12,11 @@ use gridlock_clearing::PartId;
 use gridlock_custody::{SealingSeeds, SeedsRef};
 use gridlock_protocol::encode;
 use gridlock_rules::run::BlobRef;
-use gridlock_sharing::{HeldSeeds, Label};
+use gridlock_sharing::Label;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::sealing::seal;
 use crate::{
     circuit::Start,
     links::Wanted,
@@ -22,7 +25,7 @@ use crate::{
 };
 
 /// Work is divided among threads in pieces of this size.
-const PIECE_BYTES: usize = 1 << 20;
+const TASK_BYTES: usize = 1 << 20;
 
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
@@ -57,12 +60,6 @@ pub(crate) struct Sealed {
     pub fresh: Vec<(PartId, usize, Vec<u8>)>,
 }
 
-/// This server's share of the mask for a part.
-pub(crate) fn mask(seeds: &HeldSeeds, id: &PartId, sealing: u32, bits: usize) -> Column {
-    let label = label(id, sealing);
-    in_pieces(bits, |offset, planes| seeds.add_mask(&label, offset as u64, planes))
-}
-
 fn label(id: &PartId, sealing: u32) -> Label {
     Label::new("part of a checkpoint", &[&encode(id), &sealing.to_le_bytes()])
 }
@@ -70,9 +67,9 @@ fn label(id: &PartId, sealing: u32) -> Label {
 fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + Sync) -> Column {
     let mut column = shares::zeros(bits);
     let bytes = bits.div_ceil(8);
-    let lengths = (0..bytes).step_by(PIECE_BYTES).map(|offset| PIECE_BYTES.min(bytes - offset));
+    let lengths = (0..bytes).step_by(TASK_BYTES).map(|offset| TASK_BYTES.min(bytes - offset));
     let pieces = shares::split(&mut column, lengths);
-    pieces.into_par_iter().enumerate().for_each(|(i, planes)| fill(i * PIECE_BYTES, planes));
+    pieces.into_par_iter().enumerate().for_each(|(i, planes)| fill(i * TASK_BYTES, planes));
     column.clear_tail();
     column
 }
@@ -130,24 +127,5 @@ impl SealedPart {
         Ok(in_pieces(self.bits, |offset, planes| {
             seeds.add_share_at(&label, offset as u64, &blob[offset..][..planes[0].len()], planes);
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::HashSet;
-
-    use gridlock_sharing::{Seeds, ServerId};
-
-    use super::*;
-
-    /// A repeated mask unseals as well as any other, so no run would show it.
-    #[test]
-    fn no_mask_repeats_between_pieces_parts_or_checkpoints() {
-        let (seeds, mut seen) = (Seeds::deal().held_by(ServerId::ALL[0]), HashSet::new());
-        for (name, step, sealing) in [("a", 1, 1), ("b", 1, 1), ("a", 2, 1), ("a", 1, 2)] {
-            let mask = mask(&seeds, &PartId { name: name.into(), step }, sealing, 8 * 2 * PIECE_BYTES);
-            assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
-        }
     }
 }

@@ -1,0 +1,124 @@
+//! Seals the fresh parts of a checkpoint, while the circuit stands still.
+//!
+//! Each opening costs trips, and leaves the links idle before and after. So the parts are laid end to end and
+//! opened in a few large pieces. One thread prepares the next piece while another opens the last.
+
+use std::{ops::Range, panic::resume_unwind, sync::mpsc::sync_channel, thread};
+
+use gridlock_circuit::Column;
+use gridlock_clearing::PartId;
+use gridlock_mpc::{Fault, Member};
+use gridlock_sharing::{HeldSeeds, Label};
+use rayon::prelude::*;
+
+use super::{TASK_BYTES, label};
+use crate::shares;
+
+/// The most that one opening makes public. Preparing it takes six times as much memory.
+const OPENING_WORDS: usize = 8 << 20;
+
+/// Some words of one part.
+struct Task<'a> {
+    part: &'a Column,
+    label: &'a Label,
+    words: Range<usize>,
+}
+
+/// Returns each part's id, its length in bits, and its blob. `sealing` must never come twice with the same seeds.
+pub(crate) fn seal(
+    member: &mut Member,
+    seeds: &HeldSeeds,
+    sealing: u32,
+    parts: impl Iterator<Item = (PartId, Column)>,
+) -> Result<Vec<(PartId, usize, Vec<u8>)>, Fault> {
+    thread::scope(|scope| {
+        let (submit, prepared) = sync_channel::<(Column, Column)>(0);
+        let opener = scope.spawn(move || {
+            member.check()?;
+            prepared
+                .into_iter()
+                .map(|(secret, mask)| member.seal(&secret, mask))
+                .collect::<Result<Vec<_>, _>>()
+        });
+        let parts = Vec::from_iter(parts.map(|(id, part)| (label(&id, sealing), id, part)));
+        let tasks = Vec::from_iter(parts.iter().flat_map(|(label, _, part)| tasks(part, label)));
+        // If the other thread has stopped, it says why below.
+        let _ = openings(&tasks).try_for_each(|tasks| submit.send(prepare(tasks, seeds)));
+        drop(submit);
+        let lengths = Vec::from_iter(parts.into_iter().map(|(_, id, part)| (id, part.len())));
+
+        let opened = opener.join().unwrap_or_else(|bug| resume_unwind(bug))?;
+        let (mut opened, mut rest) = (opened.iter(), &[][..]);
+        let blob = |(id, bits): (PartId, usize)| {
+            let mut blob = Vec::with_capacity(8 * bits.div_ceil(64));
+            for words in task_ranges(bits.div_ceil(64)) {
+                if rest.is_empty() {
+                    rest = opened.next().expect("every task was opened");
+                }
+                blob.extend_from_slice(rest.split_off(..8 * words.len()).expect("and in one piece"));
+            }
+            blob.truncate(bits.div_ceil(8));
+            (id, bits, blob)
+        };
+        Ok(lengths.into_iter().map(blob).collect())
+    })
+}
+
+fn task_ranges(words: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..words).step_by(TASK_BYTES / 8).map(move |first| first..words.min(first + TASK_BYTES / 8))
+}
+
+fn tasks<'a>(part: &'a Column, label: &'a Label) -> impl Iterator<Item = Task<'a>> {
+    task_ranges(part.plane_words()).map(move |words| Task { part, label, words })
+}
+
+fn openings<'a>(mut tasks: &'a [Task<'a>]) -> impl Iterator<Item = &'a [Task<'a>]> {
+    std::iter::from_fn(move || {
+        let mut words = 0;
+        let fit = tasks.iter().take_while(|task| {
+            words += task.words.len();
+            words <= OPENING_WORDS
+        });
+        tasks.split_off(..fit.count()).filter(|tasks| !tasks.is_empty())
+    })
+}
+
+/// This server's shares of the secret and of its mask. Both are zero past the end of each part.
+fn prepare(tasks: &[Task], seeds: &HeldSeeds) -> (Column, Column) {
+    let lengths = || tasks.iter().map(|task| 8 * task.words.len());
+    let zeros = || shares::zeros(8 * lengths().sum::<usize>());
+    let (mut secret, mut mask) = rayon::join(zeros, zeros);
+    (tasks, shares::split(&mut secret, lengths()), shares::split(&mut mask, lengths()))
+        .into_par_iter()
+        .for_each(|(Task { part, label, words }, secret, mask)| {
+            for (plane, secret) in secret.into_iter().enumerate() {
+                secret.copy_from_slice(bytemuck::cast_slice(&part.plane(plane)[words.clone()]));
+            }
+            let bits = part.len().min(64 * words.end) - 64 * words.start;
+            let mut mask = mask.map(|plane| &mut plane[..bits.div_ceil(8)]);
+            seeds.add_mask(label, 8 * words.start as u64, mask.each_mut().map(|plane| &mut **plane));
+            mask.into_iter().for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
+        });
+    (secret, mask)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use gridlock_sharing::{Seeds, ServerId};
+
+    use super::*;
+
+    /// A repeated mask unseals as well as any other, so no run would show it.
+    #[test]
+    fn no_mask_repeats_between_pieces_parts_or_checkpoints() {
+        let (seeds, mut seen) = (Seeds::deal().held_by(ServerId::ALL[0]), HashSet::new());
+        let part = shares::zeros(8 * 2 * TASK_BYTES);
+        for (name, step, sealing) in [("a", 1, 1), ("b", 1, 1), ("a", 2, 1), ("a", 1, 2)] {
+            let label = label(&PartId { name: name.into(), step }, sealing);
+            let (_, mask) = prepare(&Vec::from_iter(tasks(&part, &label)), &seeds);
+            assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
+        }
+    }
+}
