@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
+use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch,
     PersistMode, Slice,
@@ -90,7 +91,7 @@ impl FjallStore {
         // Values are mostly ciphertext. They go uncompressed into flat files that compaction leaves alone.
         let flat_files = KvSeparationOptions::default().compression(CompressionType::None);
         let keyspace = database
-            .keyspace("records", || KeyspaceCreateOptions::default().with_kv_separation(Some(flat_files)))
+            .keyspace("records", || keyspace_options().with_kv_separation(Some(flat_files)))
             .map_err(classify)?;
         // Without the notes, every record of seeds would look unused and be overwritten.
         if has_seeds && !database.keyspace_exists(SEED_RECORDS) && !keyspace.is_empty().map_err(classify)? {
@@ -109,6 +110,16 @@ impl FjallStore {
             .map_err(failed)?;
         Ok(Self { files, failure, queue, _writer: Joined(Some(writer)), _reclaimer: reclaimer })
     }
+}
+
+/// By default a table has one filter and one index. With a million keys those outgrow a shard of the cache, and
+/// every lookup reads and hashes them again. In pieces of 4 kB they do not.
+fn keyspace_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_pinning_policy(PinningPolicy::all(true))
 }
 
 /// fjall syncs `keyspaces/` before it makes a keyspace's directory in it, and never after. A power cut may
@@ -165,7 +176,7 @@ fn commit_groups(files: &Files, failure: &Failure, queued: &mpsc::Receiver<Queue
 
 impl Seeds {
     fn open(database: &Database, dir: &Path) -> Result<Self, StoreError> {
-        let records = database.keyspace(SEED_RECORDS, KeyspaceCreateOptions::default).map_err(classify)?;
+        let records = database.keyspace(SEED_RECORDS, keyspace_options).map_err(classify)?;
         Ok(Self { file: Arc::new(BookSeedFile::open(&dir.join("seeds")).map_err(failed)?), records })
     }
 
