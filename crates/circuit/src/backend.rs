@@ -40,6 +40,9 @@ pub trait Backend {
 
     /// Fresh public randomness that nobody could predict or bias.
     fn coin(&mut self) -> Result<[u8; 32], Abort>;
+
+    /// Says that work of so many [layers](crate::Tally::layers) begins, for whoever judges how long it takes.
+    fn begin_layers(&mut self, _layers: u64) {}
 }
 
 /// The operands of one AND, bit by bit.

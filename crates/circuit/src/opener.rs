@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::{Abort, Backend, Bits, Column, Evaluated, Int, Machine, Route, Rows, Span, Ways};
+use crate::{Abort, Backend, Bits, Column, Evaluated, Int, Machine, Route, Rows, Span, Tally, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
 /// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
@@ -60,7 +60,7 @@ impl<'a> Opener<'a> {
 
     /// The same for bits in the backend's own form.
     pub fn open_column(&mut self, column: &Column, _: Leak) -> Result<Column, Abort> {
-        self.tally.open(column.len());
+        self.count(Tally::of_an_opening(column.len()));
         Ok(Column::from_words(1, column.len(), self.own_backend().open(column)?))
     }
 
@@ -80,7 +80,7 @@ impl<'a> Opener<'a> {
         let len = table[0].span().len();
         let columns = self.flatten(&table, len)?;
         drop(table);
-        self.tally.shuffle(len, columns.len());
+        self.count(Tally::of_a_shuffle(len, columns.len()));
         Ok(Rows::pack(&self.own_backend().shuffle(columns)?))
     }
 
@@ -93,8 +93,8 @@ impl<'a> Opener<'a> {
     fn set_up_route(&mut self, destination: &Int, arrival: &Span, ways: Ways) -> Result<Route, Abort> {
         let len = destination.span().len();
         let columns = self.flatten(destination.bits(), len)?;
-        self.tally.shuffle(len, columns.len());
-        self.tally.open(len * columns.len());
+        self.count(Tally::of_a_shuffle(len, columns.len()));
+        self.count(Tally::of_an_opening(len * columns.len()));
         Ok(Route { id: self.own_backend().route(columns, ways)?, len, arrival: arrival.clone() })
     }
 
@@ -116,7 +116,7 @@ impl<'a> Opener<'a> {
     /// See [`Backend::coin`]. A liar who dislikes it can abort and have another tossed, so no result
     /// should depend on it: that is what [`Coins`](crate::Coins) are for.
     pub fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.tally.layers += 1;
+        self.count(Tally { layers: 1, ..Tally::default() });
         self.own_backend().coin()
     }
 

@@ -33,20 +33,14 @@ impl Tally {
         self.gates + 2 * self.exchanged_bits + self.opened_bits
     }
 
-    fn exchange(&mut self, bits: usize) {
-        self.exchanged_bits += bits as u64;
-        self.layers += EXCHANGE_LAYERS as u64;
-    }
-
-    pub(crate) fn open(&mut self, bits: usize) {
-        self.opened_bits += bits as u64;
-        self.layers += OPEN_LAYERS;
+    pub(crate) fn of_an_opening(bits: usize) -> Self {
+        Self { opened_bits: bits as u64, layers: OPEN_LAYERS, ..Self::default() }
     }
 
     /// A shuffle of a table with `width` columns, under fresh tags.
-    pub(crate) fn shuffle(&mut self, rows: usize, width: usize) {
-        self.exchange(rows * ROUTE_TAG_BITS);
-        self.exchange(rows * width);
+    pub(crate) fn of_a_shuffle(rows: usize, width: usize) -> Self {
+        let exchanged_bits = (rows * (ROUTE_TAG_BITS + width)) as u64;
+        Self { exchanged_bits, layers: 2 * EXCHANGE_LAYERS as u64, ..Self::default() }
     }
 }
 

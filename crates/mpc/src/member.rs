@@ -1,6 +1,7 @@
 //! One server's part in one attempt.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId, Ways};
 use gridlock_kernels::planes::xor;
@@ -28,6 +29,7 @@ pub struct Member {
     exchanges: Exchanges,
     tuning: Tuning,
     alarm: Alarm,
+    layers_begun: Arc<AtomicU64>,
 }
 
 impl Member {
@@ -84,7 +86,20 @@ impl Member {
         let mut workers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
         let open_workers = workers.split_off(tuning.workers);
         let party = Party::new(0, own_wire, &keys, tuning);
-        Ok(Self { party, open_workers, lanes, exchanges: Exchanges::new(keys, workers), tuning, alarm })
+        Ok(Self {
+            party,
+            open_workers,
+            lanes,
+            exchanges: Exchanges::new(keys, workers),
+            tuning,
+            alarm,
+            layers_begun: Arc::default(),
+        })
+    }
+
+    /// From now on, adds the layers of its work to `counter` as that work begins.
+    pub fn count_layers_in(&mut self, counter: Arc<AtomicU64>) {
+        self.layers_begun = counter;
     }
 
     /// Verifies everything computed so far, and only then makes `secret ⊕ mask` public, as
@@ -160,6 +175,10 @@ impl Backend for Member {
 
     fn coin(&mut self) -> Result<[u8; 32], Abort> {
         Ok(self.party.coin(Step::Coin)?)
+    }
+
+    fn begin_layers(&mut self, layers: u64) {
+        self.layers_begun.fetch_add(layers, Ordering::Relaxed);
     }
 }
 

@@ -38,7 +38,7 @@ pub(crate) fn serve(
 ) {
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
-    let (slots, estimate) = (books.roster.job.slots(), books.roster.job.estimate().into());
+    let estimate = books.roster.job.estimate().into();
     let context = MemberContext {
         cx,
         active,
@@ -46,7 +46,7 @@ pub(crate) fn serve(
         books,
         selected_at: Instant::now(),
         meter,
-        watchdog: Mutex::new(Watchdog::new(active.timeout(), slots)),
+        watchdog: Mutex::new(Watchdog::new(active.timeout(), active.tolerance(estimate))),
         estimate,
         timetable: cx.host.state().unwrap_or_default().timetable(estimate),
         progress_ppm: active.checkpoint.map_or(0, |last| last.progress_ppm).into(),
@@ -64,8 +64,8 @@ pub(crate) fn serve(
             Err(complaint) => return complain(cx, active, complaint),
         };
     tracing::info!(took = ?context.selected_at.elapsed(), "connected");
-    context.watchdog.lock().begin_step(context.step_limit(true));
-    context.watchdog.lock().charge_for_connecting(context.selected_at.elapsed());
+    // The timetable runs from the selection, so a liar gains nothing by connecting late.
+    context.watchdog.lock().spend(context.selected_at.elapsed());
 
     let already_sealed = sealed.iter().map(|part| part.id.clone()).collect();
     let (work, queue) = mpsc::sync_channel(0);
@@ -88,15 +88,21 @@ impl MemberContext<'_> {
     /// heard yet may still be connecting, and get the time for that.
     fn watch(&self, mut heartbeats: Heartbeats) {
         let (mut last, mut connecting) = (Instant::now(), self.attempt.members().without(self.cx.me));
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let mut used = self.cx.middleware.processor_time();
         while let Some((now, _)) = computing(self.cx, self.active) {
             self.watchdog.lock().timeout =
                 now.timeout() * if connecting.is_empty() { 1 } else { CONNECT_TIMEOUTS };
             let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
+            let used_before = std::mem::replace(&mut used, self.cx.middleware.processor_time());
+            self.meter.count_processors(tick, used.saturating_sub(used_before) / cores);
             let kept_waiting = self.watchdog.lock().kept_waiting();
             let verdict = heartbeats.beat(tick, kept_waiting).and_then(|liveness| {
                 connecting =
                     connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
-                self.watchdog.lock().tick(tick, &liveness, &self.meter, |work| self.time_for(work))
+                let time_for =
+                    |work| self.timetable.time_for_part(work, self.progress_ppm(), *self.cx.links.lock());
+                self.watchdog.lock().tick(tick, &liveness, &self.meter, time_for)
             });
             match verdict.and(self.meter.verdict()) {
                 Ok(()) => thread::sleep(TICK),

@@ -3,7 +3,11 @@
 //! That overlap is safe. What is sealed has been verified, and work that runs ahead of a checkpoint
 //! which never commits is dropped like any other failed interval.
 
-use std::{io, sync::mpsc::Receiver, time::Instant};
+use std::{
+    io,
+    sync::mpsc::Receiver,
+    time::{Duration, Instant},
+};
 
 use gridlock_custody::SealingSeeds;
 use gridlock_protocol::encode;
@@ -44,7 +48,7 @@ impl<'a> CheckpointWriter<'a> {
                 self.context.local_fault()
             })?;
             let stored_in = began.elapsed();
-            self.attest(vote);
+            self.attest(vote, stored_in);
             tracing::debug!(?stored_in, logged_in = ?began.elapsed(), "attested");
             self.next_number += 1;
         }
@@ -78,18 +82,20 @@ impl<'a> CheckpointWriter<'a> {
 
     /// Returns only when all five have attested or the attempt is over, since until then our vote can
     /// count and its files must stay pinned. A slow log is no member's fault, so the others' time
-    /// runs only once the log shows our own vote.
-    fn attest(&self, vote: Vote) {
+    /// runs only once the log shows our own vote. Their disks may take twice as long as ours, which took `stored_in`.
+    fn attest(&self, vote: Vote, stored_in: Duration) {
         let MemberContext { cx, active, .. } = self.context;
-        let (mut ballot, mut counted_at) = (cx.ballot(active.entry(vote)), None);
+        let (mut ballot, mut deadline) = (cx.ballot(active.entry(vote)), None);
         while let Some((now, attempt)) = computing(cx, active) {
             if now.next_checkpoint() > self.next_number {
                 break;
             }
             if !attempt.attested.contains_key(&cx.me) {
                 ballot.cast();
-            } else if counted_at.get_or_insert_with(Instant::now).elapsed()
-                > now.timeout() * now.spare_timeouts()
+            } else if Instant::now()
+                > *deadline.get_or_insert_with(|| {
+                    Instant::now() + stored_in + self.context.time_to_attest(now.timeout())
+                })
             {
                 self.context.meter.halt(attempt.complaint_of_delay());
             }

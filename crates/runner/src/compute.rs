@@ -57,8 +57,9 @@ pub(crate) fn compute(
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
     let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
     let transport = cx.middleware.transport(Arc::new(lanes));
-    let member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
+    let mut member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
+    member.count_layers_in(context.meter.layers.clone());
     let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0 };
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
@@ -66,7 +67,7 @@ pub(crate) fn compute(
     let job = &Job { coins, ..job.clone() };
     let mut run = cx.middleware.circuit(job, start).map_err(|error| evaluator.blame(&error))?;
 
-    let mut interval = Interval::first(context.selected_at, &*run);
+    let mut interval = Interval::first(context.selected_at);
     let mut kept_pages = None;
     while !run.is_done() {
         kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
@@ -76,12 +77,11 @@ pub(crate) fn compute(
         let is_in_favour = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
         let is_over = !run.is_done() && agree(&mut evaluator.control, is_in_favour)?;
         let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&*run, &keys)).transpose()?;
-        interval.count_step(&*run, context.meter.bytes_sent());
-        context.watchdog.lock().begin_step(context.step_limit(false));
+        context.watchdog.lock().begin_step(&context.meter);
         if let Some(checkpoint) = checkpoint {
             let timing = interval.end(context);
             context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
-            tracing::debug!(timing.took_ms, timing.scheduled_ms, "ended an interval");
+            tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
             writer
                 .send(Work::Checkpoint(checkpoint, keys.clone().into(), timing))
                 .map_err(|_| context.local_fault())?;
@@ -119,7 +119,9 @@ impl Evaluator<'_> {
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.context.meter.bytes_sent());
-        tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, "stepped");
+        let (processor_ms, credit) =
+            (self.context.meter.work().processor_ms, self.context.watchdog.lock().credit());
+        tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, processor_ms, ?credit, "stepped");
         Ok(())
     }
 
@@ -187,8 +189,6 @@ impl Evaluator<'_> {
         let Some((secrets, kept)) = books.to_reseal.as_ref().zip(books.roster.to_refresh.as_ref()) else {
             return Ok(None);
         };
-        // No other night has a step like this one. The watchdog still holds it to the bytes that it sends.
-        self.context.watchdog.lock().begin_step(None);
         let (began, seeds) = (Instant::now(), deal(&mut self.control, cx.me, Purpose::Refresh(active.run))?);
         let sealed = secrets.seal(&mut self.member, seeds, attempt.id, kept, &books.present);
         let sealed = sealed.map_err(|fault| complaint_of(&fault))?;

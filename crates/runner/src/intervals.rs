@@ -7,7 +7,7 @@ use std::{
 
 use gridlock_rules::run::{Timing, Work};
 
-use crate::{circuit::Circuit, member::MemberContext};
+use crate::member::MemberContext;
 
 /// After an abort, an interval lasts at most this part of the time that its committee has worked. So a liar
 /// who aborts at once throws away one step, and one who waits has first had to do the work.
@@ -25,41 +25,21 @@ pub(crate) fn length(slots: usize, attempt_number: u32, aborts: u32, attempt_age
 /// An interval in progress.
 pub(crate) struct Interval {
     pub began: Instant,
-    work: Work,
-    largest_step: Work,
-    /// The attempt's bytes and the run's layers that have been counted, in this interval or before.
-    counted: Work,
+    /// The attempt's work before it.
+    work_before: Work,
 }
 
 impl Interval {
-    pub fn first(began: Instant, run: &dyn Circuit) -> Self {
-        let counted = Work { bytes: 0, layers: run.cost().layers() };
-        Self { began, work: Work::default(), largest_step: Work::default(), counted }
-    }
-
-    /// Counts a step, and the checkpoint after it if there was one.
-    pub fn count_step(&mut self, run: &dyn Circuit, bytes_sent: u64) {
-        let total = Work { bytes: bytes_sent, layers: run.cost().layers() };
-        let step =
-            Work { bytes: total.bytes - self.counted.bytes, layers: total.layers - self.counted.layers };
-        self.work += step;
-        self.largest_step = self.largest_step.max(step);
-        self.counted = total;
+    pub fn first(began: Instant) -> Self {
+        Self { began, work_before: Work::default() }
     }
 
     /// Ends it, and begins the next.
     pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
-        let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
-        let (work, links) = (mem::take(&mut self.work), *context.cx.links.lock());
-        Timing {
-            took_ms: millis(mem::replace(&mut self.began, Instant::now()).elapsed()),
-            scheduled_ms: millis(context.time_for_interval(work)),
-            spare_ms: millis(context.timetable.spare_time_for(work, links)),
-            work,
-            largest_step: mem::take(&mut self.largest_step),
-            links,
-            estimate: context.estimate,
-        }
+        let (total, links) = (context.meter.work(), *context.cx.links.lock());
+        let work = total - mem::replace(&mut self.work_before, total);
+        let took = mem::replace(&mut self.began, Instant::now()).elapsed();
+        context.timetable.timing(took, work, context.progress_ppm(), links)
     }
 }
 

@@ -5,6 +5,7 @@
 //! and replaces no committee.
 
 use std::{
+    sync::atomic::Ordering,
     thread,
     time::{Duration, Instant},
 };
@@ -48,6 +49,9 @@ const LULL: Duration = Duration::from_secs(10);
 
 /// One figure for one peer. Less is better.
 type Figure = (Duration, ServerId);
+
+/// When a piece came, and how many this server had by then sent in answer to the others' probes.
+type Arrival = (Duration, usize);
 
 struct Probe<'a> {
     cx: &'a Context,
@@ -141,31 +145,37 @@ fn needed(mut figures: Vec<Figure>) -> Option<Duration> {
 }
 
 /// For each peer that answers, when its pieces arrived. All send at once, as they do in a run.
-fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Duration>> {
+fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Arrival>> {
     let began = Instant::now();
     let download = |peer| {
         let mut wire = cx.port.dial(peer, began + RATE_TIME).ok()?;
         let mut piece = vec![0; PROBE_PIECE_BYTES];
         wire.send(&Hello::Probe { bytes: bytes as u32 }, began + RATE_TIME).ok()?;
-        let arrive = |_| wire.recv_bytes(&mut piece, began + RATE_TIME).ok().map(|()| began.elapsed());
+        let now = |()| (began.elapsed(), cx.port.pieces_sent.load(Ordering::Relaxed));
+        let arrive = |_| wire.recv_bytes(&mut piece, began + RATE_TIME).ok().map(now);
         Some(Vec::from_iter((0..bytes / PROBE_PIECE_BYTES).map_while(arrive)))
             .filter(|times| !times.is_empty())
     };
     if bytes < SHORTEST_PROBE_BYTES { Vec::new() } else { of_each_peer(cx, download) }
 }
 
-/// What all peers sent together. Or less, if a committee cannot do without one that sent far less than its share.
-fn bytes_a_second(arrivals: &[Vec<Duration>]) -> Option<f64> {
-    let mut ends = Vec::from_iter(arrivals.iter().filter_map(|times| times.last()));
+/// What all peers sent together, or what this server sent meanwhile if that is more: two liars who take their share
+/// of each link and send nothing leave ours part empty one way, but not the other. It is less if a committee cannot do
+/// without a peer that sent far less than its share.
+fn bytes_a_second(arrivals: &[Vec<Arrival>]) -> Option<f64> {
+    let mut ends = Vec::from_iter(arrivals.iter().filter_map(|pieces| Some(pieces.last()?.0)));
     ends.sort_unstable();
-    let end = **ends.get(USUAL_RANK)?;
-    let counts =
-        arrivals.iter().map(|times| times.iter().filter(|time| (end / 2..=end).contains(time)).count());
-    let mut counts = Vec::from_iter(counts);
+    let end = *ends.get(USUAL_RANK)?;
+    let is_counted = |(time, _): &&Arrival| (end / 2..=end).contains(time);
+    let mut counts = Vec::from_iter(arrivals.iter().map(|pieces| pieces.iter().filter(is_counted).count()));
     counts.sort_unstable_by(|a, b| b.cmp(a));
-    tracing::debug!(?counts, ?end, "pieces that came from each peer");
+    let sent = || arrivals.iter().flatten().filter(is_counted).map(|&(_, sent)| sent);
+    let sent = sent().max()? - sent().min()?;
+    tracing::debug!(?counts, sent, ?end, "pieces that came from each peer");
     let needed = counts.get(NEEDED_RANK).or(counts.last())?;
-    let pieces = (counts.iter().sum::<usize>() as f64).min((needed * counts.len()) as f64 / FAIR_SHARE);
+    // What is sent may only be filling buffers, so it counts for no more than six such peers would have sent.
+    let pieces = counts.iter().sum::<usize>().max(sent.min(needed * (ServerId::COUNT - 1)));
+    let pieces = (pieces as f64).min((needed * counts.len()) as f64 / FAIR_SHARE);
     (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / (end / 2).as_secs_f64())
 }
 
@@ -208,13 +218,22 @@ mod tests {
         assert_eq!(needed(pretended.collect()), Some(Duration::from_millis(13)));
     }
 
+    /// If each peer sends at its rate, and this server `sends` so many pieces a second.
+    fn measured(rates: &[u32], sends: u32) -> f64 {
+        let arrival =
+            |piece: u32, rate| (Duration::from_secs(1) * piece / rate, (sends * piece / rate) as usize);
+        let arrivals = rates.iter().map(|&rate| (1..=rate).map(|piece| arrival(piece, rate)).collect());
+        bytes_a_second(&Vec::from_iter(arrivals)).unwrap() / PROBE_PIECE_BYTES as f64
+    }
+
+    #[test]
+    fn liars_who_download_and_send_nothing_do_not_lower_the_rate() {
+        assert!((1780.0..1850.0).contains(&measured(&[300; 4], 1800)));
+    }
+
     #[test]
     fn the_rate_is_that_of_all_peers_together_unless_three_are_slow() {
-        let pieces_a_second = |rates: [u32; 6]| {
-            let arrivals =
-                rates.map(|rate| (1..=rate).map(|piece| Duration::from_secs(1) * piece / rate).collect());
-            bytes_a_second(&arrivals).unwrap() / PROBE_PIECE_BYTES as f64
-        };
+        let pieces_a_second = |rates: [u32; 6]| measured(&rates, 0);
         assert!((1800.0..1850.0).contains(&pieces_a_second([300; 6])));
         assert!((1800.0..1850.0).contains(&pieces_a_second([1, 1, 450, 450, 450, 450])));
         assert!((300.0..330.0).contains(&pieces_a_second([30, 30, 30, 570, 570, 570])));

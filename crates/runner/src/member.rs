@@ -15,9 +15,6 @@ use parking_lot::Mutex;
 
 use crate::{context::Context, input::Books, links::Meter, watchdog::Watchdog};
 
-/// Unless the run is strict, a step may take as long as this many of the longest: tonight's shape may be another.
-const LONGEST_STEPS: u32 = 4;
-
 /// What the three threads share.
 pub(crate) struct MemberContext<'a> {
     pub cx: &'a Context,
@@ -36,26 +33,15 @@ pub(crate) struct MemberContext<'a> {
 }
 
 impl MemberContext<'_> {
-    /// What the timetable gives to work of the interval in progress.
-    pub fn time_for(&self, work: Work) -> Duration {
-        self.timetable.time_for(work, self.progress_ppm.load(Ordering::Relaxed), *self.cx.links.lock())
+    pub fn progress_ppm(&self) -> u32 {
+        self.progress_ppm.load(Ordering::Relaxed)
     }
 
-    /// The same for a whole interval, by which the log judges whether the committee is behind.
-    pub fn time_for_interval(&self, work: Work) -> Duration {
-        self.timetable.time_for_interval(
-            work,
-            self.progress_ppm.load(Ordering::Relaxed),
-            *self.cx.links.lock(),
-        )
-    }
-
-    /// How long any one step may keep us waiting, with the checkpoint after it. The first must also connect and set up.
-    pub fn step_limit(&self, is_first: bool) -> Option<Duration> {
-        let longest =
-            self.timetable.longest_step(self.progress_ppm.load(Ordering::Relaxed), *self.cx.links.lock())?;
-        let spare = FIRST_TIMEOUT * self.active.spare_timeouts() * if is_first { 2 } else { 1 };
-        longest.checked_mul(if self.active.is_strict() { 1 } else { LONGEST_STEPS })?.checked_add(spare)
+    /// How long the others may take to attest after this member has: what the committee has in hand, or else what
+    /// it began with.
+    pub fn time_to_attest(&self, timeout: Duration) -> Duration {
+        let delay = self.active.tolerance(self.estimate).delay;
+        self.watchdog.lock().credit().max(timeout.mul_f64(delay.div_duration_f64(FIRST_TIMEOUT)))
     }
 
     pub fn local_fault(&self) -> Complaint {

@@ -1,10 +1,11 @@
 //! The layers of a runner that its caller may wrap.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use gridlock_clearing::{Error, Job};
 use gridlock_mpc::{Member, Transport};
 use gridlock_sharing::ServerId;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     circuit::{Circuit, Start},
@@ -34,6 +35,11 @@ pub trait Middleware: Send + Sync {
     /// Evaluates its next step.
     fn step(&self, run: &mut dyn Circuit, member: &mut Member) -> Result<(), Error> {
         run.step(member)
+    }
+
+    /// The processor time that this process has used, on all its threads.
+    fn processor_time(&self) -> Duration {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
 
     /// Answers a request for a file.

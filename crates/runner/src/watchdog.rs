@@ -2,17 +2,16 @@
 //! computed or on what is revealed.
 //!
 //! A member that is *silent* for a timeout fails its committee. A committee that is behind the timetable is replaced
-//! by the log at its next checkpoint. Only if it is so far behind that this cannot be waited for, or one step takes
-//! too long, is it *overdue*, which fails it too. With each checkpoint a member also names those that keep pausing, and the *stragglers* who hold
+//! by the log at its next checkpoint. Only if it is so far behind that this cannot be waited for is it *overdue*, which
+//! fails it too. With each checkpoint a member also names those that keep pausing, and the *stragglers* who hold
 //! it up, so that the log knows whom to leave out.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
     time::Duration,
 };
 
-use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, RunFault, Servers, Work};
+use gridlock_rules::run::{Complaint, FIRST_TIMEOUT, RunFault, Servers, Tolerance, Work};
 use gridlock_sharing::ServerId;
 
 use crate::links::{Liveness, Meter};
@@ -22,12 +21,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// A longer tick means that this server was itself paused, which is nobody else's fault.
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(300);
 
-/// A committee may wait this many timeouts without getting anything done.
-const CREDIT_TIMEOUTS: f64 = 6.0;
-/// Work earns this many times what the timetable gives it. A small job may be run on anything, and soon reaches a
-/// checkpoint. But a step is as long as its job is large, so the factor falls to its least at 25 million slots.
-const PATIENCE: RangeInclusive<f64> = 2.0..=3.4;
-const PATIENCE_TIMES_SLOTS: f64 = 50e6;
+/// Setting up and sealing take trips that the circuit does not count, so each step may have this many layers more.
+const SPARE_LAYERS: u64 = 100;
 
 /// Stragglers are judged over the last so much time.
 const WINDOW: Duration = Duration::from_secs(25);
@@ -49,14 +44,23 @@ pub(crate) struct Watchdog {
     patience: f64,
     /// The sum of all ticks.
     clock: Duration,
-    /// In timeouts.
+    /// How much longer the committee may take without getting anything done, in timeouts.
     credit: f64,
-    bytes_counted: u64,
-    /// How much longer the step in progress may keep us waiting, in timeouts, whatever it earns.
-    step_credit: f64,
+    step: Step,
     /// How long this server was kept waiting in the last tick.
     kept_waiting: Duration,
     window: VecDeque<(Duration, ServerId, Behaviour)>,
+}
+
+/// The step in progress, with the checkpoint after it.
+#[derive(Default)]
+struct Step {
+    /// The attempt's work when it began.
+    began_at: Work,
+    /// The messages of the busiest channel of each tick. Each layer has one at least.
+    messages: u64,
+    /// What the timetable has given it so far.
+    scheduled: Duration,
 }
 
 /// How a member behaved in a tick, or in the whole window.
@@ -70,33 +74,30 @@ struct Behaviour {
 }
 
 impl Watchdog {
-    pub fn new(timeout: Duration, slots: usize) -> Self {
+    pub fn new(timeout: Duration, tolerance: Tolerance) -> Self {
         Self {
             timeout,
-            patience: (PATIENCE_TIMES_SLOTS / slots as f64).clamp(*PATIENCE.start(), *PATIENCE.end()),
+            patience: tolerance.patience,
             clock: Duration::ZERO,
-            credit: CREDIT_TIMEOUTS,
-            bytes_counted: 0,
-            step_credit: f64::INFINITY,
+            credit: timeouts(tolerance.delay),
+            step: Step::default(),
             kept_waiting: Duration::ZERO,
             window: VecDeque::new(),
         }
     }
 
-    /// The timetable runs from the committee's selection, so a liar gains nothing by connecting late.
-    pub fn charge_for_connecting(&mut self, took: Duration) {
-        self.spend(took);
+    pub fn begin_step(&mut self, meter: &Meter) {
+        self.step = Step { began_at: meter.work(), ..Step::default() };
     }
 
-    /// The `limit` is for a committee whose timeout has not been doubled.
-    pub fn begin_step(&mut self, limit: Option<Duration>) {
-        self.step_credit = limit.map_or(f64::INFINITY, |limit| limit.div_duration_f64(FIRST_TIMEOUT));
+    /// Counts time against the committee.
+    pub fn spend(&mut self, time: Duration) {
+        self.credit -= time.div_duration_f64(self.timeout);
     }
 
-    fn spend(&mut self, time: Duration) {
-        let timeouts = time.div_duration_f64(self.timeout);
-        self.credit -= timeouts;
-        self.step_credit -= timeouts;
+    /// How long the committee could wait now.
+    pub fn credit(&self) -> Duration {
+        self.timeout.mul_f64(self.credit.max(0.0))
     }
 
     /// What the next heartbeat should say.
@@ -124,18 +125,26 @@ impl Watchdog {
         }
         self.window.retain(|&(at, ..)| at + WINDOW >= self.clock);
 
-        // Only what this server sends earns credit, and the circuit fixes how much that is in all.
-        let bytes = meter.bytes_sent() - self.bytes_counted;
-        self.bytes_counted += bytes;
-        // Layers are counted only when a step ends. Each has a message at least.
-        let scheduled = time_for(Work { bytes, layers: meter.take_most_messages() });
-        self.spend(if meter.is_waiting() { tick } else { Duration::ZERO });
-        let earned = self.patience * scheduled.div_duration_f64(FIRST_TIMEOUT);
-        self.credit = (self.credit + earned).min(CREDIT_TIMEOUTS);
-        if self.credit.min(self.step_credit) < 0.0 {
+        // Once the result is sealed we wait only for the disk and the log.
+        self.spend(if meter.is_closed() { Duration::ZERO } else { tick });
+        self.earn(meter, time_for);
+        if self.credit < 0.0 {
             return Err(Complaint { fault: RunFault::Overdue, accused: self.stragglers().iter().next() });
         }
         Ok(())
+    }
+
+    /// Only this server's own work earns credit, and the circuit fixes how much there is. Layers are announced before
+    /// they are done, so they count only as fast as messages leave. Messages alone would not do: liars could let the
+    /// lanes through one after another.
+    fn earn(&mut self, meter: &Meter, time_for: impl Fn(Work) -> Duration) {
+        let (step, work) = (&mut self.step, meter.work());
+        let work = work - step.began_at;
+        step.messages += meter.take_most_messages();
+        let scheduled = time_for(Work { layers: step.messages.min(work.layers + SPARE_LAYERS), ..work });
+        let earned = self.patience * timeouts(scheduled.saturating_sub(step.scheduled));
+        step.scheduled = step.scheduled.max(scheduled);
+        self.credit = (self.credit + earned).min(timeouts(Tolerance::USUAL.delay));
     }
 
     pub fn pausers(&self) -> Servers {
@@ -172,6 +181,11 @@ impl Watchdog {
     }
 }
 
+/// So a committee whose timeout is doubled gets twice as long for everything.
+fn timeouts(time: Duration) -> f64 {
+    time.div_duration_f64(FIRST_TIMEOUT)
+}
+
 /// The time that `rank` others are shorter than.
 fn ranked(rank: usize, mut times: Vec<Duration>) -> Duration {
     times.sort();
@@ -195,7 +209,7 @@ mod tests {
         is_paused: impl Fn(ServerId, u32) -> bool,
         mut traffic: impl FnMut(&Meter, u32),
     ) -> Result<Vec<ServerId>, Complaint> {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, Tolerance::SMALL), endless());
         let _waiting = meter.waiting();
         for tick in 0..ticks {
             let silences = PEERS.map(|peer| {
@@ -209,8 +223,17 @@ mod tests {
         Ok(watchdog.stragglers().into())
     }
 
+    /// In a step that has more layers than any test reaches.
+    fn endless() -> Meter {
+        let meter = Meter::default();
+        meter.layers.store(1 << 40, Ordering::Relaxed);
+        meter
+    }
+
     fn first_night(links: LinkSpeed, bytes: u64) -> impl Fn(Work) -> Duration {
-        move |work| RunState::default().timetable(Work { bytes, layers: 0 }).time_for(work, 0, links)
+        move |work| {
+            RunState::default().timetable(Work { bytes, ..Work::default() }).time_for_part(work, 0, links)
+        }
     }
 
     fn brisk(meter: &Meter, _: u32) {
@@ -252,7 +275,7 @@ mod tests {
 
     #[test]
     fn the_member_that_never_waits_is_the_bottleneck_though_all_are_late() {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, Tolerance::SMALL), endless());
         for _ in 0..300 {
             let liveness = PEERS.map(|peer| {
                 meter.count_lateness(peer, TICK / 4);
@@ -268,7 +291,7 @@ mod tests {
     fn a_large_job_is_overdue_sooner_and_the_timetable_allows_for_distance() {
         let lasts = |round_trip_ms: u32, megabytes_a_second: usize, messages_a_second: u64| {
             let links = LinkSpeed { kilobytes_a_second: 125_000, round_trip_us: 1000 * round_trip_ms };
-            let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 25_000_000), Meter::default());
+            let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, Tolerance::USUAL), endless());
             let (_waiting, messages) = (meter.waiting(), meter.message_counter());
             (0..3000).all(|_| {
                 meter.count_bytes(megabytes_a_second * 100_000);
@@ -280,18 +303,35 @@ mod tests {
         assert!(lasts(20, 0, 30) && !lasts(20, 0, 10));
     }
 
+    /// How long a step of a large run far apart may last, if `each_tick` says what is done in it.
+    fn seconds_until_overdue(tolerance: Tolerance, layers: u64, each_tick: impl Fn(&Meter, u32)) -> u32 {
+        let links = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 20_000 };
+        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, tolerance), Meter::default());
+        meter.layers.store(layers, Ordering::Relaxed);
+        let is_in_time = |&tick: &u32| {
+            each_tick(&meter, tick);
+            watchdog.tick(TICK, &[], &meter, first_night(links, 130 << 30)).is_ok()
+        };
+        ((0..3000).take_while(is_in_time).count() as u32 + 5) / 10
+    }
+
     #[test]
-    fn no_traffic_takes_a_step_past_its_limit() {
-        let (mut watchdog, meter) = (Watchdog::new(TIMEOUT, 0), Meter::default());
-        let _waiting = meter.waiting();
-        for (ticks, is_in_time) in [(190, true), (190, true), (210, false)] {
-            watchdog.begin_step(Some(200 * TICK));
-            let tick = |tick| {
-                brisk(&meter, tick);
-                watchdog.tick(TICK, &[], &meter, first_night(LinkSpeed::default(), 0))
-            };
-            assert_eq!((0..ticks).try_for_each(tick).is_ok(), is_in_time);
-        }
+    fn no_traffic_takes_a_step_past_the_time_of_its_layers() {
+        let one_lane_after_another = |meter: &Meter, _| meter.message_counter().store(3, Ordering::Relaxed);
+        assert_eq!(seconds_until_overdue(Tolerance::STRICT, 400, one_lane_after_another), 22);
+        assert_eq!(seconds_until_overdue(Tolerance::STRICT, 400, |_, _| {}), 5);
+    }
+
+    #[test]
+    fn busy_processors_earn_time_but_only_so_much() {
+        let computes = |meter: &Meter, _| meter.count_processors(TICK, TICK);
+        assert_eq!(seconds_until_overdue(Tolerance::STRICT, 0, computes), 58);
+    }
+
+    #[test]
+    fn a_strict_committee_earns_the_usual_delay_and_no_more() {
+        let stalls = |meter: &Meter, tick| meter.count_bytes(if tick < 1000 { 12_000_000 } else { 0 });
+        assert!((129..=130).contains(&seconds_until_overdue(Tolerance::STRICT, 0, stalls)));
     }
 
     #[test]

@@ -208,6 +208,10 @@ impl Backend for TappedMember<'_> {
         self.0.engines()
     }
 
+    fn begin_layers(&mut self, layers: u64) {
+        self.0.begin_layers(layers);
+    }
+
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
         self.0.shuffle(table)
     }

@@ -67,12 +67,12 @@ fn histories() -> Vec<Vec<u8>> {
 }
 
 fn checkpoint(number: u32, seconds: u8) -> Vote {
-    let work = Work { bytes: 1 << 30, layers: 1000 };
+    let work = Work { bytes: 1 << 30, layers: 1000, processor_ms: 1000 };
     let timing = Timing {
         took_ms: 1000 * u32::from(seconds),
         scheduled_ms: 30_000,
         work,
-        largest_step: work,
+        night_s: 100,
         estimate: work,
         ..Timing::default()
     };
@@ -154,7 +154,7 @@ impl History {
     /// Asks all that a server asks of its state, and checks that no result has changed.
     fn inspect(&self, before: &RunState) {
         let (charter, state) = (self.replica.charter.read().clone(), self.replica.state.read());
-        let (runs, work) = (state.runs(), Work { bytes: 1 << 30, layers: 1000 });
+        let (runs, work) = (state.runs(), Work { bytes: 1 << 30, layers: 1000, processor_ms: 1000 });
         for (run, published) in runs.published() {
             assert!(before.published().get(run).is_none_or(|earlier| earlier == published));
             state.night(*run, self.now_ms).unwrap();
@@ -164,7 +164,7 @@ impl History {
         }
         state.firms().values().for_each(|firm| _ = (state.statements_of(firm), state.books_in_use(firm)));
         _ = (runs.worth_keeping(LIARS[0]), runs.suspects(), state.is_refresh_due(&charter));
-        runs.timetable(work).time_for(work, 0, LinkSpeed::default());
+        runs.timetable(work).time_for_part(work, 0, LinkSpeed::default());
         runs.forecast(work, LinkSpeed::default(), 8);
     }
 }

@@ -59,17 +59,14 @@ impl ActiveRun {
         }
     }
 
-    /// The best successor takes over as soon as it can, and a lesser one only at the next checkpoint. If the run is
-    /// strict, any that may be honest does at once, or a liar who stands by could keep it waiting for one more step.
+    /// The best successor takes over as soon as it can, and a lesser one only at the next checkpoint.
     pub(super) fn count_stand_by(&mut self, from: ServerId) {
-        let is_strict = self.is_strict();
         let RunStage::Computing(attempt) = &mut self.stage else { return };
         let Some(call) = &mut attempt.handover_request else { return };
         call.ready_stand_bys.insert(from);
         let (current, lagging_at) = (attempt.members(), attempt.slowdown_meter.lagging_at());
-        let best = self.committees.best_successor(current, lagging_at, Servers::ALL);
-        let on_hand = self.committees.best_successor(current, lagging_at, attempt.on_hand());
-        if on_hand == best || is_strict && on_hand.is_some_and(|it| !self.committees.is_suspect(it)) {
+        let best_among = |servers| self.committees.best_successor(current, lagging_at, servers);
+        if best_among(attempt.on_hand()) == best_among(Servers::ALL) {
             self.try_to_hand_over();
         }
     }
@@ -98,7 +95,7 @@ impl ActiveRun {
 
     /// Weighs what the five have said about the interval that ends in `checkpoint`.
     fn review(&mut self, checkpoint: Checkpoint) {
-        let is_strict = self.is_strict();
+        let tolerance = self.tolerance(self.night.estimate);
         let RunStage::Computing(attempt) = &mut self.stage else { return };
         let (current, mut timing) = (attempt.members(), attempt.timing());
         let stragglers = attempt.named_by_three(|report| report.stragglers);
@@ -106,7 +103,7 @@ impl ActiveRun {
         if !stragglers.is_empty() {
             timing.scheduled_ms = timing.scheduled_ms.saturating_sub(timing.spare_ms);
         }
-        attempt.slowdown_meter.record(timing, is_strict);
+        attempt.slowdown_meter.record(timing, tolerance);
         if timing.took_ms <= timing.scheduled_ms {
             self.committees.halve_timeout(current);
         }
@@ -221,13 +218,14 @@ impl Attempt {
         let work = |of: fn(Timing) -> Work| Work {
             bytes: self.median(|it| of(it).bytes),
             layers: self.median(|it| of(it).layers),
+            processor_ms: self.median(|it| of(it).processor_ms),
         };
         Timing {
             took_ms: self.median(|it| it.took_ms),
             scheduled_ms: self.median(|it| it.scheduled_ms),
             spare_ms: self.median(|it| it.spare_ms),
+            night_s: self.median(|it| it.night_s),
             work: work(|it| it.work),
-            largest_step: work(|it| it.largest_step),
             links: LinkSpeed {
                 kilobytes_a_second: self.median(|it| it.links.kilobytes_a_second),
                 round_trip_us: self.median(|it| it.links.round_trip_us),

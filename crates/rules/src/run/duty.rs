@@ -20,6 +20,8 @@ const GRACE_AFTER_A_FAILED_CHECK: f64 = 1.0;
 const GRACE_AFTER_A_HANDOVER: f64 = 2.0;
 /// The same if the best committee on hand is known to hold a faulty server. Liars are always ready first.
 const GRACE_AMONG_SUSPECTS: f64 = 2.0;
+/// After more, two servers are at fault. Waiting would no longer spare a committee, and they could draw it out each time.
+const ATTEMPTS_ENDED_BY_ONE_LIAR: u32 = 3;
 
 /// Something that the log names by the hash of its manifest.
 #[derive(Clone, PartialEq)]
@@ -138,7 +140,7 @@ impl ActiveRun {
         let best_on_hand = self.committees.best_among(call.present());
         let grace = match self.last_abort().map(|abort| abort.complaint.fault) {
             _ if best_on_hand.is_some_and(|best| self.committees.is_suspect(best)) => GRACE_AMONG_SUSPECTS,
-            _ if self.is_strict() => GRACE,
+            _ if self.attempt_number > ATTEMPTS_ENDED_BY_ONE_LIAR => GRACE,
             Some(RunFault::CheckFailed | RunFault::Disagreed) => GRACE_AFTER_A_FAILED_CHECK,
             None if self.attempt_number > 0 => GRACE_AFTER_A_HANDOVER,
             _ => GRACE,

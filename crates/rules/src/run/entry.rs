@@ -85,10 +85,10 @@ pub struct Timing {
     pub scheduled_ms: u32,
     /// The part of that which allows for busy machines.
     pub spare_ms: u32,
+    /// About what the timetable gives the whole run.
+    pub night_s: u32,
     /// What was done in it.
     pub work: Work,
-    /// The most that one of its steps did.
-    pub largest_step: Work,
     /// The links on which it was done.
     pub links: LinkSpeed,
     /// The work of the whole run, as estimated from its shape.

@@ -14,7 +14,7 @@
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
 //! | `committees`, `evidence`, `suspicions` | Which committee is tried next, and what is remembered against it |
-//! | `work`, `nights`, `timetable`, `slowdown` | How long work may take, and whether a committee keeps to that |
+//! | `work`, `nights`, `timetable`, `tolerance`, `slowdown` | How long work may take, and whether a committee keeps to that |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
 //! | `roster` | The public description of a run's input |
@@ -35,6 +35,7 @@ mod suspicions;
 #[cfg(test)]
 mod tests;
 mod timetable;
+mod tolerance;
 mod work;
 #[cfg(test)]
 mod worst_case;
@@ -60,6 +61,7 @@ pub use setbacks::{AbortedAttempt, Setbacks};
 pub use suspicions::Suspects;
 use suspicions::Suspicions;
 pub use timetable::{MARGIN, Timetable};
+pub use tolerance::Tolerance;
 pub use work::{LinkSpeed, Work};
 
 /// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
@@ -67,13 +69,6 @@ pub use work::{LinkSpeed, Work};
 pub const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 /// That makes the longest timeout about eleven minutes.
 const MAX_DOUBLINGS: u32 = 7;
-/// Disks differ more than links do, and either may stall.
-const SPARE_TIMEOUTS: u32 = 6;
-const STRICT_SPARE_TIMEOUTS: u32 = 2;
-/// Two crashes end two attempts. From this one on, somebody may be spoiling committee after committee.
-const FIRST_STRICT_ATTEMPT: u32 = 3;
-/// In a night that sends less, a step is too short to be timed strictly on a machine that has other work.
-const BYTES_FOR_STRICTNESS: u64 = 1_000_000_000;
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,8 +106,6 @@ pub struct ActiveRun {
     committees: Committees,
     /// What its work has taken so far.
     night: Night,
-    /// Whether an earlier night has shown what steps take.
-    can_be_strict: bool,
     /// The committee that fixed the result.
     finishers: Servers,
     /// How often the list of committees was refilled since the last checkpoint.
@@ -133,7 +126,7 @@ pub enum RunStage {
 impl RunState {
     /// Starts a run that has closed. Does nothing while another is in progress.
     pub fn begin(&mut self, run: RunId) {
-        let Experience { nights, suspicions, turns } = &*self.experience;
+        let Experience { suspicions, turns, .. } = &*self.experience;
         self.active.get_or_insert_with(|| ActiveRun {
             run,
             attempt_number: 0,
@@ -142,7 +135,6 @@ impl RunState {
             setbacks: Setbacks::default(),
             committees: Committees::new(run, suspicions.clone(), turns.clone()),
             night: Night::default(),
-            can_be_strict: nights.have_reached(BYTES_FOR_STRICTNESS),
             finishers: Servers::default(),
             refills_in_vain: 0,
         });
@@ -246,17 +238,6 @@ impl ActiveRun {
             }
             _ => FIRST_TIMEOUT,
         }
-    }
-
-    /// Whether committees are given little time beyond the timetable's. They are once several have failed, since
-    /// liars can use up that time in each of twenty. They are no longer if that has left no committee to try.
-    pub fn is_strict(&self) -> bool {
-        self.can_be_strict && self.attempt_number >= FIRST_STRICT_ATTEMPT && self.setbacks.refills == 0
-    }
-
-    /// How many timeouts a step may take beyond its time, and a member to attest after another has.
-    pub fn spare_timeouts(&self) -> u32 {
-        if self.is_strict() { STRICT_SPARE_TIMEOUTS } else { SPARE_TIMEOUTS }
     }
 
     /// The number of the checkpoint that is due next.

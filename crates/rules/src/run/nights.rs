@@ -24,15 +24,14 @@ pub(super) struct Night {
     /// Its whole work, as estimated from its shape.
     pub estimate: Work,
     pub links: LinkSpeed,
-    pub sections: [Section; SECTIONS],
+    sections: [Section; SECTIONS],
 }
 
 /// The intervals that began in some part of a night.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Section {
-    pub took_ms: u64,
-    pub work: Work,
-    pub largest_step: Work,
+struct Section {
+    took_ms: u64,
+    work: Work,
 }
 
 /// The nights that are remembered.
@@ -52,10 +51,9 @@ impl Section {
     fn add(&mut self, other: Self) {
         self.took_ms = self.took_ms.saturating_add(other.took_ms);
         self.work += other.work;
-        self.largest_step = self.largest_step.max(other.largest_step);
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.took_ms == 0 || self.work.bytes == 0
     }
 }
@@ -63,9 +61,9 @@ impl Section {
 impl Night {
     /// Counts an interval that began at `progress_ppm`.
     pub fn record(&mut self, progress_ppm: u32, interval: Timing) {
-        let Timing { took_ms, work, largest_step, links, estimate, .. } = interval;
+        let Timing { took_ms, work, links, estimate, .. } = interval;
         (self.estimate, self.links) = (estimate, links);
-        self.sections[section_at(progress_ppm)].add(Section { took_ms: took_ms.into(), work, largest_step });
+        self.sections[section_at(progress_ppm)].add(Section { took_ms: took_ms.into(), work });
     }
 
     fn total(&self) -> Section {
@@ -74,18 +72,19 @@ impl Night {
         total
     }
 
-    /// What a section took, as a multiple of its link time. One without intervals gets the whole night's figure.
-    pub fn pace(&self, section: usize) -> f64 {
+    /// What a section took for the bytes and layers of `work`: the seconds, and that work with its processor time then.
+    /// A section without intervals goes by the whole night.
+    pub fn as_much_as(&self, work: Work, section: usize) -> (f64, Work) {
         let section =
             Some(self.sections[section]).filter(|it| !it.is_empty()).unwrap_or_else(|| self.total());
-        section.took_ms as f64 / 1e3 / self.links.seconds(section.work)
+        let share = self.links.seconds(work) / self.links.seconds(section.work);
+        let processor_ms = (share * section.work.processor_ms as f64) as u64;
+        (share * section.took_ms as f64 / 1e3, Work { processor_ms, ..work })
     }
 
     /// How long it would have taken with the work of `estimate`.
     pub fn seconds_with(&self, estimate: Work) -> f64 {
-        let Section { took_ms, work, .. } = self.total();
-        took_ms as f64 / 1e3 * self.links.seconds(work.scaled(self.estimate, estimate))
-            / self.links.seconds(work)
+        self.total().took_ms as f64 / 1e3 * self.links.seconds(estimate) / self.links.seconds(self.estimate)
     }
 
     fn is_comparable(&self, estimate: Work) -> bool {
@@ -120,11 +119,6 @@ impl Nights {
         if !had_setbacks || is_refuted {
             self.latest = Some(night);
         }
-    }
-
-    /// Whether some night was estimated at so many bytes or more.
-    pub fn have_reached(&self, bytes: u64) -> bool {
-        self.best.iter().any(|night| night.estimate.bytes >= bytes)
     }
 
     /// The best nights that are comparable with one of this work.

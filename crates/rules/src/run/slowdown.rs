@@ -7,21 +7,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Timing;
+use super::{Timing, Tolerance};
 
-/// A committee is replaced when it has lost about what a change costs at full scale. Then changing in
-/// vain at most doubles the loss.
-const TOLERATED_LAG_MS: i64 = 15_000;
-/// The same in a run that [is strict](super::ActiveRun::is_strict).
-const STRICTLY_TOLERATED_LAG_MS: i64 = 10_000;
-/// It may use up this much of the time that it has gained. That evens out unequal steps and short stalls, and takes a
+/// A committee may use up this much of the time that it has gained, and its head start. That evens out unequal steps and short stalls, and takes a
 /// night no further than its timetable.
 const LONGEST_LEAD_MS: i64 = 120_000;
-/// The first interval to lose more than this counts for only this much, unless the run is strict. Setting up
-/// permutations may take longer than scheduled in any committee, and to replace one for that would not help.
-const LAG_OF_A_SET_UP_MS: i64 = 10_000;
-/// But no more than this is excused, since liars could take it every night.
-const LONGEST_EXCUSE_MS: i64 = 60_000;
 /// A slowdown is averaged over about this much time, since the steps of the circuit differ.
 const MEMORY_MS: u64 = 60_000;
 
@@ -35,8 +25,7 @@ pub(super) struct SlowdownMeter {
     took_ms: u64,
     scheduled_ms: u64,
     /// How far it is behind the timetable, which runs from its selection. Negative if it is ahead.
-    lag_ms: i64,
-    was_excused: bool,
+    lag_ms: Option<i64>,
     is_too_late: bool,
 }
 
@@ -53,19 +42,17 @@ impl Slowdown {
 }
 
 impl SlowdownMeter {
-    pub fn record(&mut self, Timing { took_ms, scheduled_ms, .. }: Timing, is_strict: bool) {
+    pub fn record(&mut self, Timing { took_ms, scheduled_ms, night_s, .. }: Timing, tolerance: Tolerance) {
         if self.took_ms > MEMORY_MS {
             (self.took_ms, self.scheduled_ms) = (self.took_ms / 2, self.scheduled_ms / 2);
         }
         self.took_ms += u64::from(took_ms);
         self.scheduled_ms += u64::from(scheduled_ms);
-        let mut lost_ms = i64::from(took_ms) - i64::from(scheduled_ms);
-        if lost_ms > LAG_OF_A_SET_UP_MS && !is_strict && !self.was_excused {
-            self.was_excused = true;
-            lost_ms = LAG_OF_A_SET_UP_MS.max(lost_ms - LONGEST_EXCUSE_MS);
-        }
-        self.lag_ms = (self.lag_ms + lost_ms).clamp(-LONGEST_LEAD_MS, 2 * TOLERATED_LAG_MS);
-        self.is_too_late = self.lag_ms > if is_strict { STRICTLY_TOLERATED_LAG_MS } else { TOLERATED_LAG_MS };
+        let head_start_ms = i64::from(night_s) * i64::from(tolerance.head_start);
+        let lag_ms = self.lag_ms.unwrap_or(-head_start_ms) + i64::from(took_ms) - i64::from(scheduled_ms);
+        let tolerated_ms = tolerance.lag.as_millis() as i64;
+        self.lag_ms = Some(lag_ms.clamp(-LONGEST_LEAD_MS - head_start_ms, 2 * tolerated_ms));
+        self.is_too_late = lag_ms > tolerated_ms;
     }
 
     /// Its slowdown, if it has fallen too far behind.

@@ -76,6 +76,15 @@ impl Suspicions {
         self.sets.keys().filter(|(_, suspects)| suspects.is_within(committee)).count()
     }
 
+    /// Whether some committee other than this one has neither lied nor been late.
+    pub fn leave_another_than(&self, committee: Servers) -> bool {
+        Servers::committees().any(|other| other != committee && self.is_clear(other, Grounds::Lateness))
+    }
+
+    fn is_clear(&self, committee: Servers, weakest: Grounds) -> bool {
+        !self.sets.keys().any(|(grounds, suspects)| *grounds >= weakest && suspects.is_within(committee))
+    }
+
     /// A committee that has finished a run in time is not held to have been late before. Else one bad night would
     /// keep the honest five out for good.
     pub fn forget_lateness(&mut self, committee: Servers, before: RunId) {
@@ -88,10 +97,9 @@ impl Suspicions {
     /// Outages are left out: with them, an honest server that once crashed would be taken for one of two liars.
     pub fn suspects(&self) -> Suspects {
         let pairs = |weakest: Grounds| {
-            let sets = || self.sets.keys().filter(move |(grounds, _)| *grounds >= weakest);
-            let is_clear = |committee: &Servers| !sets().any(|(_, suspects)| suspects.is_within(*committee));
-            let is_any = sets().any(|(grounds, _)| *grounds == weakest);
-            Servers::committees().filter(|it| is_any && is_clear(it)).map(Servers::others).collect()
+            let is_any = self.sets.keys().any(|(grounds, _)| *grounds == weakest);
+            let clear = Servers::committees().filter(|&it| is_any && self.is_clear(it, weakest));
+            clear.map(Servers::others).collect()
         };
         Suspects { of_lying: pairs(Grounds::Lie), of_delaying: pairs(Grounds::Lateness) }
     }

@@ -102,6 +102,16 @@ impl Log {
         self.cast(ready_stand_bys, Vote::ReadyToTakeOver);
     }
 
+    /// The same with any timing, and all stand-bys ready.
+    fn report(&mut self, reported: Timing) {
+        let mut vote = self.checkpoint(0, Servers::default());
+        if let Vote::Checkpoint { timing, .. } = &mut vote {
+            *timing = reported;
+        }
+        self.cast(self.committee().unwrap(), vote);
+        self.cast(Servers::ALL, Vote::ReadyToTakeOver);
+    }
+
     /// Plays 60 intervals that are scheduled to take 20 s each, and returns how many seconds they took. A change takes 15.
     fn run(&mut self, took_s: impl Fn(Servers, u32) -> u32) -> u32 {
         let mut clock = 0;
@@ -295,7 +305,7 @@ fn a_failure_that_an_absence_explains_counts_against_nobody_else() {
 fn a_failed_check_outweighs_straggling() {
     let mut log = Log::new();
     log.selection(Servers::ALL);
-    (0..2).for_each(|_| log.interval(20, 1, servers(&[1, 2]), Servers::ALL));
+    log.interval(20, 1, servers(&[1, 2]), Servers::ALL);
     assert_eq!(log.selection(Servers::ALL), Some(servers(&[3, 4, 5, 6, 7])));
     log.cast(servers(&[7]), Vote::Complain(RunFault::CheckFailed.by_someone()));
     assert!(servers(&[1, 2]).is_within(log.selection(Servers::ALL).unwrap()));
@@ -357,7 +367,7 @@ fn a_pauser_stays_out_while_other_committees_are_tried() {
     log.cast(Servers::ALL, Vote::ReadyToTakeOver);
     for _ in 0..6 {
         assert!(!log.selection(Servers::ALL).unwrap().contains(ServerId::ALL[0]));
-        (0..2).for_each(|_| log.interval(40, 20, Servers::default(), Servers::ALL));
+        log.interval(40, 20, Servers::default(), Servers::ALL);
     }
 }
 
@@ -384,10 +394,14 @@ fn a_committee_that_keeps_the_timetable_stays_although_its_steps_differ() {
 }
 
 #[test]
-fn a_committee_is_excused_one_long_interval_and_not_two() {
+fn a_head_start_covers_one_long_interval_and_not_two() {
     for (long, handovers) in [(&[0][..], 0), (&[0, 30], 1), (&[0, 30, 31], 1)] {
         let mut log = Log::new();
-        log.run(|_, interval| if long.contains(&interval) { 90 } else { 18 });
+        for interval in 0..60 {
+            log.selection(Servers::ALL);
+            let took_ms = if long.contains(&interval) { 90_000 } else { 19_000 };
+            log.report(Timing { took_ms, scheduled_ms: 20_000, night_s: 2000, ..Timing::default() });
+        }
         assert_eq!(log.active().setbacks.handovers, handovers);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The floating-point numbers here only inform a server's own clock and status. None enters the replicated state.
 
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Sub};
 
 use gridlock_clearing::Estimate;
 use serde::{Deserialize, Serialize};
@@ -12,14 +12,20 @@ const BYTES_A_THOUSAND_GATES: u64 = 180;
 /// Faster or nearer links than these make little difference, since the processors then set the pace.
 const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
+/// The slowest member sets the pace, and equal machines differ by half from one host to the next.
+const SLOWEST_PROCESSORS: f64 = 1.5;
+const BYTES_OF_A_SMALL_RUN: u64 = 10_000_000_000;
 
-/// What a member sends, and how often it must wait for the others.
+/// What a member sends, how often it must wait for the others, and how long it computes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {
     /// Sent by one member.
     pub bytes: u64,
     /// Of the circuit.
     pub layers: u64,
+    /// Its processors' time, divided by their number. While it waits for nobody, all of them count as busy.
+    /// An estimate has none.
+    pub processor_ms: u64,
 }
 
 /// A server's links to the others, as it has measured them.
@@ -32,24 +38,15 @@ pub struct LinkSpeed {
 }
 
 impl Work {
-    /// The larger of each figure.
-    pub fn max(self, other: Self) -> Self {
-        Self { bytes: self.bytes.max(other.bytes), layers: self.layers.max(other.layers) }
-    }
-
-    /// What this becomes in a run that is estimated at `to`, if it was part of one that was estimated at `from`.
-    pub(super) fn scaled(self, from: Self, to: Self) -> Self {
-        let scale = |part: u64, from: u64, to: u64| (part as f64 * to as f64 / from.max(1) as f64) as u64;
-        Self {
-            bytes: scale(self.bytes, from.bytes, to.bytes),
-            layers: scale(self.layers, from.layers, to.layers),
-        }
+    /// Whether a run with this estimate is small: about a million invoices at most.
+    pub fn is_small(self) -> bool {
+        self.bytes < BYTES_OF_A_SMALL_RUN
     }
 }
 
 impl From<Estimate> for Work {
     fn from(Estimate { and_gates, layers }: Estimate) -> Self {
-        Self { bytes: and_gates / 1000 * BYTES_A_THOUSAND_GATES, layers }
+        Self { bytes: and_gates / 1000 * BYTES_A_THOUSAND_GATES, layers, processor_ms: 0 }
     }
 }
 
@@ -57,6 +54,19 @@ impl AddAssign for Work {
     fn add_assign(&mut self, other: Self) {
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.layers = self.layers.saturating_add(other.layers);
+        self.processor_ms = self.processor_ms.saturating_add(other.processor_ms);
+    }
+}
+
+impl Sub for Work {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            bytes: self.bytes - earlier.bytes,
+            layers: self.layers - earlier.layers,
+            processor_ms: self.processor_ms - earlier.processor_ms,
+        }
     }
 }
 
@@ -80,9 +90,20 @@ impl LinkSpeed {
         self.microseconds(work) as f64 / 1e6
     }
 
+    /// The *nominal time* of `work`. Sending, waiting for round trips and computing overlap in part, so the longest of
+    /// the three counts in full and the others by half.
+    pub(super) fn nominal_seconds(self, work: Work) -> f64 {
+        let times = [
+            self.seconds(Work { layers: 0, ..work }),
+            self.seconds(Work { bytes: 0, ..work }),
+            SLOWEST_PROCESSORS * work.processor_ms as f64 / 1e3,
+        ];
+        (times.iter().sum::<f64>() + times.into_iter().fold(0.0, f64::max)) / 2.0
+    }
+
     /// Whether neither figure differs from the other's by more than half.
     pub fn is_about(self, other: Self) -> bool {
-        let parts = [Work { bytes: 1 << 30, layers: 0 }, Work { bytes: 0, layers: 1 }];
+        let parts = [Work { bytes: 1 << 30, ..Work::default() }, Work { layers: 1, ..Work::default() }];
         let times = parts.map(|work| (self.microseconds(work), other.microseconds(work)));
         times.into_iter().all(|(ours, theirs)| 2 * ours.max(theirs) <= 3 * ours.min(theirs))
     }

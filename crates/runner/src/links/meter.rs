@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_rules::run::{Complaint, RunFault};
+use gridlock_rules::run::{Complaint, RunFault, Work};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
@@ -27,6 +27,9 @@ pub(crate) struct Meter {
     total_bytes_sent: Arc<AtomicU64>,
     /// For each channel, the messages that it has sent since the watchdog last looked.
     messages: Mutex<Vec<Arc<AtomicU64>>>,
+    /// Those of the circuit that have begun.
+    pub layers: Arc<AtomicU64>,
+    processor_us: AtomicU64,
     waiting_threads: AtomicUsize,
     lateness_ns: [AtomicU64; ServerId::COUNT],
 }
@@ -55,14 +58,31 @@ impl Meter {
         self.closed.store(true, Relaxed);
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+
     /// Fails if the channels must stop.
     pub(super) fn check(&self) -> Result<(), Complaint> {
         self.verdict()?;
-        if self.closed.load(Relaxed) { Err(RunFault::Local.by_someone()) } else { Ok(()) }
+        if self.is_closed() { Err(RunFault::Local.by_someone()) } else { Ok(()) }
     }
 
     pub fn bytes_sent(&self) -> u64 {
         self.bytes_sent.load(Relaxed)
+    }
+
+    /// All since the attempt began.
+    pub fn work(&self) -> Work {
+        let (layers, processor_us) = (self.layers.load(Relaxed), self.processor_us.load(Relaxed));
+        Work { bytes: self.bytes_sent(), layers, processor_ms: processor_us / 1000 }
+    }
+
+    /// Counts a `tick` in which each processor has `used` so much. If no thread waits for a peer, all of it counts:
+    /// the work may be on one thread, or wait for memory or a busy machine.
+    pub fn count_processors(&self, tick: Duration, used: Duration) {
+        let time = if self.is_waiting() { used.min(tick) } else { tick };
+        self.processor_us.fetch_add(time.as_micros() as u64, Relaxed);
     }
 
     /// How many messages the busiest channel has sent since the last call. Channels work side by side,
@@ -71,7 +91,7 @@ impl Meter {
         self.messages.lock().iter().map(|count| count.swap(0, Relaxed)).max().unwrap_or(0)
     }
 
-    pub fn is_waiting(&self) -> bool {
+    fn is_waiting(&self) -> bool {
         self.waiting_threads.load(Relaxed) > 0
     }
 

@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
+    sync::atomic::{AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
@@ -27,6 +28,8 @@ pub(crate) struct Port {
     pub me: ServerId,
     network: Box<dyn Network>,
     probes: Mutex<[TokenBucket; ServerId::COUNT]>,
+    /// In answer to probes, since the start.
+    pub pieces_sent: AtomicUsize,
     /// Links may arrive before this server has read in the log that it is selected.
     unclaimed: Mutex<[VecDeque<(Digest, usize, Connection)>; ServerId::COUNT]>,
     arrival: Condvar,
@@ -39,6 +42,7 @@ impl Port {
             me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
             network,
             probes: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(PROBE_BYTES_A_PEER))),
+            pieces_sent: AtomicUsize::new(0),
             unclaimed: Mutex::default(),
             arrival: Condvar::new(),
         })
@@ -71,7 +75,10 @@ impl Port {
             return Err(ErrorKind::ResourceBusy.into());
         }
         let zeros = vec![0; PROBE_PIECE_BYTES];
-        (0..bytes as usize / PROBE_PIECE_BYTES).try_for_each(|_| wire.send_bytes(&zeros, now + PROBE_TIME))
+        (0..bytes as usize / PROBE_PIECE_BYTES).try_for_each(|_| {
+            self.pieces_sent.fetch_add(1, Ordering::Relaxed);
+            wire.send_bytes(&zeros, now + PROBE_TIME)
+        })
     }
 
     /// Waits a moment for a link that `peer` dials.

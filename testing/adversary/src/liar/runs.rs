@@ -46,7 +46,7 @@ impl Host for LyingHost {
         if crate::tap::is_installed() {
             crate::tap::sealed(super::RUNNER.wait().store(), &*self.0, &entry);
         }
-        if tapped::withholds(&self.0, &entry) || for_time::withholds(super::NODE.wait(), &entry) {
+        if tapped::withholds(&self.0, &entry) || for_time::takes_over(super::NODE.wait(), &entry) {
             return;
         }
         if let Some(node) = as_a(Lie::Forger) {

@@ -4,8 +4,8 @@ use super::*;
 
 const INTERVALS: u32 = 100;
 /// A hundredth of a night of 12 million invoices.
-const WORK: Work = Work { bytes: 1_300_000_000, layers: 640 };
-const NIGHT: Work = Work { bytes: 100 * WORK.bytes, layers: 100 * WORK.layers };
+const WORK: Work = Work { bytes: 1_300_000_000, layers: 640, processor_ms: 2000 };
+const NIGHT: Work = Work { bytes: 100 * WORK.bytes, layers: 100 * WORK.layers, processor_ms: 0 };
 const CHANGE_S: f64 = 15.0;
 const NEAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 300_000, round_trip_us: 2000 };
 const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 20_000 };
@@ -48,16 +48,8 @@ impl Log {
             let mut vote = self.checkpoint(0, Servers::default());
             if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
                 checkpoint.progress_ppm = interval * 10_000;
-                let [took_ms, scheduled_ms] = [took_s, scheduled_s].map(|seconds| (seconds * 1e3) as u32);
-                *timing = Timing {
-                    took_ms,
-                    scheduled_ms,
-                    spare_ms: 0,
-                    work: WORK,
-                    largest_step: WORK,
-                    links,
-                    estimate: NIGHT,
-                };
+                *timing =
+                    timetable.timing(Duration::from_secs_f64(took_s), WORK, (interval - 1) * 10_000, links);
             }
             self.cast(committee, vote);
             self.cast(Servers::ALL, Vote::ReadyToTakeOver);
@@ -155,20 +147,42 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
 }
 
 #[test]
-fn from_the_fourth_attempt_of_a_later_night_a_committee_that_has_lost_eleven_seconds_is_replaced() {
-    for (is_later, aborts) in [(false, 3), (true, 2), (true, 3)] {
+fn once_a_committee_is_spoilt_one_that_has_lost_six_seconds_is_replaced_on_any_night() {
+    for (is_later, fault) in [false, true].into_iter().flat_map(|is_later| {
+        [RunFault::CheckFailed, RunFault::Overdue, RunFault::Restarted].map(|fault| (is_later, fault))
+    }) {
         let mut log = Log::new();
         if is_later {
             log.healthy_night(FAR);
         }
-        for _ in 0..aborts {
-            let committee = log.selection(Servers::ALL).unwrap();
-            log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
-        }
+        let committee = log.selection(Servers::ALL).unwrap();
+        log.cast(committee, Vote::Complain(fault.by_someone()));
         log.selection(Servers::ALL);
-        log.interval(31, 20, Servers::default(), Servers::ALL);
-        assert_eq!(log.committee().is_none(), is_later && aborts == 3);
+        log.report(Timing { took_ms: 26_000, scheduled_ms: 20_000, estimate: NIGHT, ..Timing::default() });
+        assert_eq!(log.committee().is_none(), fault != RunFault::Restarted);
     }
+}
+
+#[test]
+fn the_last_committee_that_may_be_honest_is_not_held_strictly() {
+    let mut log = Log::new();
+    for spoilt in 0..=20 {
+        let committee = log.selection(Servers::ALL).unwrap();
+        let is_strict = log.active().tolerance(NIGHT) == Tolerance::STRICT;
+        assert_eq!(is_strict, (1..20).contains(&spoilt));
+        log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+    }
+}
+
+#[test]
+fn processors_that_have_become_slower_are_allowed_for() {
+    let mut log = Log::new();
+    log.healthy_night(NEAR);
+    let time_s = |processor_ms| {
+        log.state.timetable(NIGHT).time_for(Work { processor_ms, ..WORK }, 0, NEAR).as_secs_f64()
+    };
+    assert!(time_s(WORK.processor_ms + 5000) >= time_s(WORK.processor_ms) + 5.0);
+    assert!((time_s(0) - time_s(WORK.processor_ms)).abs() < 0.01);
 }
 
 #[test]
