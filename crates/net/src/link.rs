@@ -32,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 /// A connection is given up when a call times out after this long with nothing heard on it at all.
 const SILENCE: Duration = Duration::from_secs(2);
+/// Notices are sent only for this long after an answer. Then a call must show that the connection is alive.
+const NOTICES_FOR: Duration = Duration::from_secs(1);
 /// The longest answer: a book at the listener's usual limit, with room to spare.
 const MAX_ANSWER_BYTES: usize = 512 << 20;
 
@@ -74,6 +76,7 @@ pub struct Link {
     state: tokio::sync::Mutex<State>,
 }
 
+#[derive(Clone)]
 enum State {
     New,
     Open(Arc<Connection>),
@@ -137,6 +140,20 @@ impl Link {
     /// Sends bytes and waits for the answer, for `timeout` in all. It never sends them twice.
     pub async fn call(&self, timeout: Duration, request: Vec<u8>) -> Result<Vec<u8>, NetError> {
         self.call_with(timeout, |_| request).await
+    }
+
+    /// Queues a short request to a peer that wants no answer, which costs both ends half as much as a call.
+    ///
+    /// Gives it back unless there is a connection with room that has lately carried an answer. The caller should
+    /// then [call](Self::call), which makes a connection or finds out that it is dead.
+    pub fn try_notify(&self, request: Vec<u8>) -> Result<(), Vec<u8>> {
+        let Ok(State::Open(connection)) = self.state.try_lock().as_deref().cloned() else { return Err(request) };
+        let answered_at = *connection.calls.answered_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if request.len() > frame::SMALL || answered_at.is_none_or(|at| at.elapsed() > NOTICES_FOR) {
+            return Err(request);
+        }
+        let notice = Frame { kind: Kind::Notice, call: 0, payload: request, _held: () };
+        connection.requests.try_send(notice).map_err(|error| error.into_inner().payload)
     }
 
     async fn call_with(
@@ -247,6 +264,7 @@ struct Calls {
     next: AtomicU32,
     /// Changes whenever something arrives.
     heard: AtomicU32,
+    answered_at: Mutex<Option<Instant>>,
     waiting: Mutex<Waiting>,
 }
 
@@ -282,8 +300,10 @@ impl Calls {
                     let limit = payload.try_into().map_err(|_| io::ErrorKind::InvalidData)?;
                     Err(NetError::TooLarge { max_bytes: u32::from_le_bytes(limit) })
                 }
+                Kind::Notice => return Err(io::ErrorKind::InvalidData.into()),
             };
             if let Some(caller) = self.waiting().remove(&head.call) {
+                *self.answered_at.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
                 caller.send(answer).ok();
             }
         }

@@ -447,8 +447,20 @@ where
             // An empty request is read whole without asking for room, wanted or not.
             let request =
                 request.filter(|_| wanted).ok_or(if too_large { Kind::TooLarge } else { Kind::Busy });
-            tokio::spawn(self.clone().take_call(connection.clone(), head, request, charge));
+            if head.kind == Kind::Notice && connection.caller.server.is_some() {
+                self.take_notice(connection, request.ok(), charge).await;
+            } else {
+                tokio::spawn(self.clone().take_call(connection.clone(), head, request, charge));
+            }
         }
+    }
+
+    /// A notice gets no task, so the connection's next frame waits for the handler.
+    async fn take_notice(&self, connection: &Connection, request: Option<Vec<u8>>, charge: Charge) {
+        if let Some(request) = request {
+            self.answer(connection.caller, request, &charge).await;
+        }
+        connection.free_places.add_permits(1);
     }
 
     /// A call keeps its memory and its place on the connection until its answer is written.

@@ -78,10 +78,11 @@ impl Links {
 impl Transport for Links {
     fn tell(&self, to: ServerId, message: Bytes) {
         let peer = self.peers[to.index()].clone();
+        let Err(request) = peer.gossip.try_notify([&[TELL], &message[..]].concat()) else { return };
         let bytes = (message.len() + MESSAGE_OVERHEAD_BYTES) as u32;
         if let Ok(room) = peer.room.clone().try_acquire_many_owned(bytes) {
             self.runtime.spawn(async move {
-                let _ = peer.gossip.call(TELL_TIMEOUT, [&[TELL], &message[..]].concat()).await;
+                let _ = peer.gossip.call(TELL_TIMEOUT, request).await;
                 drop(room);
             });
         }

@@ -39,7 +39,7 @@ use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
-const LOG_THREADS: usize = 8;
+const MAX_LOG_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 8;
 /// Calls that the kernel holds for us. It is enough for the rush before a cutoff.
 const BACKLOG: i32 = 4096;
@@ -81,7 +81,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         .build()
         .map_err(ServerError::Threads)?;
 
-    let stopped = run_on_threads(LOG_THREADS, &dir.data(Data::Votes), async |platform, engine| {
+    let stopped = run_on_threads(threads.clamp(2, MAX_LOG_THREADS), &dir.data(Data::Votes), async |platform, engine| {
         let operator = charter.operator(me);
         let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
         let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
