@@ -10,14 +10,14 @@ use std::{
 };
 
 use gridlock_protocol::{Charter, SecretKey};
-use gridlock_rules::run::{ActiveRun, LinkSpeed, RunEntry};
+use gridlock_rules::run::{ActiveRun, LinkSpeed, RunEntry, RunState};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{host::Host, links::Port, middleware::Middleware, status::Report, store::RunStore};
+use crate::{host::{Host, POLL}, links::Port, middleware::Middleware, status::Report, store::RunStore};
 
-/// How often a thread that waits for the log looks at it.
-const POLL: Duration = Duration::from_millis(20);
+/// How often an idle thread looks at the clock and the disk, while the runs do not change.
+const IDLE_POLL: Duration = Duration::from_millis(500);
 /// How long a vote may go without effect before it is cast again.
 const REPEAT: Duration = Duration::from_secs(3);
 
@@ -50,6 +50,24 @@ impl Context {
     pub fn pause(&self) -> bool {
         thread::sleep(POLL);
         !self.is_stopping()
+    }
+
+    /// The runs whenever they have changed, and now and then besides, until the runner stops.
+    pub fn states(&self) -> impl Iterator<Item = Arc<RunState>> {
+        let mut seen = None;
+        std::iter::from_fn(move || {
+            if let Some(seen) = seen.take() {
+                self.host.wait_for_change(&seen, IDLE_POLL);
+            }
+            while !self.is_stopping() {
+                seen = self.host.state();
+                if seen.is_some() {
+                    break;
+                }
+                self.pause();
+            }
+            seen.clone()
+        })
     }
 
     /// What has become of `earlier`, as long as its attempt lasts.

@@ -35,8 +35,7 @@ fn follow(cx: &Context, which: fn(&RunState) -> Vec<Artifact>) {
     let due_now = || cx.host.state().map(|state| which(&state));
     let mut fetcher = Fetcher::default();
     let (mut seen, mut seen_at) = (Vec::new(), Instant::now());
-    while cx.pause() {
-        let Some(due) = due_now() else { continue };
+    for due in cx.states().map(|state| which(&state)) {
         if due == seen && seen_at.elapsed() < RESCAN {
             continue;
         }

@@ -1,12 +1,15 @@
 //! All that a runner needs from the server around it.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, thread, time::Duration};
 
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Mode, Outline};
 use gridlock_protocol::{BookId, RunId};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_sharing::HeldSeeds;
+
+/// How often a thread that waits for the log looks at it, unless the host tells it of changes.
+pub(crate) const POLL: Duration = Duration::from_millis(20);
 
 /// The log and the books. The runner calls it from threads of its own, several at a time, and
 /// tries again later after any error.
@@ -15,6 +18,11 @@ pub trait Host: Send + Sync {
     /// asked many times a second. What it returns must survive a crash, for the runner erases
     /// whatever it no longer mentions.
     fn state(&self) -> Option<Arc<RunState>>;
+
+    /// Sleeps until [`Self::state`] is no longer `seen`, or for `limit` at most. It may return sooner.
+    fn wait_for_change(&self, _seen: &Arc<RunState>, limit: Duration) {
+        thread::sleep(limit.min(POLL));
+    }
 
     /// Offers an entry to the log in this server's name, without waiting. The runner repeats itself
     /// until it sees the effect.

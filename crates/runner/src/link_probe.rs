@@ -67,8 +67,7 @@ pub(crate) fn run(cx: &Context) {
     let open_run = (0, Instant::now());
     let mut probe = Probe { cx, round_trips_at: None, rates: None, were_books_arriving: false, open_run };
     let mut probed = None;
-    while cx.pause() {
-        let Some(state) = cx.host.state() else { continue };
+    for state in cx.states() {
         match state.active() {
             Some(active) if probed != Some(active.run) => {
                 probed = probe.at_the_start(active).map(|()| active.run)

@@ -29,8 +29,7 @@ const RETRY: Duration = Duration::from_millis(250);
 
 pub(crate) fn run(cx: &Context) {
     let mut books = None;
-    while cx.pause() {
-        let Some(state) = cx.host.state() else { continue };
+    for state in cx.states() {
         cx.report.follow(&state, cx.bytes_sent.load(Ordering::Relaxed));
         if !state.is_member(cx.me) {
             cx.store.allow_sweeps();

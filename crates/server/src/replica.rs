@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Charter, DecodeError, ServerId, decode, decode_up_to, encode};
 use gridlock_rules::run::RunState;
+use parking_lot::{Condvar, Mutex};
 
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::Machine;
@@ -30,6 +32,8 @@ pub struct Replica {
     pub state: Watched<State>,
     /// A copy of its runs, for those who need not wake at every book.
     pub runs: Watched<Arc<RunState>>,
+    /// Wakes threads when `runs` changes, which itself wakes only tasks.
+    runs_changed: (Mutex<()>, Condvar),
     /// Work for [`crate::books`].
     pub touched: Watched<Touched>,
 }
@@ -38,7 +42,19 @@ impl Replica {
     /// With an empty replicated state.
     pub fn new(charter: &Charter) -> Self {
         let charter = Watched::new(Arc::new(charter.as_enacted(&[])));
-        Self { charter, state: Watched::default(), runs: Watched::default(), touched: Watched::default() }
+        Self {
+            charter,
+            state: Watched::default(),
+            runs: Watched::default(),
+            runs_changed: Default::default(),
+            touched: Watched::default(),
+        }
+    }
+
+    /// Blocks this thread until [`Self::runs`] is no longer `seen`, or for `limit` at most.
+    pub fn wait_for_other_runs(&self, seen: &Arc<RunState>, limit: Duration) {
+        let (lock, changed) = &self.runs_changed;
+        changed.wait_while_for(&mut lock.lock(), |()| Arc::ptr_eq(&self.runs.read(), seen), limit);
     }
 
     /// Has these firms looked at again.
@@ -54,6 +70,9 @@ impl Replica {
         }
         let now = Arc::new(self.state.read().runs().clone());
         self.runs.update(|runs| *runs = now);
+        let (lock, changed) = &self.runs_changed;
+        let _none_about_to_wait = lock.lock();
+        changed.notify_all();
     }
 }
 

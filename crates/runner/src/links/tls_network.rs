@@ -16,12 +16,12 @@ use gridlock_net::{
 use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags};
+use rustix::net::Shutdown;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use super::{
     network::{Answer, Connection, Hello, Network},
-    tls_stream::{Session, TlsStream, wait_for_any},
+    tls_stream::{Session, TlsStream},
 };
 
 /// How long a caller has to say who it is and what it wants.
@@ -42,7 +42,7 @@ const BACKLOG: i32 = 4096;
 const ACCEPT_THREADS: usize = 4;
 /// How long the first try to connect gets. Each further one gets a quarter more.
 const FIRST_TRY: Duration = Duration::from_millis(150);
-const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(100);
 
 /// A caller that has not said who it is. One that hangs up instead keeps its place for [`GRACE_PERIOD`], or
 /// else a flood of calls that end at once would get a thread for each.
@@ -83,14 +83,19 @@ impl Network for TlsNetwork {
 
     fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>) {
         thread::scope(|scope| {
-            (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(is_open, answer)))
+            (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(is_open, answer)));
+            while is_open() {
+                thread::sleep(POLL);
+            }
+            // This ends every `accept` that waits.
+            rustix::net::shutdown(&self.listener, Shutdown::Read).ok();
         });
     }
 }
 
 impl TlsNetwork {
     pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
-        listener.set_nonblocking(true)?;
+        listener.set_nonblocking(false)?;
         rustix::net::listen(&listener, BACKLOG)?;
         Ok(Self {
             listener,
@@ -112,8 +117,10 @@ impl TlsNetwork {
             while is_open() {
                 let (socket, address) = match self.listener.accept() {
                     Ok((socket, address)) => (Arc::new(socket), address.ip()),
+                    Err(_) if !is_open() => break,
                     Err(error) => {
-                        self.await_caller(&error);
+                        tracing::warn!(%error, "cannot accept on the run port");
+                        thread::sleep(POLL);
                         continue;
                     }
                 };
@@ -132,14 +139,6 @@ impl TlsNetwork {
             }
             self.unauthenticated.lock().drain(..).for_each(hang_up);
         });
-    }
-
-    fn await_caller(&self, error: &io::Error) {
-        let mut listener = [PollFd::new(&self.listener, PollFlags::IN)];
-        if error.kind() != ErrorKind::WouldBlock || wait_for_any(&mut listener, POLL).is_err() {
-            tracing::warn!(%error, "cannot accept on the run port");
-            thread::sleep(POLL);
-        }
     }
 
     /// Makes room for a caller, by hanging up on an older one if need be. False if it is turned away.

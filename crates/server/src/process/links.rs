@@ -153,7 +153,9 @@ pub fn handler(node: &Node) -> Handler<Vec<u8>, Vec<u8>> {
                     let paced = tokio::spawn(async move {
                         let _turn = turn;
                         let (delay, answer) = answering.await.unwrap_or_default();
-                        tokio::time::sleep(delay).await;
+                        if !delay.is_zero() {
+                            tokio::time::sleep(delay).await;
+                        }
                         answer
                     });
                     return paced.await.unwrap_or_default();

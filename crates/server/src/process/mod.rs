@@ -77,6 +77,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     let for_firms = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, MAX_API_THREADS))
         .max_blocking_threads(4 * MAX_API_THREADS)
+        .thread_name("api")
         .enable_all()
         .build()
         .map_err(ServerError::Threads)?;

@@ -26,6 +26,10 @@ impl Host for Node {
             .then(|| self.core.replica.runs.read().clone())
     }
 
+    fn wait_for_change(&self, seen: &Arc<RunState>, limit: Duration) {
+        self.core.replica.wait_for_other_runs(seen, limit);
+    }
+
     fn submit(&self, entry: RunEntry) {
         self.core.submit(&Command::Run(entry));
     }

@@ -42,6 +42,10 @@ impl Host for LyingHost {
         self.0.state()
     }
 
+    fn wait_for_change(&self, seen: &Arc<RunState>, limit: Duration) {
+        self.0.wait_for_change(seen, limit);
+    }
+
     fn submit(&self, mut entry: RunEntry) {
         if crate::tap::is_installed() {
             crate::tap::sealed(super::RUNNER.wait().store(), &*self.0, &entry);
