@@ -482,7 +482,7 @@ fn an_idle_log_does_not_fill_the_disk() {
         world.start_all();
         let server = ServerId::ALL[0];
         serving(world, &[server]).await;
-        within_limit(world, "time to pass", world.rng.pause(100_000..100_001)).await;
+        within_limit(world, "time to pass", world.rng.pause(200_000..200_001)).await;
         assert!(world.api(server).unwrap().status().log_height > 150);
         assert!(world.disks(server)[0].lock().records.len() < 60);
     });

@@ -123,8 +123,10 @@ impl BlockStore {
     }
 
     /// Returns once a block that five have voted for is on this server's disk too.
-    pub(super) async fn secure(&self, id: BlockId) {
-        self.keep(&self.obtain(id).await).await;
+    pub(super) async fn secure(&self, id: BlockId) -> Arc<Block> {
+        let block = self.obtain(id).await;
+        self.keep(&block).await;
+        block
     }
 
     /// Returns once `block` is on the disk.

@@ -52,6 +52,8 @@ struct View {
     number: u64,
     leader: ServerId,
     began: SystemTime,
+    /// How long its leader was meant to wait beyond the usual, because the log was idle.
+    excused: Duration,
 }
 
 impl Leaders {
@@ -68,12 +70,20 @@ impl Leaders {
         }
     }
 
+    /// Will not count so much of the view in progress, unless that times out. A block that a liar has held
+    /// back may show later that the log was not idle, so an excuse is never taken back.
+    pub fn excuse(&mut self, wait_in: impl FnOnce(u64) -> Duration) {
+        if let Some(current) = &mut self.current {
+            current.excused = current.excused.max(wait_in(current.number));
+        }
+    }
+
     /// Notes that the view before `view` is over, and decides whether to skip this one.
     pub fn begin(&mut self, view: u64, leader: ServerId, now: SystemTime) {
         if self.current.as_ref().is_some_and(|current| current.number >= view) {
             return;
         }
-        let ended = self.current.replace(View { number: view, leader, began: now });
+        let ended = self.current.replace(View { number: view, leader, began: now, excused: Duration::ZERO });
         if let Some(ended) = ended {
             let took = now.duration_since(ended.began).unwrap_or_default();
             self.suspended.iter_mut().for_each(|it| it.age += took);
@@ -104,6 +114,7 @@ impl Leaders {
 
     fn judge(&mut self, view: &View, took: Duration) {
         let timed_out = took >= self.timeout;
+        let took = if timed_out { took } else { took.saturating_sub(view.excused) };
         let skipped_in_vain = timed_out && self.skips(view.number);
         let suspension = self.suspended.iter_mut().find(|it| it.leader == view.leader);
         let was_skipped_in_vain = suspension.is_some_and(|it| std::mem::take(&mut it.skipped_in_vain));
@@ -167,6 +178,20 @@ mod tests {
         assert!((20..100).all(|views| !run(views, hiccups).contains(&7)));
         let slow_once = |view, _| if view == 10 { 900 } else { 250 };
         assert_eq!([2100, 3500].map(|views| run(views, slow_once).len()), [6, 7]);
+    }
+
+    #[test]
+    fn waiting_on_an_idle_log_is_not_slow_but_timing_out_is() {
+        let is_suspended = |excused_ms: u64, took_ms: u64| {
+            let mut leaders = Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST);
+            for (view, ms) in [(0, 0), (1, 10), (2, 10 + took_ms)] {
+                leaders.excuse(|ended| Duration::from_millis(ended * excused_ms));
+                leaders.begin(view, ServerId::ALL[1], SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+            }
+            leaders.skips(2)
+        };
+        assert_eq!([is_suspended(0, 760), is_suspended(500, 760)], [true, false]);
+        assert!(is_suspended(1000, 1200));
     }
 
     #[test]

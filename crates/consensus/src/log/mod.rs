@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`mempool`] | sends this server's entries to every leader, and keeps those of the others |
 //! | [`proposals`] | makes and checks blocks, within each author's and leader's rate limit |
+//! | `pace` | says how long a leader waits for entries |
 //! | [`blocks`] | stores the bodies of blocks, and fetches missing ones |
 //! | [`simplex`] | agrees on their hashes; [`timeouts`] and [`leaders`] say how long it waits for a leader |
 //! | [`progress`] | knows what is final and what is applied |
@@ -24,6 +25,7 @@ mod follow;
 pub mod leaders;
 pub mod mempool;
 mod messages;
+mod pace;
 pub mod progress;
 pub mod proposals;
 pub mod reports;
@@ -263,7 +265,7 @@ impl Log {
         self.progress.position.when(|position| position.height > height).await;
     }
 
-    /// For how long no block has been applied. Even an idle log adds several a second.
+    /// For how long no block has been applied. Even an idle log adds one a second.
     pub fn stalled_for(&self) -> Duration {
         self.progress.stalled_for()
     }

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, ServerId};
+use parking_lot::Mutex;
 
 use super::blocks::{Block, BlockId, BlockStore, MAX_BLOCK_COST};
 use super::entry::{Cursors, Entry};
 use super::env::Env;
 use super::mempool::Mempool;
+use super::pace::Pace;
 use super::progress::{Finality, Progress};
 use super::{Gossip, simplex};
 use crate::allowance::Allowances;
@@ -26,9 +28,7 @@ pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
 /// A server whose state is more views than this behind the log neither proposes entries nor votes for any.
 const MAX_UNAPPLIED_VIEWS: u64 = 12;
-/// How long a leader with nothing to say waits before it proposes an empty block.
-const IDLE_PACE: Duration = Duration::from_millis(250);
-/// The same if entries are waiting, but their authors may have no more for now.
+/// How long a leader waits before it proposes an empty block, if the entries' authors may have no more for now.
 const THROTTLED_PACE: Duration = Duration::from_millis(20);
 
 impl Block {
@@ -52,6 +52,7 @@ pub struct Proposals {
     as_author: Allowances,
     /// What is left to each server for its own blocks.
     as_leader: Allowances,
+    pub(super) pace: Mutex<Pace>,
 }
 
 impl Proposals {
@@ -68,6 +69,7 @@ impl Proposals {
             blocks: blocks.clone(),
             as_author: Allowances::new(AUTHOR_RATE, &env.platform),
             as_leader: Allowances::new(LEADER_RATE, &env.platform),
+            pace: Mutex::default(),
         }
     }
 
@@ -82,18 +84,31 @@ impl Proposals {
                 room[entry.author.index()] = room[entry.author.index()].saturating_sub(entry.cost());
             }
         }
-        let entries =
-            self.env.platform.within(IDLE_PACE, self.gather(cursors, room)).await.unwrap_or_default();
+        let has_entries = self.wait_for_entries(view, &cursors).await;
+        let entries = if has_entries { self.gather(cursors, room).await } else { Vec::new() };
+        self.pace.lock().note_proposal(view, self.env.platform.now());
         let block = Arc::new(Block::new(view, parent, entries));
         self.env.peers.tell(self.env.peers.all(), &Gossip::Block(block.bytes.clone()));
         self.blocks.keep(&block).await;
         block.id.digest
     }
 
-    /// Waits for entries that follow `cursors`, and charges their authors for those that it gives.
+    /// Waits for an entry that follows `cursors`, and then a moment for more. Says whether any has come in time.
+    async fn wait_for_entries(&self, view: u64, cursors: &Cursors) -> bool {
+        let (wait, mut has_entries) = (self.pace.lock().wait(view), false);
+        let waiting = async {
+            self.caught_up().await;
+            self.mempool.pending.when(|pending| pending.has_next(cursors)).await;
+            has_entries = true;
+            let batching = self.pace.lock().batching();
+            self.env.platform.sleep(batching).await;
+        };
+        self.env.platform.within(wait, waiting).await;
+        has_entries
+    }
+
+    /// The entries that follow `cursors` and that their authors can pay for, which it charges them.
     async fn gather(&self, cursors: Cursors, room: [usize; SERVERS]) -> Vec<Entry> {
-        self.caught_up().await;
-        self.mempool.pending.when(|pending| pending.has_next(&cursors)).await;
         let affordable = self.mempool.pending.until(|pending| {
             let allowance = ServerId::ALL.map(|author| self.as_author.left(author).min(room[author.index()]));
             Some(pending.select(cursors, self.env.me, allowance, MAX_BLOCK_COST)).filter(|it| !it.is_empty())

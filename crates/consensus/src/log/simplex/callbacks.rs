@@ -76,7 +76,10 @@ impl CertifiableAutomaton for Callbacks {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
         let voter = self.0.clone();
         self.answer(async move {
-            voter.blocks.secure(block_id(view_of(&round), payload)).await;
+            let block = voter.blocks.secure(block_id(view_of(&round), payload)).await;
+            let now = voter.env.platform.now();
+            voter.proposals.pace.lock().note_block(block.id.view, block.entries.is_empty(), now);
+            voter.excuse_idle_wait();
             true
         })
     }

@@ -38,9 +38,9 @@ impl Elector<Scheme> for InTurn {
 
     fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
         let (voter, view) = (&self.0, view_of(&round));
-        let mut leaders = voter.leaders.lock();
-        leaders.begin(view, leader_of(view), voter.env.platform.now());
-        let named = if leaders.skips(view) { voter.env.me } else { leader_of(view) };
+        voter.leaders.lock().begin(view, leader_of(view), voter.env.platform.now());
+        voter.excuse_idle_wait();
+        let named = if voter.leaders.lock().skips(view) { voter.env.me } else { leader_of(view) };
         // The library numbers the servers in the order of their keys.
         let key = &voter.progress.keys.servers[named.index()];
         Participant::new(voter.progress.keys.servers.iter().filter(|other| *other < key).count() as u32)

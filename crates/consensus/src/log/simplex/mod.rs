@@ -136,6 +136,11 @@ impl Voter {
         }
     }
 
+    /// Call it when a view has begun and when a block has been noted, which happens in either order.
+    fn excuse_idle_wait(&self) {
+        self.leaders.lock().excuse(|view| self.proposals.pace.lock().idle_wait(view));
+    }
+
     /// Erases the library's journal, or stops the server.
     pub(super) async fn drop_journal(&self, runtime: &impl Runtime) {
         self.env.halt.unless(drop_journal(runtime, &self.journal).await).await;

@@ -1,0 +1,95 @@
+//! How long a leader waits before it proposes.
+//!
+//! A view costs the seven servers some 300 messages and 90 syncs, whatever its block holds. So an idle log makes
+//! few, and a busy one lets entries gather. `journal/a-cheaper-log.md` has the measurements.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+/// How long a leader with nothing to say waits before it proposes an empty block.
+const SHORT_WAIT: Duration = Duration::from_millis(250);
+/// How much longer it waits once the log is idle. Together they leave a slow disk 450 ms of the leader's timeout.
+const IDLE_WAIT: Duration = Duration::from_millis(500);
+/// The log is idle after so many empty blocks. With fewer, the second of two lying leaders could wait longer.
+const IDLE_AFTER_BLOCKS: usize = 2;
+const BLOCKS_REMEMBERED: usize = 8;
+/// The longest that a leader lets entries gather.
+const MAX_BATCHING: Duration = Duration::from_millis(150);
+
+/// What this server has seen of the latest blocks that five have voted for.
+#[derive(Default)]
+pub struct Pace {
+    /// By view, whether the block was empty.
+    blocks: BTreeMap<u64, bool>,
+    /// The view of this server's last proposal, and when it made that.
+    proposed: Option<(u64, SystemTime)>,
+    /// How long the last of its proposals took to get five votes.
+    voting: Duration,
+}
+
+impl Pace {
+    /// This server has proposed a block.
+    pub fn note_proposal(&mut self, view: u64, now: SystemTime) {
+        self.proposed = Some((view, now));
+    }
+
+    /// Five have voted for a block.
+    pub fn note_block(&mut self, view: u64, is_empty: bool, now: SystemTime) {
+        if let Some((_, then)) = self.proposed.take_if(|&mut (ours, _)| ours == view) {
+            self.voting = now.duration_since(then).unwrap_or_default();
+        }
+        self.blocks.insert(view, is_empty);
+        if self.blocks.len() > BLOCKS_REMEMBERED {
+            self.blocks.pop_first();
+        }
+    }
+
+    /// How long the leader of `view` waits for a first entry.
+    pub fn wait(&self, view: u64) -> Duration {
+        SHORT_WAIT + self.idle_wait(view)
+    }
+
+    /// The part of that which only an idle log has. It follows from blocks that five have voted for, so the others
+    /// know not to hold it against the leader.
+    pub fn idle_wait(&self, view: u64) -> Duration {
+        let empty_blocks = self.blocks.range(..view).rev().take_while(|&(_, &is_empty)| is_empty).count();
+        if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { Duration::ZERO }
+    }
+
+    /// How long it then waits for more: as long as a vote takes. One book brings seven entries, and one that
+    /// misses the block would wait about as long for the next.
+    pub fn batching(&self) -> Duration {
+        self.voting.min(MAX_BATCHING)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn only_the_two_blocks_before_a_view_make_it_idle() {
+        let mut pace = Pace::default();
+        for (view, is_empty) in [(1, false), (2, true), (4, true), (6, false), (7, true)] {
+            pace.note_block(view, is_empty, at(0));
+        }
+        assert_eq!(Vec::from_iter((0..10).filter(|&view| pace.wait(view) > SHORT_WAIT)), [5, 6]);
+    }
+
+    #[test]
+    fn entries_gather_for_as_long_as_our_last_block_was_voted_on_but_not_for_long() {
+        let mut pace = Pace::default();
+        let mut batching_after = |view, voted_view, voted_ms| {
+            pace.note_proposal(view, at(100));
+            pace.note_block(voted_view, false, at(voted_ms));
+            pace.batching()
+        };
+        assert_eq!(batching_after(1, 1, 130), Duration::from_millis(30));
+        assert_eq!(batching_after(8, 9, 190), Duration::from_millis(30));
+        assert_eq!(batching_after(15, 15, 9000), MAX_BATCHING);
+    }
+}
