@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
+use std::num::NonZeroU32;
 use std::ops::{BitAnd, BitOr, BitXor, Not};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -22,15 +23,28 @@ use crate::{Column, Route, Selection, Span};
 #[derive(Clone)]
 pub struct Bits(pub(crate) Rc<Node>);
 
+/// With its counts of references it fills one cache line. A small run spends half of its time on nodes.
 pub(crate) struct Node {
     pub span: Span,
     /// A function of public data alone. It has one plane, and an AND with it is linear.
     pub public: bool,
     pub state: RefCell<State>,
     /// See [`Bits::depth`].
-    depth: u32,
-    /// Scratch for the compiler: this node's register, if it has one.
-    pub register: Cell<Option<u32>>,
+    depth: u16,
+    /// Scratch for the compiler: one more than this node's register, if it has one.
+    register: Cell<Option<NonZeroU32>>,
+}
+
+const _: () = assert!(size_of::<Node>() <= 48);
+
+impl Node {
+    pub fn register(&self) -> Option<usize> {
+        self.register.get().map(|next| next.get() as usize - 1)
+    }
+
+    pub fn set_register(&self, register: Option<usize>) {
+        self.register.set(register.and_then(|register| NonZeroU32::new(register as u32 + 1)));
+    }
 }
 
 pub(crate) enum State {
@@ -38,9 +52,13 @@ pub(crate) enum State {
     /// One column for each lane.
     Known(Arc<[Column]>),
     Unary(Unary, Bits),
-    Binary(Binary, Bits, Bits),
+    Xor(Bits, Bits),
+    /// An AND whose second operand is public.
+    Mask(Bits, Bits),
+    /// The only gate that costs communication.
+    And(Bits, Bits),
     /// Some columns on their way along a route. It is no vector: only [`Unary::Unpack`] reads it.
-    ColumnBatch(Route, Vec<Bits>),
+    ColumnBatch(Box<(Route, Vec<Bits>)>),
 }
 
 #[derive(Clone)]
@@ -52,16 +70,7 @@ pub(crate) enum Unary {
     Parity(Selection),
     Fill(Span),
     /// One column of a batch, once it has arrived.
-    Unpack(usize, Span),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Binary {
-    Xor,
-    /// An AND whose second operand is public.
-    Mask,
-    /// The only gate that costs communication.
-    And,
+    Unpack(u32, Span),
 }
 
 impl Bits {
@@ -69,15 +78,14 @@ impl Bits {
         let depth = match &state {
             State::Constant(_) | State::Known(_) => 0,
             State::Unary(_, only) => only.depth(),
-            State::Binary(gate, left, right) => {
-                left.depth().max(right.depth()) + u32::from(*gate == Binary::And)
-            }
-            State::ColumnBatch(_, columns) => {
-                columns.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32
+            State::Xor(left, right) | State::Mask(left, right) => left.depth().max(right.depth()),
+            State::And(left, right) => left.depth().max(right.depth()) + 1,
+            State::ColumnBatch(batch) => {
+                batch.1.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32
             }
         };
         Self(Rc::new(Node {
-            depth,
+            depth: depth.try_into().unwrap_or(u16::MAX),
             span: span.clone(),
             public,
             state: RefCell::new(state),
@@ -92,7 +100,7 @@ impl Bits {
 
     /// Public bits: one at the selected positions.
     pub fn marking(selection: &Selection) -> Self {
-        Self::known(selection.whole(), true, selection.mask.clone())
+        Self::known(selection.whole(), true, selection.masks())
     }
 
     pub(crate) fn known(span: &Span, public: bool, pieces: Arc<[Column]>) -> Self {
@@ -107,8 +115,8 @@ impl Bits {
         };
         let span = &route.arrival;
         let batch =
-            Self::new(span, false, State::ColumnBatch(route.clone(), columns.iter().map(operand).collect()));
-        (0..columns.len()).map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
+            Self::new(span, false, State::ColumnBatch(Box::new((route.clone(), columns.iter().map(operand).collect()))));
+        (0..columns.len() as u32).map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
     }
 
     /// Its public geometry.
@@ -188,9 +196,9 @@ impl Bits {
         }
     }
 
-    fn binary(gate: Binary, left: &Self, right: &Self) -> Self {
+    fn binary(gate: fn(Self, Self) -> State, left: &Self, right: &Self) -> Self {
         let public = left.0.public && right.0.public;
-        Self::new(left.span(), public, State::Binary(gate, left.clone(), right.clone()))
+        Self::new(left.span(), public, gate(left.clone(), right.clone()))
     }
 
     /// The value of a vector that has been evaluated.
@@ -203,13 +211,13 @@ impl Bits {
                 };
                 self.span().pieces().iter().map(piece).collect()
             }
-            State::Unary(..) | State::Binary(..) | State::ColumnBatch(..) => unreachable!("it was evaluated"),
+            _ => unreachable!("it was evaluated"),
         }
     }
 
     /// About how many layers away its value is. Circuits take their earliest operands first by this.
     pub(crate) fn depth(&self) -> u32 {
-        if matches!(*self.0.state.borrow(), State::Known(_)) { 0 } else { self.0.depth }
+        if matches!(*self.0.state.borrow(), State::Known(_)) { 0 } else { self.0.depth.into() }
     }
 
     pub(crate) fn as_constant(&self) -> Option<bool> {
@@ -227,6 +235,9 @@ impl Bits {
 /// Frees a chain of gates in a loop. Left to recursion, a long one would overflow the stack.
 impl Drop for Node {
     fn drop(&mut self) {
+        if matches!(self.state.get_mut(), State::Constant(_) | State::Known(_)) {
+            return;
+        }
         let (mut next, mut others) = (Some(self.state.replace(State::Constant(false))), Vec::new());
         while let Some(state) = next.take().or_else(|| others.pop()) {
             let mut release = |operand: Bits| {
@@ -237,8 +248,8 @@ impl Drop for Node {
             match state {
                 State::Constant(_) | State::Known(_) => {}
                 State::Unary(_, only) => release(only),
-                State::Binary(_, left, right) => [left, right].into_iter().for_each(release),
-                State::ColumnBatch(_, columns) => columns.into_iter().for_each(release),
+                State::Xor(left, right) | State::Mask(left, right) | State::And(left, right) => [left, right].into_iter().for_each(release),
+                State::ColumnBatch(batch) => batch.1.into_iter().for_each(release),
             }
         }
     }
@@ -266,7 +277,7 @@ impl BitXor for &Bits {
             (Some(true), _) => !other,
             (_, Some(true)) => !self,
             _ if self.is(other) => Bits::constant(self.span(), false),
-            _ => Bits::binary(Binary::Xor, self, other),
+            _ => Bits::binary(State::Xor, self, other),
         }
     }
 }
@@ -280,9 +291,9 @@ impl BitAnd for &Bits {
             (Some(false), _) | (_, Some(true)) => self.clone(),
             (_, Some(false)) | (Some(true), _) => other.clone(),
             _ if self.is(other) => self.clone(),
-            _ if other.0.public => Bits::binary(Binary::Mask, self, other),
-            _ if self.0.public => Bits::binary(Binary::Mask, other, self),
-            _ => Bits::binary(Binary::And, self, other),
+            _ if other.0.public => Bits::binary(State::Mask, self, other),
+            _ if self.0.public => Bits::binary(State::Mask, other, self),
+            _ => Bits::binary(State::And, self, other),
         }
     }
 }

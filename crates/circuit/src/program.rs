@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use crate::bits::{Binary, State, Unary};
+use crate::bits::{State, Unary};
 use crate::fusion::fuse;
 use crate::schedule::{Instruction, critical_path, depth, latest, schedule};
 use crate::urgency::{Urgency, urgencies};
@@ -55,19 +55,26 @@ impl Gate {
 
 impl Program {
     /// Also returns the nodes whose values an execution yields: those on the way to the targets, the
-    /// targets included, that something outside the program still refers to.
+    /// targets included, that something outside the program still refers to. They must be given those
+    /// values, since all other gates are freed.
     pub fn compile(targets: Vec<Bits>) -> (Self, Vec<Bits>) {
         let (gates, nodes) = linearise(targets);
         let mut reads = count_reads(&gates, &[]);
 
         let (mut results, mut kept) = (Vec::new(), Vec::new());
         for (register, node) in nodes.into_iter().enumerate() {
-            node.0.register.set(None);
+            node.0.set_register(None);
+            if matches!(gates[register], Gate::Known(_)) {
+                continue;
+            }
             let held_outside = Rc::strong_count(&node.0) > 1 + reads[register] as usize;
-            if held_outside && !matches!(gates[register], Gate::Known(_)) {
+            if held_outside {
                 reads[register] += 1;
                 results.push(register);
                 kept.push(node);
+            } else {
+                // Freeing the graph in this order misses the cache far less than freeing it from the targets.
+                node.0.state.replace(State::Constant(false));
             }
         }
         let gates = fuse(gates, &reads, &mut results);
@@ -121,7 +128,7 @@ fn count_reads(gates: &[Gate], results: &[usize]) -> Vec<u32> {
 /// [`linearise`], for a look that runs nothing.
 fn survey(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
     let (gates, nodes) = linearise(targets);
-    nodes.iter().for_each(|node| node.0.register.set(None));
+    nodes.iter().for_each(|node| node.0.set_register(None));
     (gates, nodes)
 }
 
@@ -131,29 +138,32 @@ fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
     let mut stack: Vec<Bits> =
         targets.into_iter().rev().filter(|bits| bits.as_constant().is_none()).collect();
     while let Some(node) = stack.pop() {
-        if node.0.register.get().is_some() {
+        if node.0.register().is_some() {
             continue;
         }
         let register =
-            |operand: &Bits| operand.0.register.get().map(|r| r as usize).ok_or_else(|| operand.clone());
-        let gate = match &*node.0.state.borrow() {
+            |operand: &Bits| operand.0.register().ok_or_else(|| operand.clone());
+        let state = node.0.state.borrow();
+        let both = |left, right| Ok([register(left)?, register(right)?]);
+        let gate = match &*state {
             State::Constant(_) => unreachable!("constants are folded away as gates are made"),
             State::Known(pieces) => Ok(Gate::Known(pieces.clone())),
             State::Unary(gate, only) => register(only).map(|only| Gate::Unary(gate.clone(), only)),
-            State::Binary(gate, left, right) => register(left).and_then(|left| {
-                let right = register(right)?;
-                Ok(match gate {
-                    Binary::Xor => Gate::Xor(left, right),
-                    Binary::Mask => Gate::Mask(left, right),
-                    Binary::And => Gate::Sum { pairs: vec![[left, right]], len: node.span().len() },
-                })
-            }),
-            State::ColumnBatch(route, columns) => (columns.iter().map(register).collect::<Result<_, _>>())
-                .map(|columns| Gate::ColumnBatch { route: route.id, rows: route.len, columns }),
+            State::Xor(left, right) => both(left, right).map(|[left, right]| Gate::Xor(left, right)),
+            State::Mask(left, right) => both(left, right).map(|[left, right]| Gate::Mask(left, right)),
+            State::And(left, right) => {
+                both(left, right).map(|pair| Gate::Sum { pairs: vec![pair], len: node.span().len() })
+            }
+            State::ColumnBatch(batch) => {
+                let (route, columns) = &**batch;
+                let columns = columns.iter().map(register).collect::<Result<_, _>>();
+                columns.map(|columns| Gate::ColumnBatch { route: route.id, rows: route.len, columns })
+            }
         };
+        drop(state);
         match gate {
             Ok(gate) => {
-                node.0.register.set(Some(gates.len() as u32));
+                node.0.set_register(Some(gates.len()));
                 gates.push(gate);
                 nodes.push(node);
             }

@@ -10,12 +10,12 @@ use crate::Column;
 
 /// The length of a vector, cut into one consecutive piece for each lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Span(Arc<[usize]>);
+pub struct Span(Arc<Vec<usize>>);
 
 impl Span {
     /// Pieces of the given lengths.
     pub fn new(pieces: impl IntoIterator<Item = usize>) -> Self {
-        Self(pieces.into_iter().collect())
+        Self(Arc::new(pieces.into_iter().collect()))
     }
 
     /// `len` positions in pieces of about equal length.
@@ -57,8 +57,11 @@ impl Span {
 
 /// A public subset of a span's positions, which are themselves a span.
 #[derive(Clone, Debug)]
-pub struct Selection {
-    pub(crate) mask: Arc<[Column]>,
+pub struct Selection(Arc<Selected>);
+
+#[derive(Debug)]
+struct Selected {
+    mask: Arc<[Column]>,
     whole: Span,
     chosen: Span,
 }
@@ -81,29 +84,34 @@ impl Selection {
     pub(crate) fn from_masks(mask: Vec<Column>) -> Self {
         let ones = |mask: &Column| mask.words().iter().map(|word| word.count_ones() as usize).sum();
         let (whole, chosen) = (Span::new(mask.iter().map(Column::len)), Span::new(mask.iter().map(ones)));
-        Self { mask: mask.into(), whole, chosen }
+        Self(Arc::new(Selected { mask: mask.into(), whole, chosen }))
     }
 
     /// The same positions, as a selection from those of a wider one.
     pub(crate) fn among(&self, wider: &Self) -> Self {
         let lane = |(lane, mask): (usize, &Column)| {
-            Column::from_words(1, wider.chosen.pieces()[lane], compress(&[mask.words()], wider.mask(lane)))
+            Column::from_words(1, wider.chosen().pieces()[lane], compress(&[mask.words()], wider.mask(lane)))
         };
-        Self::from_masks(self.mask.iter().enumerate().map(lane).collect())
+        Self::from_masks(self.0.mask.iter().enumerate().map(lane).collect())
+    }
+
+    /// The masks of all lanes.
+    pub(crate) fn masks(&self) -> Arc<[Column]> {
+        self.0.mask.clone()
     }
 
     /// One lane's mask, as the kernels take it.
     pub(crate) fn mask(&self, lane: usize) -> Mask<'_> {
-        Mask { words: self.mask[lane].words(), ones: self.chosen.pieces()[lane] }
+        Mask { words: self.0.mask[lane].words(), ones: self.chosen().pieces()[lane] }
     }
 
     /// The span that it selects from.
     pub fn whole(&self) -> &Span {
-        &self.whole
+        &self.0.whole
     }
 
     /// The span of the selected positions.
     pub fn chosen(&self) -> &Span {
-        &self.chosen
+        &self.0.chosen
     }
 }

@@ -1,6 +1,6 @@
 //! What the open run would take if it closed now.
 
-use std::{fs, thread};
+use std::{fs, sync::LazyLock, thread};
 
 use gridlock_protocol::Forecast;
 use gridlock_rules::run::LinkSpeed;
@@ -20,6 +20,10 @@ const BYTES_A_SLOT: u64 = 370;
 const LANE_BYTES_A_SLOT: u64 = 1000;
 const MOST_LANE_BYTES: u64 = 2 << 30;
 
+/// Reading these takes some 40 system calls, and anybody may ask for the status.
+static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+static MEMORY_LIMIT_BYTES: LazyLock<Option<u64>> = LazyLock::new(memory_limit_bytes);
+
 /// There is none before the run has books and the links have been measured.
 pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     let ((outline, mode), links) = (cx.host.outlook(), *cx.links.lock());
@@ -32,14 +36,13 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     } else {
         links
     };
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, cores);
+    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
     let lane_bytes = MOST_LANE_BYTES.min(LANE_BYTES_A_SLOT * outline.slots);
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,
         memory_bytes: BYTES_OF_AN_IDLE_SERVER + BYTES_A_SLOT * outline.slots + lane_bytes,
-        memory_limit_bytes: memory_limit_bytes(),
+        memory_limit_bytes: *MEMORY_LIMIT_BYTES,
     })
 }
 
