@@ -23,7 +23,6 @@ use gridlock_rules::state::BookKey;
 
 /// The firm's own copy is usually just behind, so give it this long. Also the pause between two tries.
 const GRACE: Duration = Duration::from_millis(500);
-const POLL: Duration = Duration::from_millis(50);
 const BOOKS_A_BATCH: usize = 1024;
 /// A batch stops growing at this many bytes of books.
 const BATCH_BYTES: usize = 1 << 20;
@@ -83,7 +82,7 @@ impl Books {
             let mut batches = [Priority::Urgent, Priority::Background].into_iter();
             let Some((priority, (keys, bytes))) = batches.find_map(|it| Some((it, self.next_batch(it)?)))
             else {
-                self.core.platform.sleep(POLL).await;
+                self.core.platform.sleep(self.time_until_due()).await;
                 continue;
             };
             let begin = |key| {
@@ -109,6 +108,13 @@ impl Books {
                 batch.iter().map(|it| it.key).filter(|key| index.missing.contains_key(key)).collect();
             index.repairs[priority as usize].extend(failed.into_iter().map(|key| (now, key)));
         }
+    }
+
+    /// How soon a missing book can be due for repair, even one that is yet to be listed.
+    fn time_until_due(&self) -> Duration {
+        let index = self.index.lock();
+        let oldest = index.repairs.iter().filter_map(|queue| queue.front());
+        GRACE.saturating_sub(oldest.map(|&(since, _)| self.core.platform.since(since)).max().unwrap_or_default())
     }
 
     /// Indexes the books that are on our disk and intact, and gives the others.
