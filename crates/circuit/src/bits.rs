@@ -114,9 +114,14 @@ impl Bits {
             None => bits.clone(),
         };
         let span = &route.arrival;
-        let batch =
-            Self::new(span, false, State::ColumnBatch(Box::new((route.clone(), columns.iter().map(operand).collect()))));
-        (0..columns.len() as u32).map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone()))).collect()
+        let batch = Self::new(
+            span,
+            false,
+            State::ColumnBatch(Box::new((route.clone(), columns.iter().map(operand).collect()))),
+        );
+        (0..columns.len() as u32)
+            .map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone())))
+            .collect()
     }
 
     /// Its public geometry.
@@ -248,7 +253,9 @@ impl Drop for Node {
             match state {
                 State::Constant(_) | State::Known(_) => {}
                 State::Unary(_, only) => release(only),
-                State::Xor(left, right) | State::Mask(left, right) | State::And(left, right) => [left, right].into_iter().for_each(release),
+                State::Xor(left, right) | State::Mask(left, right) | State::And(left, right) => {
+                    [left, right].into_iter().for_each(release)
+                }
                 State::ColumnBatch(batch) => batch.1.into_iter().for_each(release),
             }
         }

@@ -97,7 +97,9 @@ impl Registers<'_> {
 
     fn run_linear(&mut self, register: usize) -> Result<(), Abort> {
         self.values[register] = Some(match self.gates[register] {
-            Gate::Unary(Unary::Unpack(column, ref span), batch) => self.unpack(batch, column as usize, span)?,
+            Gate::Unary(Unary::Unpack(column, ref span), batch) => {
+                self.unpack(batch, column as usize, span)?
+            }
             _ => self.linear(register),
         });
         Ok(())

@@ -141,8 +141,7 @@ fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
         if node.0.register().is_some() {
             continue;
         }
-        let register =
-            |operand: &Bits| operand.0.register().ok_or_else(|| operand.clone());
+        let register = |operand: &Bits| operand.0.register().ok_or_else(|| operand.clone());
         let state = node.0.state.borrow();
         let both = |left, right| Ok([register(left)?, register(right)?]);
         let gate = match &*state {

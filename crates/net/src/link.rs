@@ -147,7 +147,9 @@ impl Link {
     /// Gives it back unless there is a connection with room that has lately carried an answer. The caller should
     /// then [call](Self::call), which makes a connection or finds out that it is dead.
     pub fn try_notify(&self, request: Vec<u8>) -> Result<(), Vec<u8>> {
-        let Ok(State::Open(connection)) = self.state.try_lock().as_deref().cloned() else { return Err(request) };
+        let Ok(State::Open(connection)) = self.state.try_lock().as_deref().cloned() else {
+            return Err(request);
+        };
         let answered_at = *connection.calls.answered_at.lock().unwrap_or_else(PoisonError::into_inner);
         if request.len() > frame::SMALL || answered_at.is_none_or(|at| at.elapsed() > NOTICES_FOR) {
             return Err(request);

@@ -14,7 +14,13 @@ use gridlock_rules::run::{ActiveRun, LinkSpeed, RunEntry, RunState};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
 
-use crate::{host::{Host, POLL}, links::Port, middleware::Middleware, status::Report, store::RunStore};
+use crate::{
+    host::{Host, POLL},
+    links::Port,
+    middleware::Middleware,
+    status::Report,
+    store::RunStore,
+};
 
 /// How often an idle thread looks at the clock and the disk, while the runs do not change.
 const IDLE_POLL: Duration = Duration::from_millis(500);

@@ -190,9 +190,20 @@ fn two_leaders_in_a_row_stall_the_log_only_once() {
     simulate(5, 0, async |world| {
         let log = start(world).await;
         world.network_faults.lock().withholding.extend(&ServerId::ALL[5..]);
-        assert!(slowest_save(world, &log, 1..6).await > 2 * SECOND);
-        let slowest = slowest_save(world, &log, 6..40).await;
-        assert!(slowest < 2 * SECOND, "{slowest:?}");
+        // The two views after the newest final one may have been proposed already. Then each has one turn.
+        let view = || log.progress.position.read().tip.view;
+        let (round_ends, mut next, mut slowest) = (view() + 2 + 7, 1, Duration::ZERO);
+        while view() < round_ends {
+            slowest = slowest.max(slowest_save(world, &log, next..next + 1).await);
+            next += 1;
+        }
+        assert!(slowest > 2 * SECOND);
+        let first = next;
+        while next < first + 34 || view() < round_ends + 100 {
+            let took = slowest_save(world, &log, next..next + 1).await;
+            assert!(took < 2 * SECOND, "{took:?}");
+            next += 1;
+        }
     });
 }
 

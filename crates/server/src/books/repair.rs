@@ -114,7 +114,9 @@ impl Books {
     fn time_until_due(&self) -> Duration {
         let index = self.index.lock();
         let oldest = index.repairs.iter().filter_map(|queue| queue.front());
-        GRACE.saturating_sub(oldest.map(|&(since, _)| self.core.platform.since(since)).max().unwrap_or_default())
+        GRACE.saturating_sub(
+            oldest.map(|&(since, _)| self.core.platform.since(since)).max().unwrap_or_default(),
+        )
     }
 
     /// Indexes the books that are on our disk and intact, and gives the others.

@@ -82,49 +82,53 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         .build()
         .map_err(ServerError::Threads)?;
 
-    let stopped = run_on_threads(threads.clamp(2, MAX_LOG_THREADS), &dir.data(Data::Votes), async |platform, engine| {
-        let operator = charter.operator(me);
-        let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
-        let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
-        let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
-        let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
+    let stopped = run_on_threads(
+        threads.clamp(2, MAX_LOG_THREADS),
+        &dir.data(Data::Votes),
+        async |platform, engine| {
+            let operator = charter.operator(me);
+            let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
+            let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
+            let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
+            let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
 
-        let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
-        let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
-        let runs = Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights))));
-        let metrics = Arc::new(Metrics::new(&dir.data_path()));
-        let api = Api { node: node.clone(), runs: runs.clone() };
+            let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
+            let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
+            let runs = Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights))));
+            let metrics = Arc::new(Metrics::new(&dir.data_path()));
+            let api = Api { node: node.clone(), runs: runs.clone() };
 
-        tokio::spawn(links::serve_peers(
-            register(private)?,
-            node.clone(),
-            middleware.peer_handler(links::handler(&node)),
-        ));
-        {
-            let _entered = for_firms.enter();
-            tokio::spawn(serve_firms(
-                register(public)?,
+            tokio::spawn(links::serve_peers(
+                register(private)?,
                 node.clone(),
-                middleware.api_handler(api_handler(api.clone(), metrics.clone())),
+                middleware.peer_handler(links::handler(&node)),
             ));
-            if let Some(socket) = monitor {
-                tokio::spawn(monitor::serve(register(socket)?, api, metrics));
+            {
+                let _entered = for_firms.enter();
+                tokio::spawn(serve_firms(
+                    register(public)?,
+                    node.clone(),
+                    middleware.api_handler(api_handler(api.clone(), metrics.clone())),
+                ));
+                if let Some(socket) = monitor {
+                    tokio::spawn(monitor::serve(register(socket)?, api, metrics));
+                }
             }
-        }
-        let (noting, followed) = (runs.clone(), node.clone());
-        tokio::spawn(async move { noting.nights.follow(&followed).await });
-        let (own_dir, charter_id) = (dir.clone(), charter.id());
-        tokio::spawn(async move {
-            runs.catch_up().await;
-            tracing::info!("caught up");
-            own_dir.erase_set_aside();
-            own_dir.note_charter(charter_id);
-        });
-        tokio::select! {
-            reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
-            failure = follow_amendments(dir, &node) => failure,
-        }
-    });
+            let (noting, followed) = (runs.clone(), node.clone());
+            tokio::spawn(async move { noting.nights.follow(&followed).await });
+            let (own_dir, charter_id) = (dir.clone(), charter.id());
+            tokio::spawn(async move {
+                runs.catch_up().await;
+                tracing::info!("caught up");
+                own_dir.erase_set_aside();
+                own_dir.note_charter(charter_id);
+            });
+            tokio::select! {
+                reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
+                failure = follow_amendments(dir, &node) => failure,
+            }
+        },
+    );
     for_firms.shutdown_background();
     if let Err(ServerError::Halted(Halted::DamagedBooks(error))) = &stopped {
         tracing::error!(%error, "rebuilding the damaged store of books from the peers");
