@@ -4,18 +4,21 @@
 //! Records have a fixed width, and their number is padded, so that a book's length shows only its [`Shape`].
 //!
 //! A book is a list of *slots*, payables first and then receivables. Each slot is three
-//! little-endian words: counterparty, reference and amount. Each side is in strictly ascending order
-//! of counterparty and reference, and the slots of one counterparty are an *account*. The circuit
+//! little-endian words: counterparty, reference, and amount with [`Options`]. Each side is in strictly ascending order
+//! of counterparty, priority and reference, and the slots of one counterparty are an *account*. The circuit
 //! ignores a side that is out of order or has more accounts than its [`Shape`] says.
 //!
-//! A statement has two words for each slot of the book: the amount that was outstanding, and its setoff.
+//! A statement has two words for each slot of the book: the amount that was outstanding with what the other firm
+//! has let it be [`Told`], and its setoff.
 
 mod invoice;
+mod options;
 
 pub use invoice::{Invoice, normalise_firm_id, normalise_number};
+pub use options::{CONSENT_BIT, Day, LAST_DAY_BITS, Options, PRIORITY_BITS};
 use serde::{Deserialize, Serialize};
 
-/// The circuit reads this many bits of an amount and ignores the rest.
+/// The low bits of a word that hold an amount.
 pub const AMOUNT_BITS: usize = 40;
 /// The largest amount of one invoice, a little over 10^12 cents.
 pub const MAX_AMOUNT_CENTS: u64 = (1 << AMOUNT_BITS) - 1;
@@ -45,7 +48,7 @@ pub struct ReferenceTag(pub u64);
 impl ReferenceTag {
     /// The tag of exactly this text. Normalise the number first.
     ///
-    /// An account's setoff goes to its invoices in the order of their tags. So that this is mostly
+    /// Invoices with one due date, or none, are set off in the order of their tags. So that this is mostly
     /// the oldest first, a tag begins with the number that the text's digits make, modulo 2^24.
     /// Groups of digits are padded for that, the last to four places and the others to two, so that
     /// `2026-999` comes before `2027-1`.
@@ -178,49 +181,89 @@ impl Book {
     /// Sorts and pads the entries. Where several have one side, counterparty and reference, each
     /// becomes a slot of padding, so that nothing is set off against it.
     pub fn lay_out(entries: &[Entry], padding: Padding) -> Result<Self, BookError> {
+        Self::lay_out_with(entries, |_| Options::default(), padding)
+    }
+
+    /// The same, with the options of the entry at each place. Padding has none, so no other firm can count it.
+    pub fn lay_out_with(
+        entries: &[Entry],
+        options: impl Fn(usize) -> Options,
+        padding: Padding,
+    ) -> Result<Self, BookError> {
         if let Some(entry) = entries.iter().position(|entry| entry.amount_cents > MAX_AMOUNT_CENTS) {
             return Err(BookError::AmountTooLarge { entry });
         }
         let shape = Shape { slots: [0; 2], accounts: [0; 2] };
         let mut book = Self { shape, bytes: Vec::new(), slot_of: vec![0; entries.len()] };
         for side in Side::BOTH {
-            let sorted = sorted_side(entries, side);
+            let sorted = sorted_side(entries, &options, side);
             let slots = padded(sorted.len().max(padding.min_slots_a_side as usize));
             if slots > MAX_SLOTS_A_SIDE as usize {
                 return Err(BookError::TooManyInvoices);
             }
-            let partners = sorted.chunk_by(|a, b| a.0 == b.0).count();
+            let partners = sorted.chunk_by(|a, b| a.counterparty == b.counterparty).count();
             book.shape.slots[side as usize] = slots as u32;
             book.shape.accounts[side as usize] =
                 if padding.hide_partners { slots } else { padded(partners) } as u32;
 
-            for &(counterparty, reference, entry) in &sorted {
+            for &Slot { counterparty, priority, reference, entry } in &sorted {
                 book.slot_of[entry] = (book.bytes.len() / (8 * BOOK_SLOT_WORDS)) as u32;
-                let amount_cents = if reference.is_real() { entries[entry].amount_cents } else { 0 };
-                book.push(counterparty, reference, amount_cents);
+                let amount = match reference.is_real() {
+                    true => entries[entry].amount_cents | options(entry).encode(priority),
+                    false => Options::default().encode(priority),
+                };
+                book.push(counterparty, reference, amount);
             }
             // Padding joins the last account, so that it needs none of its own.
-            let last = sorted.last().map_or(FirmTag(0), |last| last.0);
-            (sorted.len()..slots).for_each(|serial| book.push(last, ReferenceTag::padding(side, serial), 0));
+            let (last, priority) =
+                sorted.last().map_or((FirmTag(0), 0), |last| (last.counterparty, last.priority));
+            for serial in sorted.len()..slots {
+                book.push(last, ReferenceTag::padding(side, serial), Options::default().encode(priority));
+            }
         }
         Ok(book)
     }
 
-    fn push(&mut self, counterparty: FirmTag, reference: ReferenceTag, amount_cents: u64) {
-        self.bytes.extend([counterparty.0, reference.0, amount_cents].map(u64::to_le_bytes).as_flattened());
+    fn push(&mut self, counterparty: FirmTag, reference: ReferenceTag, amount_and_options: u64) {
+        self.bytes
+            .extend([counterparty.0, reference.0, amount_and_options].map(u64::to_le_bytes).as_flattened());
     }
 }
 
-/// The counterparty, reference and place of each entry on one side, strictly ascending.
-fn sorted_side(entries: &[Entry], side: Side) -> Vec<(FirmTag, ReferenceTag, usize)> {
-    let on_side = entries.iter().enumerate().filter(|(_, entry)| entry.side == side);
-    let real = |reference: ReferenceTag| ReferenceTag(reference.0 & u64::MAX >> 1);
+/// Its order is that of a side.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Slot {
+    counterparty: FirmTag,
+    priority: u8,
+    reference: ReferenceTag,
+    /// The place in the list of entries.
+    entry: usize,
+}
+
+/// The entries of one side, strictly ascending.
+fn sorted_side(entries: &[Entry], options: impl Fn(usize) -> Options, side: Side) -> Vec<Slot> {
+    let slot = |(entry, &Entry { counterparty, reference, .. }): (usize, &Entry)| Slot {
+        counterparty,
+        priority: 0,
+        reference: ReferenceTag(reference.0 & u64::MAX >> 1),
+        entry,
+    };
     let mut sorted: Vec<_> =
-        on_side.map(|(i, entry)| (entry.counterparty, real(entry.reference), i)).collect();
+        entries.iter().enumerate().filter(|(_, entry)| entry.side == side).map(slot).collect();
     sorted.sort_unstable();
-    let repeats = sorted.chunk_by_mut(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|same| same.len() > 1);
-    repeats.flatten().enumerate().for_each(|(serial, repeat)| repeat.1 = ReferenceTag::padding(side, serial));
-    sorted.sort_unstable();
+    let name = |slot: &Slot| (slot.counterparty, slot.reference);
+    let repeats = sorted.chunk_by_mut(|a, b| name(a) == name(b)).filter(|same| same.len() > 1);
+    repeats
+        .flatten()
+        .enumerate()
+        .for_each(|(serial, repeat)| repeat.reference = ReferenceTag::padding(side, serial));
+
+    for account in sorted.chunk_by_mut(|a, b| a.counterparty == b.counterparty) {
+        account.sort_unstable_by_key(|slot| (options(slot.entry).due, slot.reference));
+        let priorities = options::priorities(&Vec::from_iter(account.iter().map(|slot| slot.reference)));
+        account.iter_mut().zip(priorities).for_each(|(slot, priority)| slot.priority = priority);
+        account.sort_unstable();
+    }
     sorted
 }
 
@@ -245,6 +288,19 @@ pub struct Line {
     pub open_cents: u64,
     /// What the run set off.
     pub setoff_cents: u64,
+    /// What the other firm's book said of it.
+    pub told: Told,
+}
+
+/// What a firm learns of the other firm's copy of an invoice. Each but the first is one bit above the open amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Told {
+    /// It was not found, or the charter or the other firm does not let it be told. These look alike.
+    Nothing,
+    /// It has the same amount.
+    Matched,
+    /// It has another.
+    AmountDiffers,
 }
 
 /// Reads a statement: one line for each slot of the book.
@@ -252,7 +308,15 @@ pub fn read_statement(shape: Shape, bytes: &[u8]) -> Result<Vec<Line>, BookError
     if bytes.len() != shape.statement_bytes() {
         return Err(BookError::WrongLength);
     }
-    let line = |bytes: &[u8]| Line { open_cents: word(&bytes[..8]), setoff_cents: word(&bytes[8..]) };
+    let line = |bytes: &[u8]| {
+        let first = word(&bytes[..8]);
+        let (told, open_cents) = match first >> AMOUNT_BITS {
+            0b01 => (Told::Matched, first & MAX_AMOUNT_CENTS),
+            0b10 => (Told::AmountDiffers, first & MAX_AMOUNT_CENTS),
+            _ => (Told::Nothing, first),
+        };
+        Line { open_cents, setoff_cents: word(&bytes[8..]), told }
+    };
     Ok(bytes.chunks(8 * STATEMENT_SLOT_WORDS).map(line).collect())
 }
 

@@ -12,7 +12,7 @@ fn statement(setoffs_cents: [u64; 3]) -> Result<Statement, StatementError> {
     let lines = invoices.into_iter().zip(setoffs_cents).map(|((side, name, number, cents), setoff_cents)| {
         let [counterparty, name, number, issued, due] = ["DE1", name, number, "", ""].map(String::from);
         let invoice = Invoice { side, counterparty, number, amount_cents: cents, name, issued, due };
-        (invoice, Line { open_cents: cents, setoff_cents })
+        (invoice, Line { open_cents: cents, setoff_cents, told: gridlock_book::Told::Nothing })
     });
     let [cooperative, firm, currency, date] = ["Rhine", "DE800000000", "EUR", "2027-01-04"].map(String::from);
     Statement::new(Heading { cooperative, firm, currency, run: 7, summed_from: None, date }, lines)

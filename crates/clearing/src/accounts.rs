@@ -65,8 +65,7 @@ impl Grouping {
         running.xor(&self.previous(&running))
     }
 
-    /// Spreads each account's flow over its confirmed invoices, in the order of their references. Both
-    /// firms list the same invoices in the same order, so both arrive at the same setoffs.
+    /// Spreads each account's flow over its confirmed invoices, in the order of their slots.
     pub fn distribute(&self, confirmed: &Int, capacity: &Int, flow: &Int) -> Int {
         // A slot is set off as far as the running sum of its side stays below its account's limit.
         let zero = Int::constant(self.slots.outer(), 0);

@@ -4,7 +4,7 @@
 //! the outstanding amounts, the names in the present books, and the names and setoffs of the runs that
 //! they missed.
 
-use gridlock_book::{AMOUNT_BITS, BOOK_SLOT_WORDS, STATEMENT_SLOT_WORDS, Shape};
+use gridlock_book::{AMOUNT_BITS, BOOK_SLOT_WORDS, PRIORITY_BITS, STATEMENT_SLOT_WORDS, Shape};
 use gridlock_circuit::{Bits, Int, Rows};
 
 use crate::layout::Layout;
@@ -12,6 +12,8 @@ use crate::{History, Job};
 
 /// A slot's name is two words: its counterparty and its reference.
 pub const NAME_BITS: usize = 128;
+/// The word with its options follows.
+pub const SLOT_BITS: usize = 64 * BOOK_SLOT_WORDS;
 
 /// Where one book lies in the input, in words.
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ pub fn places(job: &Job) -> impl Iterator<Item = Vec<Place>> {
 struct Slot {
     counterparty: usize,
     reference: usize,
+    options: usize,
     /// What the statement says was outstanding, or the book's amount where there is no statement.
     amount: usize,
     /// Where there is no statement, it means nothing.
@@ -51,7 +54,7 @@ fn slots(books: &[Place]) -> impl Iterator<Item = Slot> + Clone + Sync {
             let entry = place.book + slot * BOOK_SLOT_WORDS;
             let line = place.statement.map(|statement| statement + slot * STATEMENT_SLOT_WORDS);
             let [amount, setoff] = line.map_or([entry + 2; 2], |line| [line, line + 1]);
-            Slot { counterparty: entry, reference: entry + 1, amount, setoff }
+            Slot { counterparty: entry, reference: entry + 1, options: entry + 2, amount, setoff }
         })
     })
 }
@@ -68,37 +71,40 @@ pub fn outstanding(input: &Rows, layout: &Layout, books: &[Place]) -> Int {
     })
 }
 
-/// A row for each slot, with its name.
+/// A row for each slot, with its name and options.
 pub fn names(input: &Rows, books: &[Place]) -> Rows {
-    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference]))
+    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.options]))
 }
 
-/// A row for each slot, with its name and then its statement's setoff.
+/// A row for each slot, with its name and options, and then its statement's setoff.
 pub fn names_and_setoffs(input: &Rows, books: &[Place]) -> Rows {
-    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.setoff]))
+    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.options, slot.setoff]))
 }
 
 /// What says which invoice a slot is, within one side of one book.
 pub struct Names {
     pub counterparty: Vec<Bits>,
     pub reference: Vec<Bits>,
+    /// A hostile book may have one name under several priorities. So these break ties when names are sorted.
+    pub priority: Vec<Bits>,
     /// The last slot of each account.
     pub ends_account: Bits,
     /// All zero on a well-formed side of a book, and on any other different for every slot. With
-    /// these bits no two slots of a side have one name, and a malformed side matches nothing.
+    /// these bits no two slots of a side have one name and priority, and a malformed side matches nothing.
     pub spoiler: Vec<Bits>,
 }
 
 impl Names {
-    /// From the [`NAME_BITS`] columns of the books' names. Both sides of a book that `is_left_out` count as malformed.
+    /// From the [`SLOT_BITS`] columns of the books. Both sides of a book that `is_left_out` count as malformed.
     pub fn new(layout: &Layout, mut table: Vec<Bits>, is_left_out: impl Fn(usize) -> bool) -> Self {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
+        let priority = table.split_off(NAME_BITS)[PRIORITY_BITS].to_vec();
         let (reference, counterparty) = (table.split_off(64), table);
 
         let name = Int::unsigned(&counterparty);
         let (this, following) = (name.compress(&next.early), name.compress(&next.late));
         let changes = Bits::differ(this.bits(), following.bits());
-        let number = Int::unsigned(&reference);
+        let number = Int::unsigned(&[&reference[..], &priority].concat());
         let ascends = changes.choose(
             &this.is_below(&following),
             &number.compress(&next.early).is_below(&number.compress(&next.late)),
@@ -117,6 +123,7 @@ impl Names {
         Self {
             counterparty,
             reference,
+            priority,
             ends_account,
             spoiler: serial.when(&sides.spread_bits(&malformed)).bits().to_vec(),
         }

@@ -9,7 +9,7 @@
 use gridlock_book::AMOUNT_BITS;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
-use crate::books::{NAME_BITS, Names, Place};
+use crate::books::{Names, Place, SLOT_BITS};
 use crate::layout::Layout;
 use crate::sizes::Sizes;
 use crate::sort_join::{Matches, Records};
@@ -54,8 +54,8 @@ impl<'a> CatchUp<'a> {
         let [new, old] =
             [false, true].map(|is_old| self.layout.select(|book, _, _| (book >= self.pairs.len()) == is_old));
         let rows = self.present_rows();
-        let present = present.pick(new.chosen(), NAME_BITS, |slot| rows[slot] as usize);
-        let missed = missed.pick(old.chosen(), NAME_BITS + AMOUNT_BITS, |slot| slot);
+        let present = present.pick(new.chosen(), SLOT_BITS, |slot| rows[slot] as usize);
+        let missed = missed.pick(old.chosen(), SLOT_BITS + AMOUNT_BITS, |slot| slot);
         let both =
             present.iter().zip(&missed).map(|(present, missed)| present.expand(&new) ^ missed.expand(&old));
         let names = Names::new(&self.layout, both.collect(), |_| false);
@@ -66,9 +66,11 @@ impl<'a> CatchUp<'a> {
         Records {
             group: group.bits().to_vec(),
             key: [&names.reference[..], &names.counterparty, &names.spoiler, group.bits()].concat(),
+            tie_break: names.priority,
             party: Bits::marking(&old),
+            consent: None,
             terms: Vec::new(),
-            payload: missed[NAME_BITS..].iter().map(|setoff| setoff.expand(&old)).collect(),
+            payload: missed[SLOT_BITS..].iter().map(|setoff| setoff.expand(&old)).collect(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The public description of a run. The circuit is a function of this and of nothing else.
 
-use gridlock_book::{FirmTag, Shape};
+use gridlock_book::{Day, FirmTag, Shape};
 use gridlock_circuit::Coins;
 use gridlock_solver::{Census, Schedule};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,17 @@ pub struct Job {
     pub audited: bool,
     /// The solver's coins. No firm may know them before its book is fixed.
     pub coins: Coins,
+    /// What the join makes of the slots' options.
+    pub matching: Matching,
+}
+
+/// What a run's date and charter add to the join. By default no invoice has dropped out, and no reason is given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Matching {
+    /// The run's date. A slot with an earlier [last day](gridlock_book::Options::last_day) matches nothing.
+    pub day: Day,
+    /// Whether firms are [told](gridlock_book::Told) of each other's slots, where those consent.
+    pub gives_reasons: bool,
 }
 
 impl Job {

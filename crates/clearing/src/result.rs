@@ -1,5 +1,6 @@
 //! The final check, and the bytes of the statements and of the audit.
 
+use gridlock_book::AMOUNT_BITS;
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 use gridlock_graph::Sides;
@@ -34,16 +35,24 @@ pub fn check(
     })
 }
 
+/// The bits of a [`gridlock_book::Told`]. Both are clear unless the other firm has consented.
+pub fn told(is_told: &Bits, is_confirmed: &Bits) -> [Bits; 2] {
+    let matched = is_told & is_confirmed;
+    [matched.clone(), is_told ^ matched]
+}
+
 /// Every firm's statement, end to end.
 pub fn statements(
     machine: &mut Machine,
     layout: &Layout,
     outstanding: &Int,
+    told: &[Bits; 2],
     checked: Checked,
 ) -> Result<Rows, Abort> {
     let setoffs = Sides::from_fn(|side| checked.setoffs[side].expand(&layout.on_side[side]));
     let setoffs = setoffs[Payable].xor(&setoffs[Receivable]);
-    machine.pack(&[outstanding.low_bits(64), setoffs.low_bits(64)].concat())
+    let first_word = Int::unsigned(&[&outstanding.low_bits(AMOUNT_BITS)[..], told].concat());
+    machine.pack(&[first_word.low_bits(64), setoffs.low_bits(64)].concat())
 }
 
 /// The bytes of an [`crate::Audit`], from scalars.

@@ -18,24 +18,28 @@ use crate::sort::Sort;
 const KEY_BITS: usize = 72;
 /// Records with different keys or terms match with probability 2^-71 in all.
 const CHECK_BITS: usize = 48;
-/// The sort looks at a record's party and key.
+/// The sort looks at a record's party and key, above its tie-break.
 const SORT_BITS: usize = 1 + KEY_BITS;
 const TABLE: Key<Table> = Key::new("shuffled records");
 
 /// A table of records. Two match if they have the same key and the same terms.
 ///
-/// No two records of one party may have the same key, on any input: the sort would show the tie.
+/// No two records of one party may have the same key and tie-break, on any input: the sort would show the tie.
+/// Of those with one key, only the first party's last and the second party's first can match.
 pub struct Records {
     /// A public number that matching records have in common, or no columns. It is opened after the
     /// shuffle, and then only each group needs sorting.
     pub group: Vec<Bits>,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
+    pub tie_break: Vec<Bits>,
     /// Clear for the first party, set for the second. Matching records are of different parties.
     pub party: Bits,
     /// At most [`CHECK_BITS`] columns.
     pub terms: Vec<Bits>,
     pub payload: Vec<Bits>,
+    /// Whether the other party's record with this key may learn of this one, even if their terms differ.
+    pub consent: Option<Bits>,
 }
 
 /// What each record learns.
@@ -43,6 +47,10 @@ pub struct Matches {
     pub found: Bits,
     /// For a record of the first party that has a match, the match's payload. Elsewhere it means nothing.
     pub payload: Vec<Bits>,
+    /// Whether the other party has a record with this key that consents. All clear if the records had no such column.
+    pub is_told: Bits,
+    /// If it was asked for, the position of the match, or else the record's own. That is a permutation on every input.
+    pub partner: Option<Int>,
 }
 
 /// The public state of a sort-join.
@@ -50,15 +58,18 @@ pub struct Matches {
 pub struct SortJoin {
     records: usize,
     group_bits: usize,
+    tie_break_bits: usize,
     payload_bits: usize,
+    has_consent: bool,
     sort: Sort,
 }
 
 impl SortJoin {
     /// Fingerprints the records and shuffles them.
     pub fn shuffle(opener: &mut Opener, state: &mut SecretState, records: Records) -> Result<Self, Abort> {
-        let Records { group, key, party, terms, payload } = records;
+        let Records { group, key, tie_break, party, terms, payload, consent } = records;
         let (records, group_bits, payload_bits) = (party.span().len(), group.len(), payload.len());
+        let (tie_break_bits, has_consent) = (tie_break.len(), consent.is_some());
 
         // A random linear map is a universal hash, and on shares it is free. It is drawn now, after
         // the books are fixed, so that nobody can aim at a collision.
@@ -72,11 +83,12 @@ impl SortJoin {
                 .filter(|(_, coin)| coin & 1 == 1)
                 .fold(start.clone(), |sum, (bit, _)| sum ^ bit)
         };
-        let mut table = [group, vec![party.clone()]].concat();
+        let mut table = [group, tie_break, vec![party.clone()]].concat();
         table.extend(key[..KEY_BITS].iter().map(&mut fingerprint));
         let zero = Bits::constant(party.span(), false);
         table.extend((0..CHECK_BITS).map(|i| fingerprint(terms.get(i).unwrap_or(&zero))));
         table.extend(payload);
+        table.extend(consent);
         table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
@@ -88,7 +100,7 @@ impl SortJoin {
                 .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
         }
         state.put_rows(TABLE, table);
-        Ok(Self { records, group_bits, payload_bits, sort: Sort::new(&groups) })
+        Ok(Self { records, group_bits, tie_break_bits, payload_bits, has_consent, sort: Sort::new(&groups) })
     }
 
     /// Roughly how far the sort has come, from 0 to 1.
@@ -102,7 +114,8 @@ impl SortJoin {
 
     /// One level of the sort.
     pub fn advance(&mut self, opener: &mut Opener, state: &SecretState, sizes: Sizes) -> Result<(), Abort> {
-        self.sort.advance(opener, sizes, &state.rows(TABLE), self.group_bits..self.group_bits + SORT_BITS)
+        let key = self.group_bits..self.group_bits + self.tie_break_bits + SORT_BITS;
+        self.sort.advance(opener, sizes, &state.rows(TABLE), key)
     }
 
     /// The matches in the records' own order, once the table [is sorted](Self::is_sorted).
@@ -111,25 +124,43 @@ impl SortJoin {
         opener: &mut Opener,
         state: &mut SecretState,
         span: &Span,
+        with_partners: bool,
     ) -> Result<Matches, Abort> {
-        // A row is its group, party, key, check, payload and position.
-        let party = self.group_bits;
-        let payload = party + SORT_BITS + CHECK_BITS..party + SORT_BITS + CHECK_BITS + self.payload_bits;
+        // A row is its group, tie-break, party, key, check, payload, consent and position.
+        let party = self.group_bits + self.tie_break_bits;
+        let key = party + 1..party + SORT_BITS;
+        let check = key.end..key.end + CHECK_BITS;
+        let payload = check.end..check.end + self.payload_bits;
+        let position = payload.end + usize::from(self.has_consent)..;
         let order = self.sort.sorted().expect("the sort has ended");
-        let width = payload.end + width_of(&(0..=self.records as i128 - 1));
+        let width = position.start + width_of(&(0..=self.records as i128 - 1));
         let [this, next] = neighbours(opener.lanes(), &state.rows(TABLE), width, order);
         state.remove(TABLE);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
-        let name = party + 1..payload.start;
-        let first_match = !&this[party] & &next[party] & !Bits::differ(&this[name.clone()], &next[name]);
-        let (position, mut answer) = (Int::unsigned(&this[payload.end..]), next[payload].to_vec());
+        let are_equal = |bits: Range<usize>| !Bits::differ(&this[bits.clone()], &next[bits]);
+        let is_pair = !&this[party] & &next[party] & are_equal(key);
+        let is_match = &is_pair & are_equal(check);
+        let mut for_first = vec![is_match.clone()];
+        if with_partners {
+            let [this, next] = [&this, &next].map(|row| Int::unsigned(&row[position.clone()]));
+            for_first.extend_from_slice(this.xor(&next).when(&is_match).bits());
+        }
+        let mut for_second = for_first.clone();
+        if self.has_consent {
+            for_first.push(&is_pair & &next[payload.end]);
+            for_second.push(&is_pair & &this[payload.end]);
+        }
+        let (position, mut answer) = (Int::unsigned(&this[position]), next[payload].to_vec());
         drop((this, next));
-        let second_match = opener.regroup(std::slice::from_ref(&first_match), -1, position.span())?.remove(0);
-        answer.push(first_match ^ second_match);
+        let for_second = opener.regroup(&for_second, -1, position.span())?;
+        answer.extend(for_first.into_iter().zip(for_second).map(|(first, second)| first ^ second));
 
         let mut payload = opener.scatter(&answer, &position, span, Leak::ShuffledPermutation)?;
-        Ok(Matches { found: payload.remove(self.payload_bits), payload })
+        let is_told = payload.pop_if(|_| self.has_consent).unwrap_or_else(|| Bits::constant(span, false));
+        let to_partner = payload.split_off(self.payload_bits + 1);
+        let partner = with_partners.then(|| Int::positions(span).xor(&Int::unsigned(&to_partner)));
+        Ok(Matches { found: payload.remove(self.payload_bits), payload, is_told, partner })
     }
 }
 

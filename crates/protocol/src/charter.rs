@@ -29,6 +29,10 @@ pub struct Terms {
     pub currency: String,
     /// Who may learn each run's total, its upper bound and whether it fell back.
     pub auditor: Option<PublicKey>,
+    /// Whether a firm may be told why an invoice did not take part, if the other firm consents. That is more than its
+    /// setoffs, so it is off unless the founders or an amendment choose it.
+    #[serde(default)]
+    pub gives_reasons: bool,
     /// When runs close.
     pub schedule: Schedule,
     /// What is kept, and what is allowed.
@@ -154,6 +158,7 @@ impl Terms {
             name: name.into(),
             currency: currency.into(),
             auditor: None,
+            gives_reasons: false,
             schedule: Schedule::on_request(),
             limits: Limits::default(),
             web: Web::default(),
@@ -168,11 +173,11 @@ impl Terms {
 
     /// Covers all but operators' names and addresses, which each holder of a charter may correct for itself.
     fn digest(&self) -> Digest {
-        let Self { version, name, currency, auditor, schedule, limits, web, operators } = self;
+        let Self { version, name, currency, auditor, gives_reasons, schedule, limits, web, operators } = self;
         let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
         Digest::of(
             "gridlock v1 charter",
-            &(version, name, currency, auditor, schedule, limits, &web.page_sha256, keys),
+            &(version, name, currency, auditor, gives_reasons, schedule, limits, &web.page_sha256, keys),
         )
     }
 

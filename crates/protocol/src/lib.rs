@@ -41,7 +41,7 @@ pub use self::{
     publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},
-    schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode},
+    schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, day_of},
     status::{Forecast, Health, Night, RunStatus, Status},
     version::{Since, VERSION, VariantSince, version_of},
 };

@@ -4,7 +4,7 @@ use std::fmt;
 
 use gridlock_book::FirmTag;
 use gridlock_sharing::{Commitments, HeldSeeds, Label, Pair, Seeds};
-use jiff::{Timestamp, civil::Date, tz::TimeZone};
+use jiff::{Timestamp, civil::Date};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,7 +44,7 @@ impl Signable for Publication {
 impl Publication {
     /// The date of every setoff of the run: that of its cutoff, in the charter's time zone.
     pub fn date(&self, charter: &Charter) -> Date {
-        self.cutoff.to_zoned(charter.terms_of(self.run).schedule.zone().unwrap_or(TimeZone::UTC)).date()
+        charter.terms_of(self.run).schedule.date_at(self.cutoff)
     }
 
     /// The owner and object to which a release seed is committed: see [`Seeds::commit`].

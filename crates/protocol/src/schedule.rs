@@ -1,6 +1,8 @@
 //! When runs close, and how long their solver goes on.
 
-use jiff::{SignedDuration, Timestamp, civil::Time, tz::TimeZone};
+use gridlock_book::Day;
+use jiff::civil::{Date, Time};
+use jiff::{SignedDuration, Timestamp, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
 use crate::Signable;
@@ -31,6 +33,12 @@ impl std::fmt::Display for RunId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.0.fmt(f)
     }
+}
+
+/// A date as books have it. One before 1970 or after 2148 becomes the first or the last day.
+pub fn day_of(date: Date) -> Day {
+    let days = date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24;
+    Day(days.clamp(0, Day::LAST.0.into()) as u16)
 }
 
 /// When a run's solver stops.
@@ -86,6 +94,11 @@ impl Schedule {
     /// their systems hold.
     pub fn zone(&self) -> Option<TimeZone> {
         TimeZone::get(&self.time_zone).ok()
+    }
+
+    /// The date in that zone.
+    pub fn date_at(&self, time: Timestamp) -> Date {
+        time.to_zoned(self.zone().unwrap_or(TimeZone::UTC)).date()
     }
 
     /// The first cutoff strictly after `time`. A cutoff that the change to summer time skips comes an

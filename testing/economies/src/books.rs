@@ -111,7 +111,7 @@ impl<'a> Books<'a> {
                 input.extend_from_slice(&book.bytes);
             }
         }
-        Ok((Job { firms, mode, audited, coins: Coins::default() }, input))
+        Ok((Job { firms, mode, audited, coins: Coins::default(), matching: Default::default() }, input))
     }
 
     /// Reads the output of the run that [`Self::job`] made, as each firm would read its part.

@@ -92,7 +92,7 @@ impl Statement {
     ) -> Result<Self, StatementError> {
         let (mut payables, mut receivables) = (Sums::default(), Sums::default());
         let mut invoices = Vec::new();
-        for (invoice, Line { open_cents, setoff_cents }) in lines {
+        for (invoice, Line { open_cents, setoff_cents, .. }) in lines {
             let Invoice { side, counterparty, name, number, issued, due, amount_cents } = invoice;
             if setoff_cents > open_cents || open_cents > amount_cents {
                 return Err(StatementError::TooMuch(number));

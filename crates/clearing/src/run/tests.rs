@@ -45,7 +45,16 @@ fn night() -> (Job, Vec<u8>) {
         let history = History::New { missed: vec![shape; runs_behind as usize] };
         firms.push(Participant { tag: FirmTag(firm), shape, history, is_suspended: false });
     }
-    (Job { firms, mode: Mode::Fixed, audited: true, coins: Coins::default() }, input)
+    (
+        Job {
+            firms,
+            mode: Mode::Fixed,
+            audited: true,
+            coins: Coins::default(),
+            matching: Default::default(),
+        },
+        input,
+    )
 }
 
 /// What a run went through.

@@ -1,10 +1,11 @@
 //! The steps from the best flow to the statements.
 
-use gridlock_book::Side::{self, Payable};
-use gridlock_circuit::{Abort, Key, Vector};
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{Abort, Key, Leak, Vector};
 use gridlock_graph::{Graph, Sides};
 use gridlock_solver::BoundStage;
 
+use super::joining::{CONFIRMED, IS_TOLD, PARTNERS};
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
 use crate::result;
 
@@ -15,9 +16,15 @@ impl StepContext<'_, '_> {
     pub(super) fn distribute(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
         let best = self.with_solver(graph, |solver| solver.flow());
         let flow = graph.copy_to_reverse_arcs(self.machine, &best)?;
-        let setoffs = Sides::from_fn(|side| {
-            self.grouping(side).distribute(&self.confirmed(side), graph.capacity(side), &flow[side])
-        });
+        let (slots, on_side) = (self.layout.slots.inner(), &self.layout.on_side);
+        let confirmed = self.confirmed(Receivable);
+        let of_creditors =
+            self.grouping(Receivable).distribute(&confirmed, graph.capacity(Receivable), &flow[Receivable]);
+
+        // Only the creditor's book has the order of the due dates, so each payable is told by its match.
+        let (sent, partners) = (of_creditors.expand(&on_side[Receivable]), self.state.take(PARTNERS, slots));
+        let arrived = self.machine.scatter(sent.bits(), &partners, slots, Leak::ShuffledPermutation)?;
+        let setoffs = Sides([sent.with_bits(&arrived).compress(&on_side[Payable]), of_creditors]);
         self.state.put(self.machine, &Side::BOTH.map(|side| SETOFFS[side].with(&setoffs[side])))?;
         Ok(match self.job.audited && ending.certified != Some(true) {
             true => Stage::Bound(ending, BoundStage::Tighten),
@@ -46,11 +53,17 @@ impl StepContext<'_, '_> {
         let fell_back = self.with_solver(&graph, |solver| solver.fell_back());
         self.state.put_rows(AUDIT, result::audit(self.machine, &checked, &upper_bound, fell_back)?);
 
+        let [is_told, is_confirmed] =
+            [IS_TOLD, CONFIRMED].map(|key| self.state.get(key, self.layout.slots.inner()).bit(0));
+        let told = result::told(&is_told, &is_confirmed);
+
         // The statements are the widest table of a run, so all else makes room for them.
         graph.forget(self.machine)?;
         self.state.keep_only(AUDIT);
-        self.state
-            .put_rows(STATEMENTS, result::statements(self.machine, self.layout, &outstanding, checked)?);
+        self.state.put_rows(
+            STATEMENTS,
+            result::statements(self.machine, self.layout, &outstanding, &told, checked)?,
+        );
         Ok(Stage::Done(ending))
     }
 }

@@ -7,17 +7,26 @@ use gridlock_solver::SolverStage;
 
 use super::{INPUT, Stage, StepContext, Verdicts};
 use crate::accounts::{self, Grouping};
-use crate::books::{self, NAME_BITS, Names};
+use crate::books::{self, NAME_BITS, Names, SLOT_BITS};
 use crate::catch_up::{self, CatchUp};
-use crate::join;
+use crate::join::{self, Choices};
 use crate::sort_join::SortJoin;
 
 const NAMES: Key<Table> = Key::new("names");
-const CHECKED_NAMES: [Key<Vector>; 3] =
-    [Key::new("counterparties"), Key::new("references"), Key::new("spoilers")];
+const CHECKED_NAMES: [Key<Vector>; 5] = [
+    Key::new("counterparties"),
+    Key::new("references"),
+    Key::new("priorities"),
+    Key::new("spoilers"),
+    Key::new("choices"),
+];
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
 const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
-const CONFIRMED: Key<Vector> = Key::new("confirmed");
+pub const CONFIRMED: Key<Vector> = Key::new("confirmed");
+/// For each slot, whether the other firm has a slot of its name that consents.
+pub const IS_TOLD: Key<Vector> = Key::new("told");
+/// For each slot, the position of its match, or else its own.
+pub const PARTNERS: Key<Vector> = Key::new("partners");
 /// For each confirmed payable, the number of its account in the creditor's book.
 const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
 /// The accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
@@ -60,7 +69,7 @@ impl<'a> StepContext<'a, '_> {
             return Ok(Stage::CatchUp { batch, sort_join: Some(sort_join) });
         }
         let catch_up = self.batch(batch);
-        let matches = sort_join.conclude(self.machine, self.state, catch_up.span())?;
+        let matches = sort_join.conclude(self.machine, self.state, catch_up.span(), false)?;
         let outstanding = self.outstanding_amounts();
         let outstanding = catch_up.subtract(self.machine, self.layout, &matches, outstanding)?;
         self.state.put(self.machine, &[OUTSTANDING.with(&outstanding)])?;
@@ -84,10 +93,13 @@ impl<'a> StepContext<'a, '_> {
     }
 
     pub(super) fn check_order(&mut self) -> Result<Stage, Abort> {
-        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
+        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), SLOT_BITS, |slot| slot);
+        let Choices { has_dropped_out, consents } = Choices::new(self.job, &table[NAME_BITS..]);
         let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
-        let Names { counterparty, reference, ends_account, spoiler } = names;
-        let parts = [counterparty, reference, spoiler, vec![ends_account]].map(|table| Int::unsigned(&table));
+        let Names { counterparty, reference, priority, ends_account, spoiler } = names;
+        let parts =
+            [counterparty, reference, priority, spoiler, vec![has_dropped_out, consents], vec![ends_account]]
+                .map(|table| Int::unsigned(&table));
         let keys = CHECKED_NAMES.into_iter().chain([ENDS_ACCOUNT]);
         self.state.put(self.machine, &Vec::from_iter(keys.zip(&parts).map(|(key, part)| key.with(part))))?;
         Ok(Stage::Shuffle)
@@ -95,12 +107,14 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
         let slots = self.layout.slots.inner();
-        let [counterparty, reference, spoiler] =
+        let [counterparty, reference, priority, spoiler, choices] =
             CHECKED_NAMES.map(|key| self.state.take(key, slots).bits().to_vec());
         let ends_account = self.state.get(ENDS_ACCOUNT, slots).bit(0);
         let account = accounts::numbers(self.layout, &ends_account);
-        let names = Names { counterparty, reference, ends_account, spoiler };
-        let records = join::records(self.job, self.layout, names, &self.outstanding_amounts(), &account);
+        let names = Names { counterparty, reference, priority, ends_account, spoiler };
+        let choices = Choices { has_dropped_out: choices[0].clone(), consents: choices[1].clone() };
+        let records =
+            join::records(self.job, self.layout, names, choices, &self.outstanding_amounts(), &account);
         Ok(Stage::Join(SortJoin::shuffle(self.machine, self.state, records)?))
     }
 
@@ -109,11 +123,17 @@ impl<'a> StepContext<'a, '_> {
             sort_join.advance(self.machine, self.state, self.sizes)?;
             return Ok(Stage::Join(sort_join));
         }
-        let matches = sort_join.conclude(self.machine, self.state, self.layout.slots.inner())?;
+        let matches = sort_join.conclude(self.machine, self.state, self.layout.slots.inner(), true)?;
+        let partners = matches.partner.expect("they were asked for");
         let account = Int::unsigned(&matches.payload).compress(&self.layout.on_side[Payable]);
         self.state.put(
             self.machine,
-            &[CONFIRMED.with(&Int::from(&matches.found)), MATCHED_ACCOUNT.with(&account)],
+            &[
+                CONFIRMED.with(&Int::from(&matches.found)),
+                MATCHED_ACCOUNT.with(&account),
+                IS_TOLD.with(&Int::from(&matches.is_told)),
+                PARTNERS.with(&partners),
+            ],
         )?;
         Ok(Stage::Merge)
     }

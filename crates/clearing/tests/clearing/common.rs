@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use gridlock_book::{Book, Entry, FirmTag, Line, Padding, ReferenceTag, Side, read_book, read_statement};
+use gridlock_book::{
+    Book, Entry, FirmTag, Line, PRIORITY_BITS, Padding, ReferenceTag, Side, read_book, read_statement,
+};
 use gridlock_clearing::{Audit, Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Books, Economy, Row, check, optimum};
 
@@ -27,8 +29,13 @@ pub fn agreed(firms: usize, invoices: &[(u64, u64, u64)]) -> Vec<Vec<Entry>> {
 
 pub fn first_night(books: &[Book], mode: Mode) -> (Job, Vec<u8>) {
     let firm = |(tag, book): (u64, &Book)| Participant::up_to_date(FirmTag(tag), book.shape);
-    let job =
-        Job { firms: (0..).zip(books).map(firm).collect(), mode, audited: true, coins: Coins::default() };
+    let job = Job {
+        firms: (0..).zip(books).map(firm).collect(),
+        mode,
+        audited: true,
+        coins: Coins::default(),
+        matching: Default::default(),
+    };
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }
 
@@ -54,8 +61,9 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
         let well_formed = Side::BOTH.map(|side| {
             let names: Vec<_> = entries
                 .iter()
-                .filter(|entry| entry.side == side)
-                .map(|entry| (entry.counterparty, entry.reference))
+                .zip(book.bytes.as_chunks::<24>().0)
+                .filter(|(entry, _)| entry.side == side)
+                .map(|(entry, slot)| (entry.counterparty, priority(slot), entry.reference))
                 .collect();
             names.is_sorted_by(|a, b| a < b)
                 && names.chunk_by(|a, b| a.0 == b.0).count() <= book.shape.accounts_on(side)
@@ -74,7 +82,13 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
         assert_eq!(net, 0, "firm {owner} does not balance");
     }
     let (mut total, mut confirmed, mut setoffs) = (0, Vec::new(), Vec::new());
-    for ((debtor, creditor, _), slots) in by_key {
+    for ((debtor, creditor, _), mut slots) in by_key {
+        // Of the copies that a hostile book has under several priorities, only one can match.
+        slots.sort_by_key(|&(side, _)| side);
+        let last_payable = slots.iter().filter(|(side, _)| *side == Side::Payable).count().saturating_sub(1);
+        let mut copies: Vec<_> = slots.drain(..last_payable).collect();
+        copies.extend(slots.drain(slots.len().min(2)..));
+        assert!(copies.iter().all(|(_, line)| line.setoff_cents == 0), "a copy was set off");
         match slots[..] {
             [(side, one), (other_side, other)]
                 if side != other_side && debtor != creditor && one.open_cents == other.open_cents =>
@@ -92,6 +106,10 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
     }
     check_floor(&confirmed, &setoffs);
     (total, best_total(&confirmed))
+}
+
+fn priority(slot: &[u8; 24]) -> u64 {
+    u64::from_le_bytes(slot.as_chunks().0[2]) % (1 << PRIORITY_BITS.end) >> PRIORITY_BITS.start
 }
 
 /// No two firms still owe each other, and netting the pairs alone would not have cleared more.

@@ -6,6 +6,7 @@ mod estimates;
 mod fingerprints;
 mod nights;
 mod oblivious;
+mod options;
 mod quality;
 mod shapes;
 mod sparse;

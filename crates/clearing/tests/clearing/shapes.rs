@@ -31,7 +31,7 @@ proptest! {
         let firm = |(tag, (shape, history))| Participant { tag: FirmTag(tag), shape, history, is_suspended: false };
         let firms: Vec<_> = (0..).zip(firms).map(firm).collect();
         let input: Vec<u8> = filler.into_iter().cycle().take(firms.iter().map(Participant::input_bytes).sum()).collect();
-        let job = Job { firms, mode: Mode::UntilOptimal { max_blocks: 1 }, audited: true, coins: Coins::default() };
+        let job = Job { firms, mode: Mode::UntilOptimal { max_blocks: 1 }, audited: true, coins: Coins::default(), matching: Default::default() };
         let [alone, shared] = [1, lanes].map(|lanes| {
             let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(lanes));
             while !run.is_done() {

@@ -9,7 +9,7 @@ mod review;
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlock_book::{Entry, FirmTag, Invoice, Line, ReferenceTag, Side};
+use gridlock_book::{Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
@@ -207,7 +207,7 @@ impl History {
             let open_cents = erased.remainder.amount_cents.saturating_add(setoff_cents);
             (
                 Invoice { amount_cents: open_cents, ..erased.remainder.clone() },
-                Line { open_cents, setoff_cents },
+                Line { open_cents, setoff_cents, told: Told::Nothing },
             )
         };
         let mut lines: Vec<_> = ending().map(line).collect();

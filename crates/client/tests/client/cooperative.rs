@@ -157,6 +157,7 @@ impl Cooperative {
             confirmed.values().flat_map(|&key| [(key, cents), (mate(key), cents)]).collect();
 
         let line = |&(key, open_cents): &(Key, u64)| Line {
+            told: gridlock_book::Told::Nothing,
             open_cents,
             setoff_cents: setoffs.get(&key).copied().unwrap_or(0),
         };

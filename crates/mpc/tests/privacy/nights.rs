@@ -34,6 +34,7 @@ pub fn economy(is_busy: bool, slots_a_side: u64) -> (Job, Vec<u8>) {
         mode: Mode::Fixed,
         audited: true,
         coins: Coins::default(),
+        matching: Default::default(),
     };
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }

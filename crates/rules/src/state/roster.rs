@@ -1,8 +1,8 @@
 //! What a closed run is made from.
 
 use crate::run::{Roster, Sources};
-use gridlock_clearing::{Coins, History, Job, Mode, Outline, Participant};
-use gridlock_protocol::{Charter, RunId, ScheduleMode};
+use gridlock_clearing::{Coins, History, Job, Matching, Mode, Outline, Participant};
+use gridlock_protocol::{Charter, RunId, ScheduleMode, day_of};
 
 use super::{ClosedRun, State};
 
@@ -29,6 +29,8 @@ impl State {
         let ClosedRun { cutoff, suspended } = self.closed.get(&run)?;
         let terms = charter.terms_of(run);
         let mode = circuit_mode(cutoff.mode, terms.limits.max_further_blocks);
+        let matching =
+            Matching { day: day_of(terms.schedule.date_at(cutoff.at)), gives_reasons: terms.gives_reasons };
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
             let (history, earlier) = match self.published().filter(|&last| book.first_run <= last) {
@@ -66,7 +68,7 @@ impl State {
         Some(Roster {
             to_refresh,
             reads_the_last_refresh,
-            job: Job { firms, mode, audited: terms.auditor.is_some(), coins: Coins::default() },
+            job: Job { firms, mode, audited: terms.auditor.is_some(), coins: Coins::default(), matching },
             sources,
             archived,
             cutoff: cutoff.at,

@@ -121,7 +121,13 @@ pub fn job(firms: u64) -> Job {
         let book = Book::lay_out(&entries, Padding::default()).expect("a valid book");
         Participant::up_to_date(FirmTag(tag), book.shape)
     };
-    Job { firms: (0..firms).map(firm).collect(), mode: Mode::Fixed, audited: false, coins: Coins::default() }
+    Job {
+        firms: (0..firms).map(firm).collect(),
+        mode: Mode::Fixed,
+        audited: false,
+        coins: Coins::default(),
+        matching: Default::default(),
+    }
 }
 
 /// Of all threads of this process, in the kernel too.

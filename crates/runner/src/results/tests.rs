@@ -29,6 +29,7 @@ pub fn write(store: &RunStore, run: RunId, firms: u64) -> Outcome {
             mode: Mode::Fixed,
             audited: false,
             coins: Coins::default(),
+            matching: Default::default(),
         },
         sources: vec![Sources { book: BookId([run.0 as u8; 32]), earlier: Vec::new() }; firms as usize],
     };

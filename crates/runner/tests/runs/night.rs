@@ -82,7 +82,13 @@ impl Night {
             to_refresh: None,
             reads_the_last_refresh: false,
             archived: Vec::new(),
-            job: Job { firms: Vec::new(), mode, audited: true, coins: Coins::default() },
+            job: Job {
+                firms: Vec::new(),
+                mode,
+                audited: true,
+                coins: Coins::default(),
+                matching: Default::default(),
+            },
             sources: Vec::new(),
             cutoff: Default::default(),
         };

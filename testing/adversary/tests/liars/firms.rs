@@ -127,7 +127,13 @@ impl Firms {
             self.honest.iter_mut().chain(&mut self.hostile).filter(|firm| firm.saved.is_some()).collect();
         firms.sort_by_key(|firm| firm.owner.tag);
         let (mut job, mut input) = (
-            Job { firms: Vec::new(), mode: Mode::Fixed, audited: true, coins: Coins::default() },
+            Job {
+                firms: Vec::new(),
+                mode: Mode::Fixed,
+                audited: true,
+                coins: Coins::default(),
+                matching: Default::default(),
+            },
             Vec::new(),
         );
         for firm in &firms {

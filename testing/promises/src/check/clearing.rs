@@ -171,8 +171,12 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         };
         let coins = Coins { seed: statements.first().map_or([0; 32], |statement| statement.seed.0) };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
-        let mut output =
-            rehearse(&Job { firms, mode, audited: facts.setting.audited, coins }, &input, |_| {})?.statements;
+        let mut output = rehearse(
+            &Job { firms, mode, audited: facts.setting.audited, coins, matching: Default::default() },
+            &input,
+            |_| {},
+        )?
+        .statements;
         let mut is_same = true;
         for (statement, layout) in statements.iter().zip(&layouts) {
             let bytes: Vec<u8> = output.drain(..layout.shape.statement_bytes()).collect();

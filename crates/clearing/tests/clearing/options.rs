@@ -1,0 +1,150 @@
+//! Due dates, last days and consent.
+
+use gridlock_book::{AMOUNT_BITS, Book, Day, Entry, Line, Options, Padding, Side, Told};
+use gridlock_clearing::{History, Matching, Mode, rehearse};
+
+use crate::common::*;
+
+/// Each entry's options come from its firm and from the entry.
+fn books_with(entries: &[Vec<Entry>], options: impl Fn(usize, &Entry) -> Options) -> Vec<Book> {
+    let book = |(firm, entries): (usize, &Vec<Entry>)| {
+        Book::lay_out_with(entries, |place| options(firm, &entries[place]), Padding::default()).unwrap()
+    };
+    entries.iter().enumerate().map(book).collect()
+}
+
+/// The statements' bytes, and each firm's lines in the order of its entries.
+fn night(books: &[Book], matching: Matching) -> (Vec<u8>, Vec<Vec<Line>>) {
+    let (mut job, input) = first_night(books, Mode::Fixed);
+    job.matching = matching;
+    let statements = rehearse(&job, &input, |_| {}).unwrap().statements;
+    let by_entry =
+        |(book, lines): (&Book, Vec<Line>)| book.slot_of.iter().map(|&slot| lines[slot as usize]).collect();
+    let lines = books.iter().zip(lines(&job, &statements)).map(by_entry).collect();
+    (statements, lines)
+}
+
+fn setoffs(lines: &[Line]) -> Vec<u64> {
+    lines.iter().map(|line| line.setoff_cents).collect()
+}
+
+#[test]
+fn the_invoice_that_the_creditor_has_as_longest_overdue_is_set_off_first() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut due: Vec<u16> = (0..60).collect();
+    random.shuffle(&mut due);
+    let mut entries = agreed(2, &[vec![(0, 1, 10); 60], vec![(1, 0, 255)]].concat());
+    // The debtor lacks one of the oldest, and has all dates the other way round.
+    let missing = due.iter().position(|&day| day == 3).unwrap();
+    entries[0][missing].amount_cents = 0;
+    let books = books_with(&entries, |firm, entry| {
+        let day = due.get(entry.reference.0 as usize - 1).copied().unwrap_or(0);
+        Options { due: Day(if firm == 1 { day } else { 99 - day }), ..Options::default() }
+    });
+    let expected = due.iter().map(|day| match day {
+        0..=2 | 4..=25 => 10,
+        26 => 5,
+        _ => 0,
+    });
+    let expected: Vec<u64> = expected.chain([255]).collect();
+    night(&books, Matching::default()).1.iter().for_each(|lines| assert_eq!(setoffs(lines), expected));
+}
+
+#[test]
+fn beyond_64_stretches_of_numbers_the_order_holds_between_groups() {
+    let entries: Vec<_> = (0..640).map(|reference| entry(Side::Receivable, 1, reference, 1)).collect();
+    let due = |place: usize| Options { due: Day(639 - place as u16), ..Options::default() };
+    let book = Book::lay_out_with(&entries, due, Padding::default()).unwrap();
+    let first = *book.slot_of.iter().min().unwrap();
+    assert!((0..640).zip(book.slot_of).all(|(place, slot)| (slot - first) / 10 == (639 - place) / 10));
+}
+
+#[test]
+fn an_invoice_takes_part_up_to_the_earlier_of_its_two_last_days() {
+    let entries = agreed(2, &[(0, 1, 1), (0, 1, 2), (0, 1, 4), (0, 1, 8), (1, 0, 100)]);
+    let last_days = [[20_000, 30_000, 20_001, 30_000, 30_000], [30_000, 20_000, 20_001, 30_000, 30_000]];
+    let books = books_with(&entries, |firm, entry| Options {
+        last_day: Day(last_days[firm][entry.reference.0 as usize - 1]),
+        ..Options::default()
+    });
+    for (day, expected) in [(20_000, [1, 2, 4, 8, 15]), (20_001, [0, 0, 4, 8, 12]), (20_002, [0, 0, 0, 8, 8])]
+    {
+        let lines = night(&books, Matching { day: Day(day), gives_reasons: false }).1;
+        lines.iter().for_each(|lines| assert_eq!(setoffs(lines), expected, "day {day}"));
+    }
+}
+
+#[test]
+fn a_reason_takes_the_charter_and_the_other_firms_consent() {
+    use Told::*;
+    // The invoices agree, differ in amount, differ in number, have dropped out at firm 0, and agree.
+    let mut entries = agreed(2, &[(0, 1, 10), (0, 1, 20), (0, 1, 30), (0, 1, 40), (1, 0, 5)]);
+    entries[1][1].amount_cents += 1;
+    entries[1][2].reference.0 = 99;
+    let night = |gives_reasons, consents: [bool; 2]| {
+        let options = |firm: usize, entry: &Entry| {
+            let last_day = if (firm, entry.reference.0) == (0, 4) { Day(1) } else { Day::LAST };
+            Options { consents: consents[firm], last_day, ..Options::default() }
+        };
+        night(&books_with(&entries, options), Matching { day: Day(2), gives_reasons })
+    };
+    let plain = night(false, [false; 2]);
+    assert!(plain.0.chunks(8).all(|word| word[AMOUNT_BITS / 8..] == [0; 3]));
+    assert!(night(false, [true; 2]).0 == plain.0 && night(true, [false; 2]).0 == plain.0);
+    for consents in [[true, false], [false, true], [true, true]] {
+        for (firm, lines) in night(true, consents).1.iter().enumerate() {
+            let expected = if consents[1 - firm] {
+                [Matched, AmountDiffers, Nothing, Nothing, Matched]
+            } else {
+                [Nothing; 5]
+            };
+            assert_eq!(Vec::from_iter(lines.iter().map(|line| line.told)), expected);
+            assert!(
+                Vec::from_iter(lines.iter().map(|&line| Line { told: Nothing, ..line })) == plain.1[firm]
+            );
+        }
+    }
+}
+
+/// The reasons in a statement are no part of its amounts, and an invoice is the same one under another priority.
+#[test]
+fn options_do_not_disturb_what_is_carried_forward() {
+    let entries = agreed(2, &[(0, 1, 10), (0, 1, 10), (0, 1, 10), (1, 0, 15)]);
+    let with_due = |due: fn(u16) -> u16| {
+        books_with(&entries, |_, entry| Options {
+            due: Day(due(entry.reference.0 as u16)),
+            consents: true,
+            ..Options::default()
+        })
+    };
+    let (old, new) = (with_due(|number| 9 - number), with_due(|number| number % 2));
+    let statements = night(&old, Matching { day: Day(0), gives_reasons: true }).0;
+    let books = [&old[0], &new[1]];
+    let (mut job, _) = first_night(&old, Mode::Fixed);
+    let statements = cut(&job, &statements);
+    job.firms[0].history = History::Standing;
+    job.firms[1].history = History::New { missed: vec![old[1].shape] };
+    let input = [&books[0].bytes[..], statements[0], &books[1].bytes, &old[1].bytes, statements[1]].concat();
+    for (book, lines) in books.iter().zip(lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements)) {
+        assert_eq!(
+            Vec::from_iter(book.slot_of.iter().map(|&slot| lines[slot as usize].open_cents)),
+            [10, 5, 0, 0]
+        );
+    }
+}
+
+#[test]
+fn an_invoice_under_several_priorities_is_set_off_once() {
+    for hostile in [&[0][..], &[1], &[0, 1]] {
+        let mut books = lay_out(&agreed(2, &[(0, 1, 10), (1, 0, 10)]));
+        for &firm in hostile {
+            for side in books[firm].bytes.as_chunks_mut::<24>().0.chunks_mut(4) {
+                side.fill(side[0]);
+                side.iter_mut().zip(0..).for_each(|(slot, priority)| slot[16 + AMOUNT_BITS / 8] = priority);
+            }
+        }
+        let (job, input) = first_night(&books, Mode::Fixed);
+        let lines = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
+        assert_eq!(check_statements(&books, &lines), (20, 20));
+    }
+}
