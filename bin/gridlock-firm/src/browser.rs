@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 use std::path::Path;
-use std::sync::Arc;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use gridlock_book::normalise_firm_id;
@@ -12,13 +12,13 @@ use gridlock_protocol::{Charter, FirmId, SecretKey};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
-use crate::page::{App, Call, sentence};
-use crate::session::Session;
+use crate::notice::VerifiedNotice;
+use crate::page::{Call, Program, sentence};
 
 const FOLDER: &str = "firm";
 
 thread_local! {
-    static APP: OnceCell<Arc<App>> = const { OnceCell::new() };
+    static PROGRAM: OnceCell<Rc<Program>> = const { OnceCell::new() };
 }
 
 fn for_the_page<T>(outcome: Result<T>) -> Result<T, JsError> {
@@ -57,6 +57,13 @@ pub fn describe_charter(text: &str) -> Result<String, JsError> {
     Ok(json!({"name": charter.terms().name, "id": charter.id(), "modes": modes}).to_string())
 }
 
+/// The words of a notice, if it is genuine. It needs no firm.
+#[wasm_bindgen]
+pub fn verify_notice(charter: &str, notice: &[u8]) -> Result<String, JsError> {
+    let charter = for_the_page(Charter::from_toml(charter).context("this is not a charter"))?;
+    Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.words())
+}
+
 /// Whether an id has the form of a VAT id, and a wrong check digit.
 #[wasm_bindgen]
 pub fn is_mistyped(id: &str) -> bool {
@@ -89,11 +96,11 @@ pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) 
 /// See [`Call`]. The answer is JSON.
 #[wasm_bindgen]
 pub async fn call(method: String, path: String, name: String, body: Vec<u8>) -> Result<String, JsError> {
-    if APP.with(|app| app.get().is_none()) {
-        let opened = App::new(for_the_page(Session::open(Path::new(FOLDER)))?);
-        APP.with(|app| _ = app.set(opened));
+    if PROGRAM.with(|program| program.get().is_none()) {
+        let opened = Rc::new(for_the_page(Program::open(FOLDER.into()))?);
+        PROGRAM.with(|program| _ = program.set(opened));
     }
-    let app = APP.with(|app| app.get().cloned()).expect("it has just been set");
-    let answer = app.answer(Call { method: &method, path: &path, name, body }).await;
+    let program = PROGRAM.with(|program| program.get().cloned()).expect("it has just been set");
+    let answer = program.answer(Call { method: &method, path: &path, name, body }).await;
     answer.map(|answer| answer.to_string()).map_err(|sentence| JsError::new(&sentence))
 }

@@ -16,10 +16,12 @@ mod commands;
 mod cooperative_status;
 mod failure;
 mod modes;
+mod notice;
 mod page;
 mod partner_list;
 mod process;
 mod session;
+mod taking_part;
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::commands::{Args, load_charter, run};

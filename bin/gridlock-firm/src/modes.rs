@@ -11,6 +11,7 @@ pub struct Modes {
     nightly: Option<ScheduleMode>,
     month_end: Option<ScheduleMode>,
     max_further_blocks: u32,
+    gives_reasons: bool,
 }
 
 impl Modes {
@@ -21,6 +22,7 @@ impl Modes {
             nightly: schedule.nightly.map(|rule| rule.mode),
             month_end: schedule.month_end.map(|rule| rule.mode),
             max_further_blocks: charter.limits().max_further_blocks,
+            gives_reasons: charter.terms().gives_reasons,
         }
     }
 }
@@ -49,6 +51,12 @@ impl fmt::Display for Modes {
                     self.max_further_blocks
                 )?,
             }
+        }
+        if self.gives_reasons {
+            writeln!(
+                f,
+                "A firm may choose to let its partners learn whether it has listed their invoices, and at their amounts."
+            )?;
         }
         write!(f, "A run that five operators close by hand is fixed, unless all five choose otherwise.")
     }

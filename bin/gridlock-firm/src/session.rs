@@ -2,21 +2,25 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Entry, Invoice, Side};
 use gridlock_bookkeeping::{Differences, Heading, Import, Item, Money, Settings, Source, Statement};
-use gridlock_client::{Basis, Doubt, Firm, Listed, Reason};
+use gridlock_client::{Basis, Doubt, Error, Fetched, Firm, Listed, Reason};
 use gridlock_protocol::RunId;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
+use crate::taking_part::Explanations;
 
 /// How one confirms on the command line.
 pub const AS_STATED: &str = " (--as-stated)";
 const SETTINGS: &str = "import.json";
 const SETTINGS_VERSION: u8 = 1;
+/// For what is fetched on the side, and can wait until the next time.
+const BRIEFLY: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -102,8 +106,27 @@ impl Session {
         Ok(outcome)
     }
 
-    pub fn import(&self, sources: &[Source]) -> Result<Import> {
-        let firm = gridlock_bookkeeping::Firm { id: self.firm.id().as_str(), currency: self.currency() };
+    /// Fetches new statements, and the attestations that a notice will need.
+    pub async fn fetch(&self) -> Result<Fetched, Error> {
+        let fetched = self.firm.fetch_statements().await?;
+        if fetched.complete {
+            self.firm.clone().with_timeout(BRIEFLY).fetch_attestations().await.ok();
+        }
+        Ok(fetched)
+    }
+
+    /// It first fetches who has joined, whatever the files hold. Without the servers it goes by the members that it knows.
+    pub async fn import(&self, sources: &[Source]) -> Result<Import> {
+        if !sources.is_empty() {
+            self.firm.clone().with_timeout(BRIEFLY).fetch_members().await.ok();
+        }
+        let members = self.firm.members()?;
+        let is_outsider = &|id: &str| members.as_ref().is_some_and(|members| !members.contains(id));
+        let firm = gridlock_bookkeeping::Firm {
+            id: self.firm.id().as_str(),
+            currency: self.currency(),
+            is_outsider,
+        };
         Ok(gridlock_bookkeeping::import(sources, firm, &self.settings()?))
     }
 
@@ -146,12 +169,7 @@ impl Session {
                 )
             ));
         }
-        let stated = Basis::from(booked.through.filter(|&run| run > 0).map(RunId));
-        let listed = |Item { invoice, is_as_issued }| {
-            let basis = if is_as_issued { Basis::AsIssued } else { stated };
-            Listed { invoice, basis, is_confirmed: booked.is_confirmed }
-        };
-        let list: Vec<Listed> = items.into_iter().map(listed).collect();
+        let list = listed(items, booked);
         let doubts = self.firm.doubts_about(&list)?;
         if let Some(doubt) = wrong_run(&doubts) {
             bail!(Failure::new(
@@ -168,6 +186,20 @@ impl Session {
         }
     }
 
+    /// For a sending with nobody to ask: the answer that leaves the fewest amounts in doubt. Those are held back as
+    /// ever. Of equal answers it takes the earliest run, which offers the least.
+    pub fn booked_by_the_amounts(&self, items: &[Item]) -> Result<Booked> {
+        let runs = [0].into_iter().chain(self.runs_to_book(items)?.into_iter().map(|run| run.0));
+        let answers: Vec<_> = runs.map(|run| Booked { through: Some(run), is_confirmed: false }).collect();
+        let doubts =
+            self.firm.doubts_about_each(answers.iter().map(|&booked| listed(items.to_vec(), booked)))?;
+        let best = answers
+            .into_iter()
+            .zip(doubts)
+            .min_by_key(|(_, doubts)| (wrong_run(doubts).is_some(), doubts.len()));
+        Ok(best.expect("there is the answer 0").0)
+    }
+
     /// A statement that is in the directory, verified against the charter.
     pub fn statement(&self, run: RunId) -> Result<Statement> {
         let statement = self.firm.statement(run)?;
@@ -179,8 +211,18 @@ impl Session {
             summed_from: statement.summed_from.map(|run| run.0),
             date: self.firm.publication(run)?.date(self.firm.charter()).to_string(),
         };
-        Ok(Statement::new(heading, statement.lines)?)
+        let explanations = Explanations::of(&self.firm, &statement)?;
+        Ok(Statement::new(heading, statement.lines, |invoice, line| explanations.reason(invoice, line))?)
     }
+}
+
+fn listed(items: Vec<Item>, booked: Booked) -> Vec<Listed> {
+    let stated = Basis::from(booked.through.filter(|&run| run > 0).map(RunId));
+    let listed = |Item { invoice, is_as_issued }| {
+        let basis = if is_as_issued { Basis::AsIssued } else { stated };
+        Listed { is_confirmed: booked.is_confirmed, ..Listed::new(invoice, basis) }
+    };
+    items.into_iter().map(listed).collect()
 }
 
 /// A doubt that concerns a whole statement. One that is not booked leaves both sides as they were.

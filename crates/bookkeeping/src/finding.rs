@@ -125,6 +125,8 @@ pub enum Problem {
     NoCountry(String),
     #[error("{0} is not a valid VAT id, so its invoices will probably not match. It is used as it is")]
     MistypedId(String),
+    #[error("no member has the id {0}. Its invoices are sent, and can be set off once that firm joins")]
+    NotEnrolled(String),
     #[error("an e-invoice does not show later payments. Keep only unpaid ones in the folder")]
     PaymentsUnknown,
 }
@@ -171,6 +173,7 @@ impl Problem {
             Self::BadDate(_) => ("bad_date", Note),
             Self::NoCountry(_) => ("no_country", Warning),
             Self::MistypedId(_) => ("bad_vat_id", Warning),
+            Self::NotEnrolled(_) => ("partner_not_enrolled", Warning),
             Self::PaymentsUnknown => ("payments_unknown", Note),
         }
     }

@@ -17,6 +17,8 @@ pub struct Firm<'a> {
     pub id: &'a str,
     /// The cooperative's currency, as an ISO 4217 code.
     pub currency: &'a str,
+    /// Whether an id is known not to be a member's.
+    pub is_outsider: &'a dyn Fn(&str) -> bool,
 }
 
 /// What a set of files holds.

@@ -12,7 +12,7 @@
 //! let file = "side,counterparty,number,amount\n\
 //!             payable,DE 811 111 111,INV-0042,1250.00\n\
 //!             receivable,DE822222222,CN-7,-80.00\n";
-//! let firm = Firm { id: "DE800000000", currency: "EUR" };
+//! let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
 //! let import = import(&[Source::new("open.csv", file.into())], firm, &Settings::default());
 //!
 //! assert_eq!(import.items[0].invoice.amount_cents, 125_000);
@@ -45,6 +45,6 @@ pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
-pub use statement::{Heading, Row, Statement, StatementError, Sums};
+pub use statement::{Heading, Reason, Row, Statement, StatementError, Sums};
 pub use table::{Preview, read_contacts};
 pub use vat::check_vat_id;

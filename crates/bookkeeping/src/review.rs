@@ -36,6 +36,7 @@ impl Candidate {
 pub(crate) struct Review<'a> {
     own_id: String,
     currency: &'a str,
+    is_outsider: &'a dyn Fn(&str) -> bool,
     /// By key. `None` is not a member.
     contacts: HashMap<String, Option<&'a str>>,
     candidates: Vec<Candidate>,
@@ -53,6 +54,7 @@ impl<'a> Review<'a> {
         Self {
             own_id: normalise_firm_id(firm.id),
             currency: firm.currency,
+            is_outsider: firm.is_outsider,
             contacts: settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref())).collect(),
             candidates: Vec::new(),
             amendments: HashMap::new(),
@@ -109,8 +111,10 @@ impl<'a> Review<'a> {
         let doubt: Option<fn(String) -> Problem> = if has_country(&self.own_id) && !has_country(&counterparty)
         {
             Some(Problem::NoCountry)
+        } else if vat::is_mistyped(&counterparty, &self.own_id) {
+            Some(Problem::MistypedId)
         } else {
-            vat::is_mistyped(&counterparty, &self.own_id).then_some(Problem::MistypedId)
+            (self.is_outsider)(&counterparty).then_some(Problem::NotEnrolled)
         };
         if let Some(doubt) = doubt.filter(|_| self.doubted_ids.insert(counterparty.clone())) {
             self.report(place.clone(), doubt(counterparty.clone()));

@@ -9,7 +9,7 @@ use gridlock_bookkeeping::{
 };
 use proptest::prelude::*;
 
-const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR" };
+const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
 
 fn settings() -> Settings {
     let mut settings = Settings::default();

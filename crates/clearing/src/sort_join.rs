@@ -14,7 +14,7 @@ use crate::sizes::Sizes;
 use crate::sort::Sort;
 
 /// Two of 2^25 different keys collide with probability 2^-23: once in 20,000 years of nights. It can
-/// keep one invoice out of that night's run, and do nothing else.
+/// keep one invoice out of that night's run, or give it a wrong reason, and do nothing else.
 const KEY_BITS: usize = 72;
 /// Records with different keys or terms match with probability 2^-71 in all.
 const CHECK_BITS: usize = 48;
@@ -153,6 +153,7 @@ impl SortJoin {
         }
         let (position, mut answer) = (Int::unsigned(&this[position]), next[payload].to_vec());
         drop((this, next));
+        opener.evaluate(&[&for_first[..], &for_second].concat())?;
         let for_second = opener.regroup(&for_second, -1, position.span())?;
         answer.extend(for_first.into_iter().zip(for_second).map(|(first, second)| first ^ second));
 

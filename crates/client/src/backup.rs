@@ -6,7 +6,7 @@ use gridlock_protocol::{BookHeader, RunId, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 
-use crate::{Basis, Error, Listed, SealedBook};
+use crate::{Basis, Choices, Error, Listed, SealedBook};
 
 /// A backup is padded to this for each slot, and [`SPARE_BYTES`] more, so that its length tells the
 /// servers nothing beyond the shape.
@@ -43,8 +43,8 @@ pub fn usual_backup_bytes(shape: Shape) -> usize {
 ///
 /// Suppliers choose their own names. If one could tip the length over, it could write a guess at the rest
 /// of the book into its name, and a server would see whether that compressed.
-pub fn pack(shape: Shape, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
-    let compress = |rows: &Vec<Row>| compress_to_vec(&encode(rows), 4);
+pub fn pack(shape: Shape, choices: Choices, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
+    let compress = |rows: &Vec<Row>| compress_to_vec(&encode(&(choices, rows)), 4);
     let (usual, mut backup) = (usual_backup_bytes(shape), compress(&rows));
     for limit in NAME_LIMITS_BYTES {
         if backup.len() <= usual {
@@ -62,9 +62,10 @@ pub fn pack(shape: Shape, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
     Ok(backup)
 }
 
-fn unpack(shape: Shape, backup: &[u8]) -> Option<Vec<Row>> {
-    let rows: Vec<Row> = decode(&decompress_to_vec_with_limit(backup, MAX_UNPACKED_BYTES).ok()?).ok()?;
-    rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some(rows)
+fn unpack(shape: Shape, backup: &[u8]) -> Option<(Choices, Vec<Row>)> {
+    let (choices, rows): (_, Vec<Row>) =
+        decode(&decompress_to_vec_with_limit(backup, MAX_UNPACKED_BYTES).ok()?).ok()?;
+    rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some((choices, rows))
 }
 
 /// One of a firm's books, in the clear.
@@ -76,14 +77,21 @@ pub struct OpenBook {
     /// Its backup. There are no rows if that cannot be read: the book may come from other software, or
     /// from a thief of the key, and its setoffs count all the same.
     pub rows: Vec<Row>,
+    /// Those with which it was sent, also from its backup.
+    pub choices: Choices,
 }
 
 impl OpenBook {
     /// Unseals a book.
     pub fn of(book: &SealedBook) -> Result<Self, Error> {
         let draft = book.unseal();
-        let rows = unpack(draft.shape, &draft.backup).unwrap_or_default();
-        Ok(Self { basis: draft.accounts_for.into(), slots: read_book(draft.shape, &draft.slots)?, rows })
+        let (choices, rows) = unpack(draft.shape, &draft.backup).unwrap_or_default();
+        Ok(Self {
+            basis: draft.accounts_for.into(),
+            slots: read_book(draft.shape, &draft.slots)?,
+            rows,
+            choices,
+        })
     }
 
     /// The backup's row for each slot.

@@ -4,11 +4,13 @@
 //! charter.toml               the cooperative, with its amendments
 //! confirmed.json             when that was last known to be the charter in force
 //! firm.key                   the key: the one file that cannot be fetched again
-//! firm.json                  the id, and the padding
+//! firm.json                  the id, the padding and the other choices
 //! invoices.json              the list, as last edited
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
+//! attestations/<run>.bin     five servers' attestations of it, or none if they came too late
+//! members.bin                the list of members, as far as it has been fetched
 //! lock                       empty; locked by the program that is changing the rest
 //! ```
 
@@ -20,29 +22,32 @@ use std::{
 
 use gridlock_book::Padding;
 use gridlock_protocol::{
-    BookId, Charter, FirmId, Invalid, RunId, Saved, SecretKey, StatementBundle, VERSION, decode, encode,
-    version_of,
+    Attested, BookId, Charter, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey, StatementBundle,
+    VERSION, decode, encode, version_of,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::{Error, Listed, SealedBook, files};
+use crate::{Choices, Error, Listed, SealedBook, files};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
+const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
 const RECEIPTS: &str = "receipts";
 const STATEMENTS: &str = "statements";
+const ATTESTATIONS: &str = "attestations";
 
 /// Who the firm is.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Profile {
     pub id: FirmId,
     pub padding: Padding,
+    pub choices: Choices,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +69,10 @@ fn receipts_file(sequence: u64) -> String {
 
 fn statement_file(run: RunId) -> String {
     format!("{STATEMENTS}/{run}.statement")
+}
+
+fn attestations_file(run: RunId) -> String {
+    format!("{ATTESTATIONS}/{run}.bin")
 }
 
 /// Adds to a failure the path at which it happened.
@@ -90,7 +99,7 @@ impl Directory {
                 Err(io::Error::new(io::ErrorKind::AlreadyExists, "there is a firm here already")),
             );
         }
-        for folder in [BOOKS, RECEIPTS, STATEMENTS] {
+        for folder in [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS] {
             at(&self.0, files::create_dir_all(self.0.join(folder)))?;
         }
         if !files::exists(&self.0.join(KEY)) {
@@ -200,6 +209,28 @@ impl Directory {
 
     pub fn write_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {
         self.write(&statement_file(bundle.run()), &encode(bundle))
+    }
+
+    /// Whether the servers have given them, or have said that they no longer can.
+    pub fn has_asked_for_attestations(&self, run: RunId) -> bool {
+        files::exists(&self.0.join(attestations_file(run)))
+    }
+
+    pub fn attestations(&self, run: RunId) -> Result<Option<Attested>, Error> {
+        self.read(&attestations_file(run))
+    }
+
+    pub fn write_attestations(&self, run: RunId, attested: Option<Attested>) -> Result<(), Error> {
+        self.write(&attestations_file(run), &encode(&attested))
+    }
+
+    /// In order of enrolment.
+    pub fn members(&self) -> Result<Vec<MemberPrefix>, Error> {
+        if files::exists(&self.0.join(MEMBERS)) { self.read(MEMBERS) } else { Ok(Vec::new()) }
+    }
+
+    pub fn write_members(&self, members: &[MemberPrefix]) -> Result<(), Error> {
+        self.write(MEMBERS, &encode(&members))
     }
 
     /// The names in a folder that are a `T` and an extension, in order.

@@ -38,6 +38,20 @@ pub enum Error {
     /// The directory has no statement for this run.
     #[error("there is no statement for run {0}")]
     NoStatement(RunId),
+    /// There is nothing to give notice of.
+    #[error("run {run} set nothing off with {counterparty}")]
+    NoSetoff {
+        /// The other firm.
+        counterparty: String,
+        /// The run.
+        run: RunId,
+    },
+    /// There is no proof for a notice.
+    #[error(
+        "five servers have not signed for the statement of run {0}. If it is recent, try again. If they have \
+         renewed their keys since that run, they no longer can, but the other firm's own statement shows the same"
+    )]
+    NotAttested(RunId),
     /// An invoice may have been set off in a run whose statement is gone.
     #[error(
         "invoice {number} with {counterparty} may have been set off in runs up to {run}, whose statements \
@@ -97,6 +111,8 @@ impl Error {
             Self::Book(_) | Self::Duplicate { .. } | Self::Backup => "bad_book",
             Self::NotPublished(_) => "not_published",
             Self::NoStatement(_) => "no_statement",
+            Self::NoSetoff { .. } => "no_setoff",
+            Self::NotAttested(_) => "not_attested",
             Self::StatementsLost { .. } => "statements_lost",
             Self::File { .. } => "file",
             Self::Charter { .. } => "bad_charter",

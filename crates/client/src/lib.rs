@@ -43,6 +43,7 @@
 //! [`SealedBook::read`]. The caller then answers for [`Draft::accounts_for`].
 
 mod backup;
+mod choices;
 mod client;
 mod directory;
 mod error;
@@ -58,9 +59,10 @@ pub use gridlock_net::runtime;
 
 pub use self::{
     backup::usual_backup_bytes,
+    choices::Choices,
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
-    firm::{Fetched, Firm, Statement, Verified},
+    firm::{Fetched, Firm, Members, Statement, Verified},
     history::{Basis, Doubt, Listed, Reason},
     sealed::{Draft, Owner, SealedBook},
 };

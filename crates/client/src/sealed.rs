@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use gridlock_book::{Book, BookError, Entry, FirmTag, Line, Padding, Shape, Side, read_book, read_statement};
 use gridlock_protocol::{
-    BookBody, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, RunId, SecretKey, ServerId,
-    SignedHeader, StatementBundle,
+    BookBody, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, Publication, Refresh, RunId,
+    SecretKey, ServerId, ShareTree, SignedHeader, StatementBundle,
 };
 use gridlock_sharing::{Label, Pair, Seed, Seeds};
 use serde::{Deserialize, Serialize};
@@ -157,12 +157,36 @@ impl SealedBook {
             && lines.iter().zip(read_book(shape, &slots)?).all(is_within);
         if adds_up { Ok(lines) } else { Err(Error::Unbalanced(bundle.run())) }
     }
+
+    /// What `server` has of this book and of one of its statements, which must have been [read](Self::read).
+    pub fn share_tree(&self, bundle: &StatementBundle, server: ServerId) -> ShareTree {
+        let BookHeader { shape, escrow, .. } = *self.header();
+        let publication = &bundle.certificate.message;
+        let links = &bundle.slice.sealed[shape.statement_bytes()..];
+        let seeds = Refresh::follow(&self.seeds, links);
+        // A refresh seals the slots as one with the escrow, which comes first.
+        let (label, offset) =
+            if links.is_empty() { (BookHeader::blob_label(), 0) } else { (Escrow::label(), escrow.len()) };
+        let slots = [&escrow[..offset], &self.unseal().slots].concat();
+        let statement = bundle.unseal(&self.seeds, shape.statement_bytes());
+
+        let (held, mut share) = (seeds.held_by(server), [(); 3].map(|()| Vec::new()));
+        for (label, mut bytes) in
+            [(label, slots), (Publication::statement_label(&publication.attempt), statement)]
+        {
+            seeds.seal(&label, &mut bytes);
+            let start = share[0].len();
+            share.iter_mut().for_each(|plane| plane.resize(start + bytes.len(), 0));
+            held.add_share(&label, &bytes, share.each_mut().map(|plane| &mut plane[start..]));
+        }
+        ShareTree::new(publication, self.id(), shape, &held, share.each_ref().map(|plane| &plane[offset..]))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use gridlock_book::ReferenceTag;
-    use gridlock_protocol::{Endorsed, MerkleTree, Operator, Publication, Slice, Terms};
+    use gridlock_protocol::{Endorsed, MerkleTree, Operator, Slice, Terms};
 
     use super::*;
 

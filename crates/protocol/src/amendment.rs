@@ -84,6 +84,12 @@ impl Charter {
         self.replacements().count() as u32
     }
 
+    /// The first terms of an epoch, if it has begun. All terms of one epoch have the same keys.
+    pub(crate) fn terms_in_epoch(&self, epoch: u32) -> Option<&Terms> {
+        let later = self.replacements().map(|it| &it.amendment.terms);
+        [&self.founding].into_iter().chain(later).nth(epoch as usize)
+    }
+
     /// The enactments that replaced an operator, oldest first.
     pub fn replacements(&self) -> impl Iterator<Item = &Enactment> {
         let enactments = self.enactments.iter().map(|it| &it.message);

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Enactment, Endorsed,
-    Enrolment, Escrow, Invalid, Member, Night, PublicKey, Receipt, Refresh, Rescheduling, RunId,
-    ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
+    Enrolment, Escrow, Invalid, Member, MemberPrefix, Night, PublicKey, Receipt, Refresh, Rescheduling,
+    RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -97,6 +97,15 @@ pub enum Response {
     RefreshDue,
     /// See [`Question::Escrow`].
     Escrow(Box<Escrow>),
+    /// See [`Question::Members`].
+    Members(Vec<MemberPrefix>),
+    /// See [`Question::Attestation`]. The firm can work out the rest of what is signed.
+    Attestation {
+        /// See [`crate::Attestation::epoch`].
+        epoch: u32,
+        /// The server's.
+        signature: Signature,
+    },
 }
 
 impl Response {
@@ -159,15 +168,23 @@ pub enum Question {
     Audit(RunId),
     /// This server's part of the seeds of one of the firm's books, which a refresh has erased.
     Escrow(FirmTag, BookId),
+    /// The next members in order of enrolment, for a firm that knows so many. No question names another firm, since
+    /// that would tell whom this one trades with.
+    Members(FirmTag, u32),
+    /// This server's [attestation](crate::Attestation) of the firm's statement from a run since the last refresh.
+    Attestation(FirmTag, RunId),
 }
 
 impl Question {
     /// The firm whose current key must have signed, or `None` where it is the auditor's.
     pub fn firm(&self) -> Option<FirmTag> {
         match *self {
-            Self::Account(firm) | Self::Book(firm, _) | Self::Escrow(firm, _) | Self::Statement(firm, _) => {
-                Some(firm)
-            }
+            Self::Account(firm)
+            | Self::Book(firm, _)
+            | Self::Escrow(firm, _)
+            | Self::Statement(firm, _)
+            | Self::Members(firm, _)
+            | Self::Attestation(firm, _) => Some(firm),
             Self::Audit(_) => None,
         }
     }

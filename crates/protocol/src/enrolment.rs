@@ -90,6 +90,20 @@ impl Member {
     }
 }
 
+/// Stands for a firm in the list of members. Among 400,000 members, one outsider in 10,000 has the prefix of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberPrefix([u8; 4]);
+
+impl MemberPrefix {
+    /// The most that a server hands over at once.
+    pub const MAX_AN_ANSWER: usize = 1 << 14;
+
+    /// The high half of the tag.
+    pub fn of(firm: FirmTag) -> Self {
+        Self(((firm.0 >> 32) as u32).to_be_bytes())
+    }
+}
+
 /// New firms, and new keys, quotas or suspensions for old ones. Each record takes effect on its own, if it
 /// [follows](Member::follows) the one in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod encoding;
 mod enrolment;
 mod keys;
 mod merkle;
+mod notice;
 mod publication;
 mod receipt;
 mod refresh;
@@ -35,13 +36,14 @@ pub use self::{
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms, Web},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
     encoding::{DecodeError, Digest, NotHex, decode, decode_up_to, encode, list_len},
-    enrolment::{Enrolment, FirmId, Member},
+    enrolment::{Enrolment, FirmId, Member, MemberPrefix},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},
+    notice::{Attestation, Attested, Notice, Opening, ProvedLine, ShareTree},
     publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},
-    schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, day_of},
+    schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
     status::{Forecast, Health, Night, RunStatus, Status},
     version::{Since, VERSION, VariantSince, version_of},
 };

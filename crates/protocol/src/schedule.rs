@@ -9,6 +9,7 @@ use crate::Signable;
 
 /// With month ends alone, the next cutoff is 31 days away at most. The search starts a day early.
 const DAYS_SEARCHED: usize = 34;
+const FIRST_DAY: Date = Date::constant(1970, 1, 1);
 
 /// Numbers the runs from 1, without gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,8 +38,13 @@ impl std::fmt::Display for RunId {
 
 /// A date as books have it. One before 1970 or after 2148 becomes the first or the last day.
 pub fn day_of(date: Date) -> Day {
-    let days = date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24;
+    let days = date.duration_since(FIRST_DAY).as_hours() / 24;
     Day(days.clamp(0, Day::LAST.0.into()) as u16)
+}
+
+/// The other way round.
+pub fn date_of(day: Day) -> Date {
+    FIRST_DAY.saturating_add(SignedDuration::from_hours(24 * i64::from(day.0)))
 }
 
 /// When a run's solver stops.

@@ -6,10 +6,11 @@ use std::{
     io::{self, ErrorKind},
 };
 
+use gridlock_book::{FirmTag, Shape};
 use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
-use gridlock_protocol::{Publication, RunId};
-use gridlock_rules::run::{Roster, RunState, Sources};
+use gridlock_protocol::{Digest, Publication, RunId, ShareTree, Slice};
+use gridlock_rules::run::{Published, Roster, RunState, Sources};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds, planes_of};
 use rayon::prelude::*;
 
@@ -145,7 +146,7 @@ fn share_of_firm(
     for (&shape, run) in shapes.iter().zip(&sources.earlier) {
         let Earlier { result, attempt, release } = &earlier[run];
         let found = result.slice(firm.tag)?;
-        let mut slice = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
+        let slice = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
         let old_book;
         let its_book = match firm.history {
             History::Standing if slice.book == sources.book => &book,
@@ -156,17 +157,50 @@ fn share_of_firm(
                 &old_book
             }
         };
-        // As many links lead to the seeds that mask it as to those that we hold, so they are the same.
-        if slice.sealed.len() != shape.statement_bytes() + its_book.links().len() {
-            return Err(misfit("a statement of another shape, or under other seeds"));
-        }
-        slice.sealed.truncate(shape.statement_bytes());
-        // Without the release pad, which is public by now, a slice is sealed just as a book is.
-        release.unseal(&Publication::release_label(attempt, firm.tag), &mut slice.sealed);
-        let planes = cut(&mut planes, shape.statement_bytes());
-        its_book.seeds.add_share(&Publication::statement_label(attempt), &slice.sealed, planes);
+        add_statement(its_book, slice, shape, attempt, release, cut(&mut planes, shape.statement_bytes()))?;
     }
     Ok(seeds_of(book))
+}
+
+/// XORs this server's share of a published statement into `planes`.
+fn add_statement(
+    book: &SealedBook<'_>,
+    Slice { firm, mut sealed, .. }: Slice,
+    shape: Shape,
+    attempt: &[u8; 32],
+    release: &Seeds,
+    planes: Planes<'_>,
+) -> io::Result<()> {
+    // As many links lead to the seeds that mask it as to those that we hold, so they are the same.
+    if sealed.len() != shape.statement_bytes() + book.links().len() {
+        return Err(misfit("a statement of another shape, or under other seeds"));
+    }
+    sealed.truncate(shape.statement_bytes());
+    // Without the release pad, which is public by now, a slice is sealed just as a book is.
+    release.unseal(&Publication::release_label(attempt, firm), &mut sealed);
+    book.seeds.add_share(&Publication::statement_label(attempt), &sealed, planes);
+    Ok(())
+}
+
+/// For an attestation. The shares are those with which a standing book would enter the next run.
+pub(crate) fn root_of_shares(
+    cx: &Context,
+    state: &RunState,
+    published: &Published,
+    firm: FirmTag,
+    shape: Shape,
+) -> io::Result<Digest> {
+    let slice = OpenResult::open(&cx.store, &published.outcome)?.slice(firm)?;
+    let slice = slice.ok_or_else(|| misfit("a run that the firm was not in"))?;
+    let (id, has_links) = (slice.book, slice.sealed.len() > shape.statement_bytes());
+    let kept = KeptBooks::open_one(&*cx.host, &cx.store, state, (firm, id), has_links)?;
+    let (book, publication) = (kept.get(firm, id)?, &published.outcome.publication);
+
+    let mut share = [(); 3].map(|()| vec![0; shape.book_bytes() + shape.statement_bytes()]);
+    let mut planes = share.each_mut().map(Vec::as_mut_slice);
+    book.add_slots(cut(&mut planes, shape.book_bytes()))?;
+    add_statement(&book, slice, shape, &publication.attempt, &published.release(), planes)?;
+    Ok(ShareTree::new(publication, id, shape, &book.seeds, share.each_ref().map(Vec::as_slice)).root())
 }
 
 fn misfit(what: &str) -> io::Error {

@@ -75,7 +75,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_book::FirmTag;
+use gridlock_book::{FirmTag, Shape};
 use gridlock_protocol::{
     AuditShare, BookId, Charter, Escrow, Forecast, Refusal, RunId, RunStatus, SecretKey, ServerId,
     StatementBundle,
@@ -211,6 +211,17 @@ impl Runner {
             }
             outcome => outcome?.ok_or(Refusal::NotInRun),
         }
+    }
+
+    /// The root of this server's shares of a firm's book and statement. The caller must have made sure that the firm
+    /// was in the run with a book of this shape, and that no later run has ended with a refresh.
+    pub fn root_of_shares(
+        &self,
+        run: RunId,
+        firm: FirmTag,
+        shape: Shape,
+    ) -> Result<gridlock_protocol::Digest, Refusal> {
+        self.read(run, |state, published| input::root_of_shares(&self.cx, state, published, firm, shape))
     }
 
     /// This server's share of a run's audit. The caller must have made sure that the auditor asks.

@@ -64,16 +64,21 @@ fn not_covered() -> io::Error {
     io::Error::new(ErrorKind::NotFound, "the last refresh does not cover that")
 }
 
+/// One book's record, and this server's seeds of the refresh.
+fn record_of(store: &RunStore, state: &RunState, key: (FirmTag, BookId)) -> io::Result<(Record, HeldSeeds)> {
+    let (manifest, seeds) = open(store, state)?;
+    let &(_, part) = manifest.parts.iter().find(|(last, _)| key <= *last).ok_or_else(not_covered)?;
+    let records: Vec<Record> = store.read_value(part)?;
+    Ok((records.into_iter().find(|record| record.book == key.1).ok_or_else(not_covered)?, seeds))
+}
+
 /// This server's part of a refreshed book's escrow.
 pub(crate) fn escrow_of_book(
     store: &RunStore,
     state: &RunState,
     key: (FirmTag, BookId),
 ) -> io::Result<Escrow> {
-    let (manifest, seeds) = open(store, state)?;
-    let &(_, part) = manifest.parts.iter().find(|(last, _)| key <= *last).ok_or_else(not_covered)?;
-    let records: Vec<Record> = store.read_value(part)?;
-    let record = records.iter().find(|record| record.book == key.1).ok_or_else(not_covered)?;
+    let (record, seeds) = record_of(store, state, key)?;
     Ok(Escrow {
         sealed: record.sealed[..ESCROW_BYTES].into(),
         seeds: seeds.derive(&Refresh::book_label(key.1)),
@@ -122,6 +127,18 @@ impl<'a> KeptBooks<'a> {
         let parts: Vec<_> = manifest.parts.par_iter().map(read).collect::<io::Result<_>>()?;
         let records = parts.into_iter().flatten().map(|record| (record.book, record)).collect();
         Ok(Self { host, refreshed: Some((records, seeds)) })
+    }
+
+    /// For a reader of one book.
+    pub fn open_one(
+        host: &'a dyn Host,
+        store: &RunStore,
+        state: &RunState,
+        key: (FirmTag, BookId),
+        is_refreshed: bool,
+    ) -> io::Result<Self> {
+        let refreshed = is_refreshed.then(|| record_of(store, state, key)).transpose()?;
+        Ok(Self { host, refreshed: refreshed.map(|(record, seeds)| ([(key.1, record)].into(), seeds)) })
     }
 
     pub fn get(&self, firm: FirmTag, book: BookId) -> io::Result<SealedBook<'_>> {

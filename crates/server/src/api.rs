@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use gridlock_book::FirmTag;
+use gridlock_book::{FirmTag, Shape};
 use gridlock_protocol::{
-    Abandonment, Account, Amendment, AuditShare, BookId, Charter, Digest, EarlyClose, Endorsed, Enrolment,
-    Escrow, Forecast, Health, Member, Night, QUORUM, Question, Refresh, Refusal, Request, Rescheduling,
-    Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle, Status, VERSION,
-    version_of,
+    Abandonment, Account, Amendment, Attestation, AuditShare, BookId, Charter, Digest, EarlyClose, Endorsed,
+    Enrolment, Escrow, Forecast, Health, Member, Night, QUORUM, Question, Refresh, Refusal, Request,
+    Rescheduling, Response, RunId, RunStatus, SERVERS, Session, Signable, SignedQuestion, StatementBundle,
+    Status, VERSION, version_of,
 };
 use gridlock_runner::{ARCHIVE_PART_BYTES, REFRESH_PART_BYTES};
 
@@ -26,10 +26,20 @@ const ENROLMENT_TURN: Duration = Duration::from_millis(400);
 /// A log that has not moved for this long is reported as paused.
 const STALL: Duration = Duration::from_secs(5);
 
+/// About what a slot takes in memory while a statement is attested: three planes, a leaf and its part of the tree.
+const ATTESTED_SLOT_BYTES: usize = 400;
+
 /// What the API needs from this server's part in the runs.
 pub trait Runs: Send + Sync {
     /// A firm's statement. The run is published and kept, and the firm was in it.
     fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>>;
+    /// The root of this server's [shares](gridlock_protocol::ShareTree) of such a statement, if no refresh came after.
+    fn root_of_shares(
+        &self,
+        run: RunId,
+        firm: FirmTag,
+        shape: Shape,
+    ) -> BoxFuture<'static, Result<Digest, Refusal>>;
     /// This server's share of the audit of a run that is published and kept.
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>>;
     /// This server's part of the escrow of a book that is kept and refreshed.
@@ -151,6 +161,34 @@ impl Api {
                 };
                 let _turn = turn_to_read(bytes as u64).await?;
                 Ok(Response::Statement(Box::new(self.runs.statement(run, firm).await?)))
+            }
+            Question::Members(_, known) => {
+                let bytes = size_of_val(state().enrolled_after(known));
+                let _turn = turn_to_read(bytes as u64).await?;
+                Ok(Response::Members(state().enrolled_after(known).into()))
+            }
+            Question::Attestation(firm, run) => {
+                let (summary, cutoff, is_refreshed) = {
+                    let state = state();
+                    check_published(&state, run)?;
+                    if Some(run) < state.runs().refreshed() {
+                        return Err(Refusal::NotKept);
+                    }
+                    let book = state.firm(firm)?.book_in(run).ok_or(Refusal::NotInRun)?;
+                    (
+                        book.summary,
+                        state.runs().published()[&run].outcome.publication.cutoff,
+                        state.is_refreshed(book),
+                    )
+                };
+                let part_bytes = if is_refreshed { REFRESH_PART_BYTES } else { 0 };
+                let bytes = ATTESTED_SLOT_BYTES * summary.shape.slots() + part_bytes;
+                let _turn = turn_to_read(summary.bytes().max(bytes as u64)).await?;
+                let root = self.runs.root_of_shares(run, firm, summary.shape).await?;
+                let epoch = core.charter.epoch();
+                let signature =
+                    core.key.sign(core.charter.id(), &Attestation { firm, run, cutoff, epoch, root });
+                Ok(Response::Attestation { epoch, signature })
             }
             Question::Audit(run) => {
                 check_published(&state(), run)?;

@@ -11,7 +11,7 @@ import tempfile
 from importlib import metadata
 from pathlib import Path
 
-__all__ = ["Error", "Firm"]
+__all__ = ["Error", "Firm", "verify_notice"]
 
 _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
 
@@ -29,6 +29,27 @@ def _program():
     return next(file.locate() for file in metadata.files("gridlock") if file.stem == "gridlock-firm")
 
 
+def _line(command, paths, options):
+    given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
+    flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
+    return [_program(), "--json", command, *flags, "--", *map(str, paths)]
+
+
+def _run(command, paths, options):
+    done = subprocess.run(_line(command, paths, options), capture_output=True, encoding="utf-8")
+    if not done.stdout:
+        raise Error("usage", done.stderr.strip())
+    report = json.loads(done.stdout)
+    if done.returncode:
+        raise Error(**report.pop("error"), report=report)
+    return report
+
+
+def verify_notice(charter, file):
+    """What a notice of setoff proves. It needs no firm and no network, and raises `bad_notice` if it is not genuine."""
+    return _run("verify-notice", [file], dict(charter=charter))
+
+
 class Firm:
     """A firm, by its folder."""
 
@@ -37,16 +58,7 @@ class Firm:
 
     def run(self, command, *paths, **options):
         """Runs any command of `gridlock-firm`. An option that is None or False is left out, and True is a bare flag."""
-        given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
-        flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
-        line = [_program(), "--json", command, f"--dir={self.folder}", *flags, "--", *map(str, paths)]
-        done = subprocess.run(line, capture_output=True, encoding="utf-8")
-        if not done.stdout:
-            raise Error("usage", done.stderr.strip())
-        report = json.loads(done.stdout)
-        if done.returncode:
-            raise Error(**report.pop("error"), report=report)
-        return report
+        return _run(command, paths, dict(dir=self.folder, **options))
 
     def init(self, charter, id, key_file=None):
         """Makes the folder and a key. Gives the `id` and the public `key`, which the operators enrol."""
@@ -73,6 +85,32 @@ class Firm:
     def statements(self, after=0):
         """Fetches and verifies the statements of the runs after this one. The oldest is first."""
         return [self.run("statement", run=run) for run in self.status()["statements"] if run > after]
+
+    def choose(self, book_stands_days=None, drop_out_days=None, tell_partners=None):
+        """For how long invoices take part, and whether partners are told of them. None keeps a choice, and "off" ends a limit."""
+        tell = None if tell_partners is None else "yes" if tell_partners else "no"
+        return self.run("choose", book_stands_days=book_stands_days, drop_out_days=drop_out_days, tell_partners=tell)
+
+    def pay_day(self, counterparty, number, date):
+        """Says when an invoice will be paid, so that it drops out before. None takes that back."""
+        return self.run("pay-day", *[date] if date else [], counterparty=counterparty, number=number, forget=not date)
+
+    def notice(self, counterparty, file, run=None):
+        """Writes a notice of one run's setoffs with one firm, by default of the latest that had any."""
+        return self.run("notice", counterparty=counterparty, out=file, run=run)
+
+    def watch(self, *files, **options):
+        """Sends the files whenever they change, until the loop is left. Yields each `event`: "saved", "setoff" or "problem"."""
+        with subprocess.Popen(_line("watch", files, dict(dir=self.folder, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
+            try:
+                for report in map(json.loads, watcher.stdout):
+                    if "event" not in report:
+                        raise Error(**report.pop("error"), report=report)
+                    yield report
+                if watcher.wait():
+                    raise Error("usage", "watch did not start: see its message")
+            finally:
+                watcher.terminate()
 
 
 def _row(invoice):

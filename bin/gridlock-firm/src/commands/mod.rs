@@ -1,10 +1,13 @@
 //! The command line.
 
+mod choices;
+mod notices;
 mod partner;
 mod records;
 mod sending;
 mod setup;
 mod ui;
+mod watch;
 
 use std::path::{Path, PathBuf};
 
@@ -35,6 +38,12 @@ enum Command {
     Check(sending::Files),
     /// Send the firm's book, and wait for five receipts.
     Send(sending::Send),
+    /// Keep running: send whenever the files change, and tell of each setoff.
+    Watch(watch::Args),
+    /// Choose for how long invoices take part and whether partners are told of them, or show what is chosen.
+    Choose(choices::Choose),
+    /// Say when invoices will be paid, so that they drop out before, and send the book again.
+    PayDay(sending::PayDay),
     /// Take invoices out of the book, and send it again.
     Withdraw(sending::Withdraw),
     /// Write your open invoices with one partner to a file, for that partner to compare.
@@ -43,6 +52,10 @@ enum Command {
     Compare(partner::Compare),
     /// Fetch new statements, and show one.
     Statement(records::Show),
+    /// Write a dated notice of your setoffs with one partner, which anybody can verify.
+    Notice(notices::Write),
+    /// Check a notice against a charter, offline. It needs no firm's folder.
+    VerifyNotice(notices::Verify),
     /// Show the next cutoff, the saved book and the statements.
     Status,
     /// List the receipts of every book saved from here.
@@ -83,8 +96,13 @@ async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
     let session = || Session::open(&dir);
     match command {
         Command::Init(args) => setup::init(&dir, args, out),
-        Command::Ui(args) => ui::serve(session()?, args, out).await,
-        Command::Check(files) => sending::check(&session()?, &files, out),
+        Command::Ui(args) => ui::serve(dir.clone(), args, out).await,
+        Command::Check(files) => sending::check(&session()?, &files, out).await,
+        Command::Watch(args) => watch::run(&dir, args, out).await,
+        Command::Choose(args) => choices::choose(&session()?, args, out).await,
+        Command::PayDay(args) => sending::pay_day(&session()?, args, out).await,
+        Command::Notice(args) => notices::write(&session()?, args, out).await,
+        Command::VerifyNotice(args) => notices::verify(&dir, args, out),
         Command::Send(args) => sending::send(&session()?, args, out).await,
         Command::Withdraw(args) => sending::withdraw(&session()?, args, out).await,
         Command::ListFor(args) => partner::list(&session()?, args, out).await,

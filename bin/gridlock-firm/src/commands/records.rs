@@ -17,6 +17,7 @@ use crate::Modes;
 use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
 use crate::session::{Format, SUSPENDED, Session};
+use crate::taking_part::Sent;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -35,8 +36,7 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
     let wanted = args.run.map(RunId);
     let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
     if !args.offline && !is_here {
-        let fetched =
-            session.firm.fetch_statements().await.context("cannot fetch (--offline shows what is here)")?;
+        let fetched = session.fetch().await.context("cannot fetch (--offline shows what is here)")?;
         if !fetched.complete {
             eprintln!("Fewer than five servers agree, so there may be a newer statement.");
         }
@@ -89,7 +89,8 @@ fn as_text(statement: &Statement) -> Result<String> {
             "Invoice", "Open", "Setoff", "Remainder"
         )?;
         for row in statement.rows(side) {
-            writeln!(text, "{}", line(row.firm(), &row.number, row.sums))?;
+            let reason = row.reason.map(|reason| format!("  {reason}")).unwrap_or_default();
+            writeln!(text, "{}{reason}", line(row.firm(), &row.number, row.sums))?;
         }
         writeln!(text, "{}", line("Total", "", statement.total(side)))?;
     }
@@ -100,7 +101,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     let (cooperative, account) = tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
     let account = account?;
     // Only the statements themselves tell whether erased ones had setoffs.
-    session.firm.fetch_statements().await?;
+    session.fetch().await?;
     let statements = session.firm.runs()?;
     let closes = match cooperative.next_cutoff {
         Some(at) => at.to_zoned(session.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
@@ -129,6 +130,8 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         }
         (None, _) => "The servers hold no book of yours.\n",
     };
+    let outlook = Sent::newest(&session.firm)?.map(|sent| sent.outlook(session.firm.today()));
+    outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
     if account.is_suspended {
         writeln!(text, "{SUSPENDED}")?;
     }
@@ -139,7 +142,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
         text,
     )
 }

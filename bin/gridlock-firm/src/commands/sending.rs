@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{Differences, Import, Money, Problem, Severity, Source};
 use gridlock_client::Doubt;
-use gridlock_protocol::Receipt;
+use gridlock_protocol::{Receipt, day_of};
+use jiff::civil::Date;
 use serde_json::{Value, json};
 
 use super::count;
@@ -16,6 +17,7 @@ use super::{Output, printable};
 use crate::failure::Failure;
 use crate::partner_list::name;
 use crate::session::{Booked, Earlier, Session, describe_doubt};
+use crate::taking_part::Sent;
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
@@ -35,7 +37,13 @@ pub struct Files {
 }
 
 impl Files {
-    fn import(&self, session: &Session) -> Result<Option<Import>> {
+    async fn import(&self, session: &Session) -> Result<Option<Import>> {
+        let Some(sources) = self.read()? else { return Ok(None) };
+        session.import(&sources).await.map(Some)
+    }
+
+    /// Unless none is named.
+    pub fn read(&self) -> Result<Option<Vec<Source>>> {
         let groups = [
             (&self.files, None),
             (&self.payables, Some(Side::Payable)),
@@ -47,12 +55,12 @@ impl Files {
                 sources.extend(Source::gather(path)?.into_iter().map(|source| Source { side, ..source }));
             }
         }
-        groups.iter().any(|(paths, _)| !paths.is_empty()).then(|| session.import(&sources)).transpose()
+        Ok(groups.iter().any(|(paths, _)| !paths.is_empty()).then_some(sources))
     }
 }
 
-pub fn check(session: &Session, files: &Files, out: Output) -> Result<()> {
-    let import = files.import(session)?.context("name the files to check")?;
+pub async fn check(session: &Session, files: &Files, out: Output) -> Result<()> {
+    let import = files.import(session).await?.context("name the files to check")?;
     let changes = session.changes(&import.items, Earlier::Withdraw)?;
     let mut report = summary(&import, changes.as_ref());
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
@@ -88,7 +96,7 @@ pub struct Send {
 }
 
 pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
-    let Some(import) = args.files.import(session)? else {
+    let Some(import) = args.files.import(session).await? else {
         ensure!(!session.firm.invoices()?.is_empty(), Failure::new("no_invoices", "name the files to send"));
         if args.as_stated {
             session.firm.confirm_invoices(|_| true)?;
@@ -111,7 +119,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         bail!(Failure::new("no_invoices", message).with_report(report));
     }
 
-    session.firm.fetch_statements().await.context("not saved")?;
+    session.fetch().await.context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier).context("nothing was sent")?;
     save(session, report, out).await
@@ -132,43 +140,78 @@ pub struct Withdraw {
 }
 
 pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<()> {
-    let id = args.counterparty.as_deref().map(normalise_firm_id);
-    let number = args.number.as_deref().map(normalise_number);
-    let withdrawn = session.firm.withdraw_invoices(|invoice: &Invoice| {
-        id.as_ref().is_none_or(|id| *id == normalise_firm_id(&invoice.counterparty))
-            && number.as_ref().is_none_or(|number| *number == normalise_number(&invoice.number))
-    })?;
-    ensure!(
-        withdrawn > 0 || args.all,
-        Failure::new(
-            "no_such_invoice",
-            format!(
-                "no such invoice is listed. If withdrawing it failed before, run `{} send`",
-                crate::program()
-            )
-        )
+    let withdrawn =
+        session.firm.withdraw_invoices(named(args.counterparty.as_deref(), args.number.as_deref()))?;
+    let missing = format!(
+        "no such invoice is listed. If withdrawing it failed before, run `{} send`",
+        crate::program()
     );
+    ensure!(withdrawn > 0 || args.all, Failure::new("no_such_invoice", missing));
     save(session, json!({"withdrawn": withdrawn}), out).await
 }
 
+#[derive(clap::Args)]
+pub struct PayDay {
+    /// The invoices with the firm that has this id.
+    #[arg(long, value_name = "ID")]
+    counterparty: String,
+    /// Only the one with this number.
+    #[arg(long)]
+    number: Option<String>,
+    /// The day on which they will be paid or collected, as YYYY-MM-DD.
+    #[arg(required_unless_present = "forget")]
+    date: Option<Date>,
+    /// Take back the day that you gave.
+    #[arg(long, conflicts_with = "date")]
+    forget: bool,
+}
+
+pub async fn pay_day(session: &Session, args: PayDay, out: Output) -> Result<()> {
+    let which = named(Some(&args.counterparty), args.number.as_deref());
+    let invoices = session.firm.set_pay_day(which, args.date.map(day_of))?;
+    ensure!(invoices > 0, Failure::new("no_such_invoice", "no such invoice is listed"));
+    save(session, json!({"invoices": invoices}), out).await
+}
+
+/// Picks the invoices with this firm and number, as far as those are given.
+fn named(id: Option<&str>, number: Option<&str>) -> impl Fn(&Invoice) -> bool {
+    let (id, number) = (id.map(normalise_firm_id), number.map(normalise_number));
+    move |invoice| {
+        id.as_ref().is_none_or(|id| *id == normalise_firm_id(&invoice.counterparty))
+            && number.as_ref().is_none_or(|number| *number == normalise_number(&invoice.number))
+    }
+}
+
 /// Sends the list, and prints `report` with the receipts added.
-async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
+pub async fn save(session: &Session, report: Value, out: Output) -> Result<()> {
     let show = |receipt: &Receipt| {
         if !out.json {
             eprintln!("  receipt from {}", printable(&session.firm.charter().operator(receipt.server).name));
         }
     };
+    save_showing(session, report, out, show).await.map(drop)
+}
+
+/// The same, showing each receipt as it comes. Gives a sentence for each invoice that was held back.
+pub async fn save_showing(
+    session: &Session,
+    mut report: Value,
+    out: Output,
+    show: impl Fn(&Receipt),
+) -> Result<Vec<String>> {
     let saved = session.firm.send(show).await.context("not saved")?;
     if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
         eprintln!("{}", crate::session::SUSPENDED);
     }
     let doubts = session.firm.doubts()?;
-    for doubt in &doubts {
-        eprintln!(
+    let warn = |doubt| {
+        format!(
             "Held back: {}. If the amount is right, send with --as-stated.",
             printable(&describe_doubt(doubt))
-        );
-    }
+        )
+    };
+    let warnings: Vec<String> = doubts.iter().map(warn).collect();
+    warnings.iter().for_each(|warning| eprintln!("{warning}"));
     let held_back = |doubt: &Doubt| json!({"invoice": doubt.invoice, "run": doubt.run, "code": doubt.reason, "message": describe_doubt(doubt)});
     report["held_back"] = doubts.iter().map(held_back).collect();
     let (run, listed) =
@@ -176,12 +219,14 @@ async fn save(session: &Session, mut report: Value, out: Output) -> Result<()> {
     let text =
         format!("Saved for run {run}: {listed}, with receipts from {} of 7 servers.", saved.receipts.len());
     report["saved"] = super::records::describe_saved(&saved);
-    out.print(report, text)?;
+    let outlook = Sent::of(&session.firm, saved.admission.book)?.outlook(session.firm.today());
+    report["outlook"] = json!(outlook);
+    out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
     session.firm.client().linger(LINGER).await;
-    Ok(())
+    Ok(warnings)
 }
 
-fn summary(import: &Import, changes: Option<&Differences>) -> Value {
+pub fn summary(import: &Import, changes: Option<&Differences>) -> Value {
     json!({
         "changes": changes,
         "payables": import.total(Side::Payable),

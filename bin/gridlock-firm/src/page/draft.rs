@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::App;
+use crate::notice::VerifiedNotice;
 use crate::partner_list::PartnerList;
 use crate::session::{Earlier, learn_contacts};
 
@@ -43,10 +44,13 @@ pub struct SideChoice {
 
 impl App {
     /// A folder's files come one by one, so this does not answer with a review. It answers with what the
-    /// file has told, if that is a list of contacts or a partner's list.
+    /// file has told, if that is a list of contacts, a partner's list or a notice.
     pub async fn add_file(&self, name: String, bytes: Vec<u8>) -> Result<Value> {
         if let Some(list) = PartnerList::read(&bytes) {
             return Ok(json!({"comparison": list.compare(&self.session).await?.sentences()}));
+        }
+        if VerifiedNotice::is_meant(&bytes) {
+            return Ok(json!({"notice": VerifiedNotice::read(self.session.firm.charter(), &bytes)?.words()}));
         }
         let source = Source::new(name, bytes);
         let mut draft = self.draft.lock().await;
@@ -79,7 +83,10 @@ impl App {
 
     pub async fn review(&self) -> Result<Value> {
         let Draft { sources, revision, import } = &mut *self.draft.lock().await;
-        let current = import.take().map_or_else(|| self.session.import(sources), Ok)?;
+        let current = match import.take() {
+            Some(current) => current,
+            None => self.session.import(sources).await?,
+        };
         describe(self, sources, *revision, import.insert(current))
     }
 }

@@ -1,10 +1,12 @@
 //! What the bookkeeper's page asks of the program behind it. That is `firm ui` on the same computer, or this very
 //! crate inside the page, as WebAssembly. Either way the page is the one in `assets/`, and the answers come from here.
 
+mod charter;
 mod draft;
 mod overview;
 mod sending;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -16,8 +18,33 @@ use tokio::sync::{Mutex, watch};
 use crate::partner_list::PartnerList;
 use crate::session::Session;
 
+/// The program behind one firm's page.
+pub struct Program {
+    folder: PathBuf,
+    /// It is opened anew when the firm takes a fresh charter.
+    app: Mutex<Arc<App>>,
+}
+
+impl Program {
+    pub fn open(folder: PathBuf) -> Result<Self> {
+        Ok(Self { app: Mutex::new(App::new(Session::open(&folder)?)), folder })
+    }
+
+    /// An error is a sentence, which the page shows as it is.
+    pub async fn answer(&self, call: Call<'_>) -> Result<Value, String> {
+        let answer = match (call.method, call.path) {
+            ("PUT", "charter") => self.renew_charter(&call.body).await,
+            _ => {
+                let app = self.app.lock().await.clone();
+                app.answer(call).await
+            }
+        };
+        answer.map_err(|error| sentence(&error))
+    }
+}
+
 /// One firm, and what its page is in the middle of.
-pub struct App {
+struct App {
     session: Session,
     draft: Mutex<draft::Draft>,
     progress: watch::Sender<sending::Progress>,
@@ -35,22 +62,23 @@ pub struct Call<'a> {
 }
 
 impl App {
-    pub fn new(session: Session) -> Arc<Self> {
+    fn new(session: Session) -> Arc<Self> {
         let (draft, progress, fetched) = Default::default();
         Arc::new(Self { session, draft, progress, fetched })
     }
 
-    /// An error is a sentence, which the page shows as it is.
-    pub async fn answer(self: &Arc<Self>, call: Call<'_>) -> Result<Value, String> {
-        self.try_answer(call).await.map_err(|error| sentence(&error))
-    }
-
-    async fn try_answer(self: &Arc<Self>, Call { method, path, name, body }: Call<'_>) -> Result<Value> {
+    async fn answer(self: &Arc<Self>, Call { method, path, name, body }: Call<'_>) -> Result<Value> {
         match (method, path) {
             ("GET", "firm") => return self.firm(),
             ("GET", "overview") => return self.overview().await,
             ("GET", "book") => return self.open_invoices(),
             ("GET", "statement") => return self.statement(&name),
+            ("GET", "details") => return self.details(&name),
+            ("POST", "notice") => return self.notice(from_slice(&body)?),
+            ("POST", "charter") => return self.describe_charter(&body),
+            ("POST", "page") => return self.note_page(),
+            ("POST", "pay-day") => return self.set_pay_day(from_slice(&body)?).await,
+            ("POST", "choices") => return self.choose(from_slice(&body)?).await,
             ("GET", "progress") => return Ok(json!(*self.progress.borrow())),
             ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
             ("PUT", "file") => return self.add_file(name, body).await,
@@ -95,6 +123,8 @@ impl App {
             "currency": terms.currency,
             "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
             "modes": crate::Modes::of(charter).to_string(),
+            "gives_reasons": terms.gives_reasons,
+            "choices": firm.choices()?,
             "hides_partners": firm.padding()?.hide_partners,
         }))
     }
@@ -105,6 +135,11 @@ pub fn sentence(error: &anyhow::Error) -> String {
     let text = match error.downcast_ref() {
         Some(Error::Refused(Refusal::OverQuota { .. })) => {
             "you have more invoices than the operators allow you: ask them to raise your limit".into()
+        }
+        Some(Error::CharterTooOld) => {
+            "the servers have not confirmed your charter for 300 days. Get a fresh copy from the \
+            cooperative, and choose it under “The cooperative's file”"
+                .into()
         }
         _ => format!("{error:#}").replace(crate::session::AS_STATED, ""),
     };

@@ -1,23 +1,28 @@
 //! Where the firm stands, and its statements.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Heading, Money};
+use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
+use gridlock_client::runtime::Instant;
 use gridlock_client::{Error, Firm};
-use gridlock_protocol::{Refusal, RunId, Saved};
+use gridlock_protocol::{Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
 use super::draft::{SHOWN, shown};
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
-use crate::session::{Format, SUSPENDED};
+use crate::notice::VerifiedNotice;
+use crate::session::{Format, SUSPENDED, Session};
+use crate::taking_part::{Sent, identity};
 
 /// The page soon asks again.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a page that stays open looks for amendments, and for attestations that it could not get.
+const RECHECK: Duration = Duration::from_secs(60);
 
 /// What the page has learnt so far, so that it need not fetch and verify again every few seconds.
 #[derive(Default)]
@@ -26,24 +31,31 @@ pub struct Fetched {
     complete_before: Option<RunId>,
     summaries: BTreeMap<RunId, Value>,
     is_suspended: bool,
+    checked_at: Option<Instant>,
 }
 
 impl App {
     pub async fn overview(&self) -> Result<Value> {
         let firm = &self.session.firm;
-        let cooperative = CooperativeStatus::of(firm).await;
         let mut fetched = self.fetched.lock().await;
+        if fetched.checked_at.is_none_or(|then| then.elapsed() > RECHECK) {
+            // The servers may have moved, and then no status would come.
+            firm.client().follow_amendments().await;
+            fetched.checked_at = Some(Instant::now());
+            fetched.complete_before = None;
+        }
+        let cooperative = CooperativeStatus::of(firm).await;
         let (mut trouble, mut is_enrolled) = (None, true);
         let unpublished = Some(RunId::after(cooperative.published));
         let mut has_news = fetched.summaries.is_empty();
         if cooperative.open_run.is_some() && fetched.complete_before != unpublished {
             has_news = true;
-            let firm = firm.clone().with_timeout(TIMEOUT);
-            match firm.fetch_statements().await {
+            let session = Session { firm: firm.clone().with_timeout(TIMEOUT) };
+            match session.fetch().await {
                 Ok(outcome) => {
                     fetched.complete_before = unpublished.filter(|_| outcome.complete);
                     fetched.is_suspended =
-                        outcome.complete && firm.account().await.is_ok_and(|it| it.is_suspended);
+                        outcome.complete && session.firm.account().await.is_ok_and(|it| it.is_suspended);
                 }
                 Err(Error::Refused(Refusal::UnknownFirm)) => is_enrolled = false,
                 Err(error) => trouble = Some(sentence(&error.into())),
@@ -55,7 +67,8 @@ impl App {
                 let statement = self.session.statement(run)?;
                 let setoff = Money::cents(statement.total(Side::Payable).setoff_cents).to_string();
                 let Heading { date, summed_from, .. } = statement.heading();
-                entry.insert(json!({"run": run, "summed_from": summed_from, "date": date, "setoff": setoff}));
+                let unmatched = unmatched(&statement).count();
+                entry.insert(json!({"run": run, "summed_from": summed_from, "date": date, "setoff": setoff, "unmatched": unmatched}));
             }
         }
 
@@ -64,11 +77,14 @@ impl App {
             let has_expired = has_expired(firm, admission.run, cooperative.open_run).await;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
+                "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
             }));
         }
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         overview["trouble"] = json!(trouble.or(fetched.is_suspended.then(|| SUSPENDED.into())));
+        overview["amendments"] = json!(firm.charter().amendments());
+        overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);
         overview["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
         Ok(overview)
@@ -78,7 +94,43 @@ impl App {
     pub fn open_invoices(&self) -> Result<Value> {
         let mut open = self.session.firm.open_invoices()?;
         open.retain(|invoice| invoice.amount_cents > 0);
-        Ok(json!({"count": open.len(), "first": open.iter().take(SHOWN).map(shown).collect::<Vec<_>>()}))
+        let (firm, sent) = (&self.session.firm, Sent::newest(&self.session.firm)?);
+        let pay_days =
+            firm.invoices()?.into_iter().filter_map(|it| Some((identity(&it.invoice), it.pay_day?)));
+        let pay_days: HashMap<_, _> = pay_days.collect();
+        let row = |invoice| {
+            let (mut row, last_day) = (shown(invoice), sent.as_ref().and_then(|sent| sent.last_day(invoice)));
+            row["pay_day"] = json!(pay_days.get(&identity(invoice)).copied().map(date_of));
+            row["last_day"] = json!(last_day.map(date_of));
+            row["has_dropped_out"] = json!(last_day.is_some_and(|day| day < firm.today()));
+            row
+        };
+        Ok(json!({"count": open.len(), "first": open.iter().take(SHOWN).map(row).collect::<Vec<_>>()}))
+    }
+
+    /// Of one run: the firms with which it set something off, and the invoices that are known not to have matched.
+    pub fn details(&self, run: &str) -> Result<Value> {
+        let statement = self.session.statement(RunId(run.parse()?))?;
+        let rows = Side::BOTH.into_iter().flat_map(|side| statement.rows(side));
+        let partners: BTreeMap<_, _> =
+            rows.filter(|row| row.sums.setoff_cents > 0).map(|row| (&row.counterparty, row.firm())).collect();
+        let line = |(row, reason): (&Row, Reason)| {
+            [
+                row.firm().to_owned(),
+                row.number.clone(),
+                reason.to_string(),
+                Money::cents(row.sums.open_cents).to_string(),
+            ]
+        };
+        Ok(
+            json!({"partners": partners, "unmatched": unmatched(&statement).take(SHOWN).map(line).collect::<Vec<_>>()}),
+        )
+    }
+
+    /// The text of a notice's file.
+    pub fn notice(&self, (run, counterparty): (RunId, String)) -> Result<Value> {
+        let firm = &self.session.firm;
+        Ok(VerifiedNotice::new(firm.charter(), &firm.notice(run, &counterparty)?)?.to_file().into())
     }
 
     /// The text of a file such as `7.csv`.
@@ -87,6 +139,14 @@ impl App {
         let format: Format = serde_json::from_value(format.into())?;
         Ok(String::from_utf8(format.render(&self.session.statement(RunId(run.parse()?))?)?)?.into())
     }
+}
+
+fn unmatched(statement: &Statement) -> impl Iterator<Item = (&Row, Reason)> {
+    let explained = Side::BOTH
+        .into_iter()
+        .flat_map(|side| statement.rows(side))
+        .filter_map(|row| Some((row, row.reason?)));
+    explained.filter(|(_, reason)| matches!(reason, Reason::AmountDiffers | Reason::NotFound))
 }
 
 /// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.

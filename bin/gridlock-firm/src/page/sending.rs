@@ -5,7 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::{Item, Severity};
-use gridlock_protocol::{Receipt, RunId};
+use gridlock_client::Choices;
+use gridlock_protocol::{Receipt, RunId, day_of};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -48,6 +50,9 @@ enum Edit {
     Replace(Vec<Item>, Order),
     /// One invoice, or all.
     Withdraw(Option<Invoice>),
+    PayDay(Invoice, Option<Date>),
+    /// Only the firm's choices have changed.
+    Keep,
 }
 
 impl App {
@@ -66,6 +71,22 @@ impl App {
     pub async fn withdraw(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {
         let _one_at_a_time = self.draft.lock().await;
         self.start(Edit::Withdraw(invoice))
+    }
+
+    pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
+        let _one_at_a_time = self.draft.lock().await;
+        self.start(Edit::PayDay(invoice, date))
+    }
+
+    /// Answers whether a book is being sent for it.
+    pub async fn choose(self: &Arc<Self>, choices: Choices) -> Result<Value> {
+        let _one_at_a_time = self.draft.lock().await;
+        self.session.firm.set_choices(choices)?;
+        let has_a_book = !self.session.firm.invoices()?.is_empty();
+        if has_a_book {
+            self.start(Edit::Keep)?;
+        }
+        Ok(has_a_book.into())
     }
 
     fn start(self: &Arc<Self>, edit: Edit) -> Result<Value> {
@@ -87,7 +108,8 @@ impl App {
 
     async fn send(&self, edit: Edit) -> Result<RunId> {
         let firm = &self.session.firm;
-        firm.fetch_statements().await?;
+        self.session.fetch().await?;
+        let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
         match edit {
             Edit::Replace(items, order) => {
                 let is_answered =
@@ -101,11 +123,14 @@ impl App {
                 self.session.list(items, booked, Earlier::Withdraw)?;
             }
             Edit::Withdraw(which) => {
-                let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
                 firm.withdraw_invoices(|it| {
                     which.as_ref().is_none_or(|which| identity(which) == identity(it))
                 })?;
             }
+            Edit::PayDay(which, date) => {
+                _ = firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?
+            }
+            Edit::Keep => {}
         }
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {

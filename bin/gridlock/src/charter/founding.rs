@@ -47,6 +47,10 @@ pub struct Assemble {
     /// The auditor's public key.
     #[arg(long, value_name = "KEY")]
     auditor: Option<PublicKey>,
+    /// Let a firm learn why an invoice did not take part, if the other firm consents. Without it, firms learn only
+    /// their setoffs.
+    #[arg(long)]
+    gives_reasons: bool,
     /// The charter to write. Modes and limits can be edited there until the first server starts, and amended afterwards.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -77,6 +81,7 @@ pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
         schedule,
         limits,
         auditor: args.auditor,
+        gives_reasons: args.gives_reasons,
         ..Terms::new(&args.name, &args.currency, operators)
     };
     let charter = Charter::new(terms)?;

@@ -26,7 +26,7 @@ impl Workdir<'_> {
     }
 
     /// The code of the error with which a command must fail.
-    fn error_of(&self, line: &str) -> Value {
+    pub fn error_of(&self, line: &str) -> Value {
         let output =
             Command::new(BINARY).arg("--json").args(line.split(' ')).current_dir(self.0).output().unwrap();
         assert!(!output.status.success());

@@ -11,12 +11,14 @@ mod floods;
 mod founding;
 mod hostile_requests;
 mod nights;
+mod notices;
 #[cfg(target_os = "linux")]
 mod power_cuts;
 mod promises;
 mod refresh;
 mod secrets;
 mod suspension;
+mod taking_part;
 mod upgrade;
 
 use std::io::Write;

@@ -71,6 +71,33 @@ pub struct Row {
     pub due: String,
     #[serde(flatten)]
     pub sums: Sums,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}
+
+/// Whether an invoice took part in a run, and if not then why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// Both firms listed it alike.
+    Matched,
+    /// The other firm listed it with another amount.
+    AmountDiffers,
+    /// The other firm did not list this number against this firm, has let it drop out, or does not tell.
+    NotFound,
+    /// The last day that this firm gave it had passed.
+    DroppedOut,
+}
+
+impl std::fmt::Display for Reason {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Matched => "matched",
+            Self::AmountDiffers => "the other firm has another amount",
+            Self::NotFound => "not found, or the other firm does not tell",
+            Self::DroppedOut => "had dropped out, as you chose",
+        })
+    }
 }
 
 /// The figures break a promise, so nothing is shown that could be booked.
@@ -89,10 +116,12 @@ impl Statement {
     pub fn new(
         heading: Heading,
         lines: impl IntoIterator<Item = (Invoice, Line)>,
+        explain: impl Fn(&Invoice, Line) -> Option<Reason>,
     ) -> Result<Self, StatementError> {
         let (mut payables, mut receivables) = (Sums::default(), Sums::default());
         let mut invoices = Vec::new();
-        for (invoice, Line { open_cents, setoff_cents, .. }) in lines {
+        for (invoice, line @ Line { open_cents, setoff_cents, .. }) in lines {
+            let reason = explain(&invoice, line);
             let Invoice { side, counterparty, name, number, issued, due, amount_cents } = invoice;
             if setoff_cents > open_cents || open_cents > amount_cents {
                 return Err(StatementError::TooMuch(number));
@@ -102,7 +131,7 @@ impl Statement {
             total.open_cents += sums.open_cents;
             total.setoff_cents += sums.setoff_cents;
             total.remainder_cents += sums.remainder_cents;
-            invoices.push(Row { side, counterparty, name, number, issued, due, sums });
+            invoices.push(Row { side, counterparty, name, number, issued, due, sums, reason });
         }
         // A sum that comes from a recovered book lacks the invoices that were no longer in that book.
         if heading.summed_from.is_none() && payables.setoff_cents != receivables.setoff_cents {

@@ -67,9 +67,10 @@ that you are owed. No money moved, and your net position is unchanged.</p>
             let id = if row.name.is_empty() { "" } else { &row.counterparty };
             let [firm, id, number, issued, due] =
                 [row.firm(), id, &row.number, &row.issued, &row.due].map(escaped);
+            let reason = row.reason.map(|reason| format!("<small>{reason}</small>")).unwrap_or_default();
             writeln!(
                 f,
-                "<tr><td>{firm}<small>{id}</small><td>{number}<td>{issued}<td>{due}{}",
+                "<tr><td>{firm}<small>{id}</small><td>{number}{reason}<td>{issued}<td>{due}{}",
                 amounts(row.sums)
             )?;
         }

@@ -1,7 +1,8 @@
 //! Due dates, last days and consent.
 
 use gridlock_book::{AMOUNT_BITS, Book, Day, Entry, Line, Options, Padding, Side, Told};
-use gridlock_clearing::{History, Matching, Mode, rehearse};
+use gridlock_circuit::{Clear, Column};
+use gridlock_clearing::{History, Matching, Mode, Run, rehearse};
 
 use crate::common::*;
 
@@ -104,6 +105,22 @@ fn a_reason_takes_the_charter_and_the_other_firms_consent() {
             );
         }
     }
+}
+
+#[test]
+fn reasons_cost_under_a_hundredth_of_the_join() {
+    let invoices: Vec<_> = (0..400).map(|i| (i % 20, i / 20, 5)).collect();
+    let (mut job, input) = first_night(&lay_out(&agreed(20, &invoices)), Mode::Fixed);
+    let [without, with] = [false, true].map(|gives_reasons| {
+        job.matching.gives_reasons = gives_reasons;
+        let (mut run, mut backend) =
+            (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::with_seed(1, 0));
+        while matches!(run.phase(), "carry forward" | "join") {
+            run.step(&mut backend).unwrap();
+        }
+        run.cost().and_gates()
+    });
+    assert!((without + 1..without + without / 100).contains(&with), "{without} and {with}");
 }
 
 /// The reasons in a statement are no part of its amounts, and an invoice is the same one under another priority.

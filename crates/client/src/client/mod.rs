@@ -1,6 +1,7 @@
 //! The protocol, from the outside: how many servers must say what before it is believed.
 
 mod amendments;
+mod extras;
 mod fanout;
 mod operator;
 

@@ -6,7 +6,7 @@ use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
 use super::Firm;
-use crate::{Error, backup::OpenBook, client::AccountReplies};
+use crate::{Error, client::AccountReplies, directory::Profile};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,7 +43,7 @@ impl Firm {
         Ok(Fetched { new, complete: matches!(replies, AccountReplies::Agreed(_)) })
     }
 
-    /// Fetches all that the servers keep for the firm, and makes its newest book the list. This is for
+    /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its [choices](Self::choices). This is for
     /// a directory that holds only a key, be it the old one or its replacement. The choice of padding
     /// is not among what the servers keep.
     pub async fn recover(&self) -> Result<(), Error> {
@@ -52,8 +52,9 @@ impl Firm {
         let account = self.account().await?;
         self.catch_up(&account).await?;
         if let Some(newest) = &account.book {
-            let rows = OpenBook::of(&self.directory.book(newest.id())?)?.rows;
-            self.directory.write_invoices(&rows.into_iter().map(|row| row.listed).collect::<Vec<_>>())?;
+            let (list, choices) = self.sent_as(newest.id())?;
+            self.directory.write_profile(&Profile { choices, ..self.directory.profile()? })?;
+            self.directory.write_invoices(&list)?;
         }
         Ok(())
     }

@@ -2,6 +2,8 @@
 
 mod charter;
 mod fetch;
+mod members;
+mod notices;
 mod send;
 
 use std::{
@@ -10,15 +12,16 @@ use std::{
     time::Duration,
 };
 
-use gridlock_book::{Invoice, Line, Padding};
+use gridlock_book::{Day, Invoice, Line, Padding};
 use gridlock_protocol::{
     Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey,
+    day_of,
 };
 use serde::Serialize;
 
-pub use self::fetch::Fetched;
+pub use self::{fetch::Fetched, members::Members};
 use crate::{
-    Basis, Client, Doubt, Error, Listed, Owner,
+    Basis, Choices, Client, Doubt, Error, Listed, Owner,
     backup::OpenBook,
     directory::{Directory, Profile},
     history::{History, key},
@@ -64,7 +67,7 @@ impl Firm {
     /// Sets up a directory for a firm. `id` must be spelt as it is enrolled, which for
     /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
-        let profile = Profile { id, padding: Padding::default() };
+        let profile = Profile { id, padding: Padding::default(), choices: Choices::default() };
         Directory(path.into()).create(charter, gridlock_net::runtime::unix_seconds(), &profile, key)?;
         Self::open(path)
     }
@@ -125,7 +128,31 @@ impl Firm {
     /// Sets how much of its size the firm hides, from the next book on.
     pub fn set_padding(&self, padding: Padding) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
-        self.directory.write_profile(&Profile { id: self.id.clone(), padding })
+        self.directory.write_profile(&Profile { padding, ..self.directory.profile()? })
+    }
+
+    /// For how long its invoices take part, and what their other firms are told.
+    pub fn choices(&self) -> Result<Choices, Error> {
+        Ok(self.directory.profile()?.choices)
+    }
+
+    /// Sets those, from the next book on.
+    pub fn set_choices(&self, choices: Choices) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        self.directory.write_profile(&Profile { choices, ..self.directory.profile()? })
+    }
+
+    /// The date in the charter's time zone, by this machine's clock.
+    pub fn today(&self) -> Day {
+        let now =
+            jiff::Timestamp::from_second(gridlock_net::runtime::unix_seconds() as i64).unwrap_or_default();
+        day_of(self.charter().terms().schedule.date_at(now))
+    }
+
+    /// The list and the choices from which a book that is here was made.
+    pub fn sent_as(&self, book: BookId) -> Result<(Vec<Listed>, Choices), Error> {
+        let OpenBook { rows, choices, .. } = OpenBook::of(&self.directory.book(book)?)?;
+        Ok((rows.into_iter().map(|row| row.listed).collect(), choices))
     }
 
     /// The list, with amounts as they were given.
@@ -137,8 +164,7 @@ impl Firm {
     /// the list if that was changed and then not saved.
     pub fn saved_invoices(&self) -> Result<Option<Vec<Invoice>>, Error> {
         let Some(saved) = self.receipts()?.pop() else { return Ok(None) };
-        let book = OpenBook::of(&self.directory.book(saved.admission.book)?)?;
-        Ok(Some(book.rows.into_iter().map(|row| row.listed.invoice).collect()))
+        Ok(Some(self.sent_as(saved.admission.book)?.0.into_iter().map(|listed| listed.invoice).collect()))
     }
 
     /// The list, with amounts less the setoffs in all statements fetched so far, and without [`Self::doubts`].
@@ -159,8 +185,19 @@ impl Firm {
 
     /// The same for a list that is not the firm's yet.
     pub fn doubts_about(&self, list: &[Listed]) -> Result<Vec<Doubt>, Error> {
-        let offers = self.history()?.0.review(list, EVERY_RUN)?;
-        Ok(offers.into_iter().filter_map(|offer| offer.doubt).collect())
+        Ok(self.doubts_about_each([list])?.concat())
+    }
+
+    /// The same for several, which reads the statements only once.
+    pub fn doubts_about_each(
+        &self,
+        lists: impl IntoIterator<Item: AsRef<[Listed]>>,
+    ) -> Result<Vec<Vec<Doubt>>, Error> {
+        let history = self.history()?.0;
+        let doubts = |list: &[Listed]| {
+            Ok(history.review(list, EVERY_RUN)?.into_iter().filter_map(|offer| offer.doubt).collect())
+        };
+        lists.into_iter().map(|list| doubts(list.as_ref())).collect()
     }
 
     /// Says that the amount and basis of these listed invoices are right, whatever speaks against them.
@@ -192,13 +229,40 @@ impl Firm {
     /// [`Self::replace_invoices`], with a basis for each.
     pub fn replace_list(&self, list: Vec<Listed>) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
-        self.directory.write_invoices(&merge(Vec::new(), list)?)
+        self.directory.write_invoices(&merge(Vec::new(), self.dated(list)?)?)
     }
 
     /// [`Self::add_invoices`], with a basis for each.
     pub fn extend_list(&self, more: Vec<Listed>) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
-        self.directory.write_invoices(&merge(self.invoices()?, more)?)
+        self.directory.write_invoices(&merge(self.invoices()?, self.dated(more)?)?)
+    }
+
+    /// Listed today, and with the pay days that the list has for them.
+    fn dated(&self, mut more: Vec<Listed>) -> Result<Vec<Listed>, Error> {
+        // Another date of issue makes another invoice, which has its own pay day.
+        let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
+        let known = self.invoices()?.into_iter().filter_map(|it| it.pay_day.map(|day| (identity(&it), day)));
+        let (pay_days, today): (HashMap<_, _>, _) = (known.collect(), self.today());
+        for listed in &mut more {
+            listed.listed_on = today;
+            listed.pay_day = listed.pay_day.or_else(|| pay_days.get(&identity(listed)).copied());
+        }
+        Ok(more)
+    }
+
+    /// Says when these listed invoices will be paid, or with `None` takes that back. Gives their number.
+    pub fn set_pay_day(
+        &self,
+        mut which: impl FnMut(&Invoice) -> bool,
+        pay_day: Option<Day>,
+    ) -> Result<usize, Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        let chosen = list.iter_mut().filter(|listed| which(&listed.invoice));
+        let count = chosen.map(|listed| listed.pay_day = pay_day).count();
+        self.directory.write_invoices(&list)?;
+        Ok(count)
     }
 
     /// Takes invoices off the list, and says how many.
@@ -288,7 +352,7 @@ impl Firm {
 }
 
 fn with_basis(invoices: Vec<Invoice>, basis: Basis) -> Vec<Listed> {
-    invoices.into_iter().map(|invoice| Listed { invoice, basis, is_confirmed: false }).collect()
+    invoices.into_iter().map(|invoice| Listed::new(invoice, basis)).collect()
 }
 
 /// Corrects in place, and adds at the end.

@@ -9,6 +9,7 @@ use super::Firm;
 use crate::{
     Draft, Error, Listed, SealedBook,
     backup::{self, OpenBook, Row},
+    directory::Profile,
     history::{History, Offer, key},
 };
 
@@ -54,14 +55,19 @@ impl Firm {
         let now = account.published.into();
         let offers = history.review(&list, now)?;
         let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
+        let Profile { padding, choices, .. } = self.directory.profile()?;
+        let options =
+            list.iter().zip(&offers).map(|(listed, offer)| choices.options(listed, offer.doubt.is_some()));
+        let options: Vec<_> = options.collect();
         // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
-        let Book { shape, bytes, slot_of, .. } = Book::lay_out(&entries, self.directory.profile()?.padding)?;
+        let Book { shape, bytes, slot_of, .. } =
+            Book::lay_out_with(&entries, |place| options[place], padding)?;
         let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
             let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
         let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
-        let backup = backup::pack(shape, rows)?;
+        let backup = backup::pack(shape, choices, rows)?;
 
         // Books whose fate is unknown count too, so that none of them can overtake this one.
         let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);

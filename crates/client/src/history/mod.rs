@@ -9,7 +9,7 @@ mod review;
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlock_book::{Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told};
+use gridlock_book::{Day, Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,17 @@ pub struct Listed {
     pub basis: Basis,
     /// The firm has answered a [`Doubt`] by saying that amount and basis are right.
     pub is_confirmed: bool,
+    /// When the firm last said that it is open. Putting it on a [`Firm`](crate::Firm)'s list sets this.
+    pub listed_on: Day,
+    /// When it will be paid, if the firm has said so. Listing it again without one keeps this.
+    pub pay_day: Option<Day>,
+}
+
+impl Listed {
+    /// With nothing confirmed, and no pay day.
+    pub fn new(invoice: Invoice, basis: Basis) -> Self {
+        Self { invoice, basis, is_confirmed: false, listed_on: Day::default(), pay_day: None }
+    }
 }
 
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.

@@ -127,7 +127,7 @@ impl History {
 
     /// One invoice, judged on its own.
     fn offer(&self, listed: &Listed, now: Basis) -> Result<Offer, Error> {
-        let Listed { invoice, basis, is_confirmed } = listed;
+        let Listed { invoice, basis, is_confirmed, .. } = listed;
         let entry = invoice.entry();
         if let Basis::AfterRun(run) = *basis
             && *basis > now

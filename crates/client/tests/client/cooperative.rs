@@ -299,7 +299,13 @@ impl Cooperative {
             Question::Statement(_, run) => {
                 Response::Statement(statement(run.0).ok_or(Refusal::NotInRun)?.clone().into())
             }
-            Question::Escrow(..) => Refusal::NotYet.into(),
+            Question::Members(_, known) => {
+                let mut members: Vec<_> =
+                    model.members.keys().copied().map(gridlock_protocol::MemberPrefix::of).collect();
+                members.sort_unstable();
+                Response::Members(members.split_off(known as usize))
+            }
+            Question::Escrow(..) | Question::Attestation(..) => Refusal::NotYet.into(),
             Question::Audit(_) => Refusal::Unauthorised.into(),
         })
     }

@@ -22,6 +22,7 @@ const FORGER: Conduct = Liar(|mut response| {
         Response::Receipt(receipt) => receipt.signature.0[0] ^= 1,
         Response::Account(account) => (account.sequence, account.statements) = (u64::MAX, vec![RunId(99)]),
         Response::Statement(bundle) => bundle.slice.sealed[8] ^= 1,
+        Response::Members(members) => members.clear(),
         Response::Book(deposit) => {
             deposit.seeds = gridlock_sharing::Seeds::deal().held_by(deposit.seeds.server())
         }
@@ -47,6 +48,10 @@ async fn two_faulty_servers_of_any_kind_change_nothing() {
         let heir = cooperative.enrol("A", &SecretKey::generate());
         heir.recover().await.unwrap();
         assert_eq!(figures(&heir, 1), [(100, 100), (150, 100)]);
+
+        heir.fetch_members().await.unwrap();
+        let members = heir.members().unwrap().unwrap();
+        assert_eq!(["A", "b", "C"].map(|id| members.contains(id)), [true, true, false]);
     }
 }
 

@@ -19,8 +19,8 @@ use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refresh,
-    Refusal, Rescheduling, RunId, ServerId,
+    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix, QUORUM,
+    Refresh, Refusal, Rescheduling, RunId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,8 @@ pub enum Changed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     firms: BTreeMap<FirmTag, Firm>,
+    /// The same firms in order of enrolment, so that whoever has the list can fetch just its end.
+    enrolled: Vec<MemberPrefix>,
     amendments: amendments::Amendments,
     calendar: Calendar,
     /// The run that closes next. Between its cutoff and its close, books are taken for the one after it.
@@ -101,6 +103,7 @@ impl Default for State {
     fn default() -> Self {
         Self {
             firms: BTreeMap::new(),
+            enrolled: Vec::new(),
             amendments: Default::default(),
             calendar: Calendar::default(),
             open: RunId::FIRST,
@@ -216,6 +219,12 @@ impl State {
         &self.firms
     }
 
+    /// The next firms in order of enrolment, for one who has the first `known`.
+    pub fn enrolled_after(&self, known: u32) -> &[MemberPrefix] {
+        let rest = self.enrolled.get(known as usize..).unwrap_or_default();
+        &rest[..rest.len().min(MemberPrefix::MAX_AN_ANSWER)]
+    }
+
     /// The run for which books are being taken.
     pub fn open_run(&self) -> RunId {
         self.open
@@ -275,6 +284,7 @@ impl State {
             return Some(tag);
         }
         self.firms.insert(tag, Firm::new(member.clone()));
+        self.enrolled.push(MemberPrefix::of(tag));
         None
     }
 

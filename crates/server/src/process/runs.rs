@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gridlock_book::FirmTag;
+use gridlock_book::{FirmTag, Shape};
 use gridlock_clearing::{Mode, Outline};
 use gridlock_protocol::{
-    AuditShare, BookId, Escrow, Forecast, Night, Refusal, RunId, RunStatus, StatementBundle,
+    AuditShare, BookId, Digest, Escrow, Forecast, Night, Refusal, RunId, RunStatus, StatementBundle,
 };
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_runner::{HeldBook, Host, Runner};
@@ -96,6 +96,15 @@ impl Blocking {
 impl Runs for Blocking {
     fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>> {
         self.ask(move |runner| runner.statement(run, firm))
+    }
+
+    fn root_of_shares(
+        &self,
+        run: RunId,
+        firm: FirmTag,
+        shape: Shape,
+    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
+        self.ask(move |runner| runner.root_of_shares(run, firm, shape))
     }
 
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {

@@ -113,6 +113,9 @@ impl Recorder {
                 }
                 Question::Statement(tag, run) => Asked::Statement { firm: self.firms[&tag], run: run.0 },
                 Question::Escrow(..) => unreachable!("no recorded firm loses its key"),
+                Question::Members(..) | Question::Attestation(..) => {
+                    unreachable!("no recorded firm has a folder")
+                }
                 Question::Audit(run) => Asked::Audit { run: run.0 },
             },
         }

@@ -2,36 +2,51 @@
 //!
 //! The browser then only shows things. Files are read, and the book is split, by this program, with the
 //! firm's folder. Dropped files are held in memory and never written anywhere.
+//!
+//! The page is the file that the charter vouches for, if the firm has it. Otherwise it is that file's sources, which are
+//! built into this program, without the WebAssembly that they do not need here.
 
 mod guard;
 
 use std::net::Ipv4Addr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{Method, StatusCode, header};
 use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use tokio::net::TcpListener;
 
 use self::guard::Guard;
 use super::Output;
-use crate::page::{App, Call};
+use crate::failure::Failure;
+use crate::page::{Call, Program};
 use crate::session::Session;
 
 const MAX_FILE_BYTES: usize = 512 << 20;
+const PAGE: &str = "gridlock.html";
+/// That file has a policy of its own, which allows its script. This one narrows it.
+const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 
 /// Path, media type and content.
-const ASSETS: [(&str, &str, &str); 7] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("", "text/html", include_str!("../../page/assets/index.html")),
     ("page.css", "text/css", include_str!("../../page/assets/page.css")),
     ("page.js", "text/javascript", include_str!("../../page/assets/page.js")),
     ("review.js", "text/javascript", include_str!("../../page/assets/review.js")),
     ("common.js", "text/javascript", include_str!("../../page/assets/common.js")),
-    ("program.js", "text/javascript", include_str!("../../page/assets/program-on-this-computer.js")),
+    ("statements.js", "text/javascript", include_str!("../../page/assets/statements.js")),
+    ("program.js", "text/javascript", include_str!("../../page/assets/program.js")),
+    (
+        "program-on-this-computer.js",
+        "text/javascript",
+        include_str!("../../page/assets/program-on-this-computer.js"),
+    ),
     ("icon.svg", "image/svg+xml", include_str!("../../page/assets/icon.svg")),
 ];
 
@@ -40,22 +55,63 @@ pub struct Args {
     /// The port on 127.0.0.1. Any free one, if not given.
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
+    /// The cooperative's page, which must be the one that the charter names. By default, gridlock.html if that is
+    /// in the firm's folder.
+    #[arg(long, value_name = "FILE")]
+    page: Option<PathBuf>,
 }
 
-pub async fn serve(session: Session, Args { port }: Args, out: Output) -> anyhow::Result<()> {
+async fn vouched_page(session: &Session, path: &std::path::Path) -> anyhow::Result<Vec<u8>> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let hash = hex::encode(Sha256::digest(&bytes));
+    let is_named = || {
+        session
+            .firm
+            .charter()
+            .terms()
+            .web
+            .page_sha256
+            .as_ref()
+            .is_some_and(|it| it.eq_ignore_ascii_case(&hash))
+    };
+    if !is_named() {
+        // That also follows the amendments.
+        session.fetch().await.ok();
+    }
+    let message =
+        format!("{} is not the page that the charter names: get that from the cooperative", path.display());
+    ensure!(is_named(), Failure::new("bad_page", message));
+    Ok(bytes)
+}
+
+pub async fn serve(folder: PathBuf, Args { port, page }: Args, out: Output) -> anyhow::Result<()> {
+    let page = match page.or(Some(folder.join(PAGE)).filter(|path| path.exists())) {
+        Some(path) => Some(vouched_page(&Session::open(&folder)?, &path).await?),
+        None => None,
+    };
+    let program = Arc::new(Program::open(folder)?);
     let listening = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listening.with_context(|| format!("cannot listen on port {port}"))?;
     let guard = Arc::new(Guard::new(listener.local_addr()?)?);
 
     let at = |path: &str| guard.prefix() + path;
-    let assets = ASSETS.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
-        let headers = [(header::CONTENT_TYPE, format!("{media_type}; charset=utf-8"))];
-        router.route(&at(path), get((headers, content)))
-    });
+    let assets = match page {
+        Some(page) => {
+            let headers = [
+                (header::CONTENT_TYPE, "text/html; charset=utf-8"),
+                (header::CONTENT_SECURITY_POLICY, POLICY_OF_THE_FILE),
+            ];
+            Router::new().route(&at(""), get((headers, Bytes::from(page))))
+        }
+        None => ASSETS.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+            let headers = [(header::CONTENT_TYPE, format!("{media_type}; charset=utf-8"))];
+            router.route(&at(path), get((headers, content)))
+        }),
+    };
     let router = assets
         .route(&at("api/{path}"), any(call))
         .layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
-        .with_state(App::new(session));
+        .with_state(program);
     // The guard goes round the router, so that not even routing sees an unauthenticated request.
     let guarded = Router::new()
         .fallback_service(router)
@@ -77,12 +133,12 @@ struct Named {
 }
 
 async fn call(
-    State(app): State<Arc<App>>,
+    State(program): State<Arc<Program>>,
     method: Method,
     Path(path): Path<String>,
     Query(Named { name }): Query<Named>,
     body: Bytes,
 ) -> Result<Json<Value>, (StatusCode, String)> {
-    let answer = app.answer(Call { method: method.as_str(), path: &path, name, body: body.into() }).await;
+    let answer = program.answer(Call { method: method.as_str(), path: &path, name, body: body.into() }).await;
     answer.map(Json).map_err(|sentence| (StatusCode::UNPROCESSABLE_ENTITY, sentence))
 }

@@ -18,6 +18,7 @@ export function fill(element, ...children) {
 export const quiet = (...children) => el("p", { className: "quiet" }, children);
 export const link = (text, onclick) => el("button", { type: "button", className: "link", onclick }, text);
 export const option = (value, text, selected = false) => el("option", { value, selected }, text);
+export const genuine = (notice) => [el("p", { className: "good" }, el("strong", {}, "This notice is genuine.")), el("pre", {}, notice)];
 export const plural = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Calls the program behind the page. A `body` is a file, or else is sent as JSON. */

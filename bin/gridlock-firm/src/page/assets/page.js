@@ -3,6 +3,7 @@
 import { $, call, el, fill, firm, guarded, link, option, plural, quiet, save } from "./common.js";
 import { start } from "./program.js";
 import { change, list, reviews } from "./review.js";
+import { statementRow } from "./statements.js";
 
 const STANDING_EVERY_MS = 3000;
 const RECEIPTS_EVERY_MS = 100;
@@ -12,6 +13,7 @@ let review;
 let isSending = false;
 let shownOverview;
 let shownRuns;
+let shownAmendments;
 
 function showSendForm() {
   const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
@@ -43,8 +45,8 @@ async function saveBook(how, order) {
   isSending = true;
   showSendForm();
   try {
-    await call("POST", how, order);
-    while (!showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
+    const isUnderWay = (await call("POST", how, order)) !== false;
+    while (isUnderWay && !showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
   } finally {
     isSending = false;
     showSendForm();
@@ -95,6 +97,44 @@ function bookView(book) {
   return [
     el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
     quiet("What remains of it is cleared again in later runs. So send again when an invoice is paid."),
+    book.outlook.map((sentence) => el("p", {}, sentence)),
+  ];
+}
+
+/** A date is typed digit by digit, so it is sent only on a press. */
+function payDay(invoice) {
+  const set = link("Set", guarded(() => saveBook("pay-day", [invoice, day.value || null])));
+  const day = el("input", { type: "date", value: invoice.pay_day ?? "", ariaLabel: `Pay day of ${invoice.number}`, oninput: () => (set.hidden = false) });
+  set.hidden = true;
+  return [day, " ", set];
+}
+
+async function choose() {
+  const days = (id) => ($(id).value === "" ? null : Number($(id).value));
+  await saveBook("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked });
+  fill($("chosen"), "Kept.");
+}
+
+async function renewCharter() {
+  const [file] = $("fresh-charter").files;
+  const digest = await call("POST", "charter", file).finally(() => ($("fresh-charter").value = ""));
+  if (!confirm(`Is this the fingerprint that the cooperative has published?\n\n${digest}`)) return;
+  await call("PUT", "charter", file);
+  location.reload();
+}
+
+/** What the charter decides. It is shown anew after an amendment. */
+async function showFirm() {
+  Object.assign(firm, await call("GET", "firm"));
+  fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
+  fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
+  $("tell-question").hidden = !firm.gives_reasons && !firm.choices.tells_partners;
+}
+
+function newPageView(hash) {
+  return [
+    el("strong", {}, "The cooperative has a new version of this page. "), "Save it in place of this one, and check that its fingerprint (SHA-256) is ",
+    el("span", { className: "code" }, hash), ". Keep your recovery code at hand. ", link("I have done so", guarded(() => call("POST", "page").then(showOverview))),
   ];
 }
 
@@ -103,20 +143,11 @@ async function showOpenInvoices() {
   const { count, first } = await call("GET", "book");
   const withdraw = (invoice) => guarded(() => saveBook("withdraw", invoice));
   const listFor = (id) => guarded(async () => save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await call("GET", "list", undefined, id))));
-  const row = (it) => [it.side, it.name || it.counterparty, it.number, link("Withdraw", withdraw(it)), link("List for this firm", listFor(it.counterparty)), it.amount];
-  fill($("open-invoices"), list("invoices", "Still open", count, ["Side", "Firm", "Number", "If it was paid", "To compare", "Open"], first.map(row)),
+  const until = ({ last_day, has_dropped_out }) => (has_dropped_out ? "No longer" : last_day ? `Until ${last_day}` : "Yes");
+  const row = (it) => [it.side, it.name || it.counterparty, it.number, payDay(it), until(it), link("Withdraw", withdraw(it)), link("List for this firm", listFor(it.counterparty)), it.amount];
+  fill($("open-invoices"), list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
     quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", withdraw(null))));
   $("saved").hidden = count === 0;
-}
-
-function statementRow({ run, summed_from, date, setoff }) {
-  // Other firms choose names that are in it, so it is never shown beside the firm's key.
-  const download = (format, type) => guarded(async () => save(`statement-${run}.${format}`, type, await call("GET", "statement", undefined, `${run}.${format}`)));
-  return el("li", {},
-    el("p", {}, el("strong", {}, `${firm.currency} ${setoff}`), " set off"),
-    quiet(summed_from !== null && summed_from < run ? `Runs ${summed_from} to ${run}` : `Run ${run}`, ` · ${date}`),
-    el("p", { className: "downloads" },
-      link("Read or print", download("html", "text/html")), link("CSV to book", download("csv", "text/csv")), link("JSON", download("json", "application/json"))));
 }
 
 function joiningView() {
@@ -132,9 +163,12 @@ async function showOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page]);
   const runs = overview.statements.length;
+  if (overview.amendments !== shownAmendments) await showFirm();
+  shownAmendments = overview.amendments;
   if (lasting !== shownOverview) {
+    fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
     fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
     await showOpenInvoices();
     fill($("book"), bookView(overview.book));
@@ -163,13 +197,18 @@ await start().catch((error) => {
   fill($("alert"), error.message).hidden = false;
   throw error;
 });
-Object.assign(firm, await call("GET", "firm"));
+await showFirm();
 $("work").hidden = false;
-fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
 $("hide").checked = firm.hides_partners;
+$("stands-days").value = firm.choices.stands_days ?? "";
+$("drop-days").value = firm.choices.days_before_paying ?? "";
+$("tell").checked = firm.choices.tells_partners;
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
-fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
+$("choices").onsubmit = guarded(choose);
+$("choices").oninput = () => fill($("chosen"));
+$("renew").onclick = () => $("fresh-charter").click();
+$("fresh-charter").onchange = guarded(renewCharter);
 
 await guarded(() => change("GET", "review"))();
 for (;;) {

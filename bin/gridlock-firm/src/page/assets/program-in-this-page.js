@@ -1,6 +1,6 @@
 // The program behind the page is inside it, as WebAssembly. The firm's files are kept in the browser's own database.
 
-import { $, el, fill, guarded, quiet, save } from "./common.js";
+import { $, el, fill, genuine, guarded, quiet, save } from "./common.js";
 import * as wasm from "./gridlock_firm.js";
 import compressed from "./gridlock_firm_bg.wasm.gz";
 
@@ -78,6 +78,12 @@ async function join() {
     const { name, id, modes } = JSON.parse(wasm.describe_charter(await charter()));
     fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative published:"),
       el("p", { className: "code" }, id), modes.split("\n").map((line) => quiet(line)));
+  });
+  $("notice-file").onchange = guarded(async () => {
+    fill($("checked-notice"));
+    if ($("charter").files.length === 0) throw new Error("Choose the cooperative's file first.");
+    const bytes = new Uint8Array(await $("notice-file").files[0].arrayBuffer());
+    fill($("checked-notice"), genuine(wasm.verify_notice(await charter(), bytes)));
   });
   $("own-id").oninput = () => ($("mistyped").hidden = !wasm.is_mistyped($("own-id").value));
   const given = () => $("old-code").value.trim() || undefined;

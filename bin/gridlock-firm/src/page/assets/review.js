@@ -1,6 +1,6 @@
 // Steps 1 and 2: files, columns, contacts and findings. Every change returns a whole new review.
 
-import { $, call, el, fill, firm, guarded, link, option, plural, quiet } from "./common.js";
+import { $, call, el, fill, firm, genuine, guarded, link, option, plural, quiet } from "./common.js";
 
 const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
@@ -31,8 +31,9 @@ export async function change(method, path, body, name) {
 async function add(files) {
   $("learnt").hidden = true;
   for (const [name, file] of files) {
-    const { contacts, comparison } = await call("PUT", "file", file, name);
+    const { contacts, comparison, notice } = await call("PUT", "file", file, name);
     if (contacts !== undefined) fill($("learnt"), `${name} is a list of contacts. Remembered: ${plural(contacts, "id")}.`).hidden = false;
+    if (notice !== undefined) fill($("learnt"), genuine(notice)).hidden = false;
     if (comparison !== undefined) fill($("learnt"), comparison.map((line) => el("p", {}, line))).hidden = false;
   }
   await change("GET", "review");
@@ -166,8 +167,7 @@ $("browse").onclick = () => $("picker").click();
 $("mapping-cancel").onclick = () => $("mapping").close();
 $("mapping-form").onchange = () => ($("mapping-alert").hidden = true);
 $("picker").onchange = guarded(async () => {
-  await add([...$("picker").files].map((file) => [file.name, file]));
-  $("picker").value = "";
+  await add([...$("picker").files].map((file) => [file.name, file])).finally(() => ($("picker").value = ""));
 });
 document.ondragover = (event) => {
   event.preventDefault();

@@ -1,0 +1,210 @@
+//! The `watch` command: a firm's routine with nobody at the keyboard.
+//!
+//! Each round tells of new setoffs, and then sends the files if they have changed. What has been told and sent is
+//! noted afterwards, so a crash may repeat either, and loses neither.
+
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_book::Side;
+use gridlock_bookkeeping::{Money, Severity, Source, Statement};
+use gridlock_protocol::{Digest, RunId};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::sending::{self, Files};
+use super::{Output, printable};
+use crate::failure::{self, Failure};
+use crate::session::{Earlier, Format, Session};
+
+const DONE: &str = "watch.json";
+/// Files must stay the same for this long, so that one which is being written is not taken for the whole book.
+const SETTLING: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    files: Files,
+    /// Write each statement with a setoff to this folder, as CSV to book and as HTML to read.
+    #[arg(long, value_name = "FOLDER")]
+    statements: Option<PathBuf>,
+    /// A shell command that is given each setoff and each problem on its input, such as `mail -s Gridlock anna`.
+    #[arg(long, value_name = "COMMAND")]
+    notify: Option<String>,
+    /// How often to look.
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    every: u64,
+    /// Look once and stop, as for a scheduled task.
+    #[arg(long)]
+    once: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Done {
+    told_through: Option<RunId>,
+    /// The [`fingerprint`] of the files that were last sent.
+    sent: Option<Digest>,
+}
+
+struct Round<'a> {
+    session: Session,
+    args: &'a Args,
+    out: Output,
+    done: Done,
+}
+
+pub async fn run(dir: &Path, args: Args, out: Output) -> Result<()> {
+    let mut last_problem = None;
+    Session::open(dir)?;
+    loop {
+        let outcome = round(dir, &args, out).await;
+        let problem = outcome.as_ref().err().map(|error| (failure::code_of(error), first_line(error)));
+        if let Err(error) = &outcome
+            && problem != last_problem
+        {
+            let text = format!("Gridlock needs your attention: {error:#}");
+            if !args.once {
+                out.print(event("problem", failure::as_json(error)), &text)?;
+            }
+            args.notify(&text).unwrap_or_else(|error| eprintln!("{error:#}"));
+        }
+        if args.once {
+            return outcome;
+        }
+        last_problem = problem;
+        tokio::time::sleep(Duration::from_secs(args.every.max(1))).await;
+    }
+}
+
+fn first_line(error: &anyhow::Error) -> String {
+    format!("{error:#}").lines().next().unwrap_or_default().to_owned()
+}
+
+/// The folder is opened anew, since other commands may have changed it.
+async fn round(dir: &Path, args: &Args, out: Output) -> Result<()> {
+    let session = Session::open(dir)?;
+    let done = session.firm.read_file(DONE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    let mut round = Round { session, args, out, done: done.unwrap_or_default() };
+    round.session.fetch().await?;
+    // An invoice that was paid must leave the book even if the mail is down.
+    let told = round.tell_of_setoffs();
+    round.send_if_changed().await.and(told)
+}
+
+impl Round<'_> {
+    fn tell_of_setoffs(&mut self) -> Result<()> {
+        for run in self.session.firm.runs()? {
+            if Some(run) <= self.done.told_through {
+                continue;
+            }
+            let statement = self.session.statement(run)?;
+            if Side::BOTH.iter().any(|&side| statement.total(side).setoff_cents > 0) {
+                self.args.keep(&statement)?;
+                let text = describe(&statement)?;
+                self.out.print(event("setoff", json!(statement)), &text)?;
+                self.args.notify(&text)?;
+            }
+            self.done.told_through = Some(run);
+            self.note()?;
+        }
+        Ok(())
+    }
+
+    async fn send_if_changed(&mut self) -> Result<()> {
+        let Some(mut sources) = self.args.files.read()? else { return Ok(()) };
+        let mut seen = fingerprint(&sources);
+        if Some(seen) == self.done.sent {
+            return Ok(());
+        }
+        loop {
+            tokio::time::sleep(SETTLING).await;
+            sources = self.args.files.read()?.unwrap_or_default();
+            let before = std::mem::replace(&mut seen, fingerprint(&sources));
+            if before == seen {
+                break;
+            }
+        }
+        let import = self.session.import(&sources).await?;
+        let mut report =
+            sending::summary(&import, self.session.changes(&import.items, Earlier::Withdraw)?.as_ref());
+        if let Some(first) = import.findings.iter().find(|it| it.problem.severity() == Severity::Error) {
+            let message =
+                format!("your files were not sent, so invoices that were paid may still be set off. {first}");
+            return Err(Failure::new("findings", message).with_report(report).into());
+        }
+        let booked = self.session.booked_by_the_amounts(&import.items)?;
+        report["booked_through"] = json!(booked.through);
+        self.session.list(import.items, booked, Earlier::Withdraw).context("your files were not sent")?;
+        let held_back =
+            sending::save_showing(&self.session, event("saved", report), self.out, |_| {}).await?;
+        self.done.sent = Some(seen);
+        self.note()?;
+        if held_back.is_empty() { Ok(()) } else { self.args.notify(&held_back.join("\n")) }
+    }
+
+    fn note(&self) -> Result<()> {
+        Ok(self.session.firm.write_file(DONE, &serde_json::to_vec(&self.done)?)?)
+    }
+}
+
+impl Args {
+    fn keep(&self, statement: &Statement) -> Result<()> {
+        let Some(folder) = &self.statements else { return Ok(()) };
+        for (format, extension) in [(Format::Csv, "csv"), (Format::Html, "html")] {
+            let (path, bytes) = (
+                folder.join(format!("statement-{}.{extension}", statement.heading().run)),
+                format.render(statement)?,
+            );
+            let written = std::fs::create_dir_all(folder).and_then(|()| std::fs::write(&path, bytes));
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Other firms choose names that are in the text, so it is never part of the command.
+    fn notify(&self, text: &str) -> Result<()> {
+        let Some(command) = &self.notify else { return Ok(()) };
+        let (shell, flag) = if cfg!(windows) { ("cmd", "/C") } else { ("sh", "-c") };
+        let started =
+            Command::new(shell).args([flag, command]).stdin(Stdio::piped()).stdout(std::io::stderr()).spawn();
+        let mut child = started.context("cannot start the command of --notify")?;
+        // It need not read its input.
+        child.stdin.take().map(|mut input| writeln!(input, "{}", printable(text)));
+        ensure!(child.wait()?.success(), Failure::new("notify_failed", "the command of --notify failed"));
+        Ok(())
+    }
+}
+
+/// A new export with the same contents counts as a change, since it says that those invoices are still open.
+fn fingerprint(sources: &[Source]) -> Digest {
+    let modified = |name| std::fs::metadata(name).and_then(|it| it.modified()).ok();
+    let files = sources
+        .iter()
+        .map(|it| (&it.name, it.side, Digest::of_bytes(&it.bytes), format!("{:?}", modified(&it.name))));
+    Digest::of("gridlock v1 watched files", &Vec::from_iter(files))
+}
+
+fn event(kind: &str, mut contents: Value) -> Value {
+    contents["event"] = json!(kind);
+    contents
+}
+
+fn describe(statement: &Statement) -> Result<String> {
+    let (heading, total) = (statement.heading(), Money::cents(statement.total(Side::Payable).setoff_cents));
+    let mut text = format!(
+        "Run {} of {} set off {} {total}. Book these before you pay:",
+        heading.run, heading.date, heading.currency
+    );
+    for (side, what, whom) in [(Side::Payable, "Bill", "from"), (Side::Receivable, "Invoice", "to")] {
+        for row in statement.rows(side).filter(|row| row.sums.setoff_cents > 0) {
+            let [setoff, remainder] = [row.sums.setoff_cents, row.sums.remainder_cents].map(Money::cents);
+            let named = format!("{what} {} {whom} {}", row.number, row.firm()).replace('\n', " ");
+            write!(text, "\n  {named}: {setoff} set off, {remainder} remains")?;
+        }
+    }
+    Ok(text)
+}

@@ -1,0 +1,117 @@
+//! A notice of setoff as a text file: what a person reads, and below it the proof.
+//!
+//! The words are made from the proof, both when it is written and when it is checked. So they cannot be edited.
+
+use std::fmt::Write;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_book::Side;
+use gridlock_bookkeeping::Money;
+use gridlock_protocol::{Charter, FirmId, Notice, ProvedLine, RunId, decode, encode};
+use jiff::civil::Date;
+use serde::Serialize;
+
+use crate::failure::Failure;
+
+const PROOF: &str = "----- Proof -----";
+const PROOF_BYTES_A_LINE: usize = 48;
+
+/// What a notice has been verified to say.
+#[derive(Serialize)]
+pub struct VerifiedNotice {
+    cooperative: String,
+    currency: String,
+    from: FirmId,
+    to: FirmId,
+    pub run: RunId,
+    date: Date,
+    invoices: Vec<ProvedLine>,
+    #[serde(skip)]
+    proof: Vec<u8>,
+}
+
+impl VerifiedNotice {
+    pub fn new(charter: &Charter, notice: &Notice) -> Result<Self> {
+        let terms = charter.terms_of(notice.run);
+        Ok(Self {
+            invoices: notice.verify(charter)?,
+            cooperative: terms.name.clone(),
+            currency: terms.currency.clone(),
+            from: notice.from.clone(),
+            to: notice.to.clone(),
+            run: notice.run,
+            date: notice.date(charter),
+            proof: encode(notice),
+        })
+    }
+
+    /// Whether a file claims to be one.
+    pub fn is_meant(bytes: &[u8]) -> bool {
+        str::from_utf8(bytes).is_ok_and(|text| text.contains(PROOF))
+    }
+
+    /// Checks a file. Only its spacing may have changed.
+    pub fn read(charter: &Charter, bytes: &[u8]) -> Result<Self> {
+        let read = || {
+            let text = String::from_utf8_lossy(bytes);
+            let (words, proof) =
+                text.trim_start_matches('\u{feff}').rsplit_once(PROOF).context("it has no proof")?;
+            let proof = hex::decode(String::from_iter(proof.split_whitespace())).ok();
+            let notice = proof.and_then(|proof| decode(&proof).ok()).context("its proof is damaged")?;
+            let verified =
+                Self::new(charter, &notice).context("its proof does not hold under this charter")?;
+            ensure!(
+                verified.words().split_whitespace().eq(words.split_whitespace()),
+                "its words are not what it proves"
+            );
+            Ok(verified)
+        };
+        read().map_err(|error| {
+            Failure::new("bad_notice", format!("this notice is NOT genuine: {error:#}")).into()
+        })
+    }
+
+    pub fn to_file(&self) -> String {
+        let lines: Vec<String> = self.proof.chunks(PROOF_BYTES_A_LINE).map(hex::encode).collect();
+        format!("{}\n\n{PROOF}\n{}\n", self.words(), lines.join("\n"))
+    }
+
+    pub fn words(&self) -> String {
+        let Self { currency, run, date, .. } = self;
+        let [cooperative, from, to] = [&*self.cooperative, self.from.as_str(), self.to.as_str()].map(plain);
+        let mut text = format!(
+            "NOTICE OF SETOFF\n\nFrom: {from}\nTo:   {to}\nDate: {date}\n\n\
+             In run {run} of {cooperative}, these invoices were reduced by multilateral setoff.\n\
+             Both firms had confirmed each of them. Amounts are in {currency}.\n"
+        );
+        for (side, debtor, creditor) in [(Side::Payable, &from, &to), (Side::Receivable, &to, &from)] {
+            let mut lines = self.invoices.iter().filter(|line| line.side == side).peekable();
+            if lines.peek().is_some() {
+                _ = write!(
+                    text,
+                    "\nOwed by {debtor} to {creditor}:\n  {:<24} {:>14} {:>14} {:>14}\n",
+                    "Invoice", "Open", "Set off", "Remainder"
+                );
+            }
+            for &ProvedLine { ref number, earlier_cents, open_cents, setoff_cents, .. } in lines {
+                let [open, setoff, remainder] =
+                    [open_cents, setoff_cents, open_cents.saturating_sub(setoff_cents)].map(Money::cents);
+                _ = writeln!(text, "  {:<24} {open:>14} {setoff:>14} {remainder:>14}", plain(number));
+                if earlier_cents > 0 {
+                    _ = writeln!(
+                        text,
+                        "    after {} had been set off in earlier runs",
+                        Money::cents(earlier_cents)
+                    );
+                }
+            }
+        }
+        text + "\nAnybody who has the cooperative's charter can check this notice, on Gridlock's page or with\n\
+                gridlock-firm verify-notice --charter charter.toml FILE"
+    }
+}
+
+/// The giver chooses how numbers are spelt, and must not steer the layout with them.
+fn plain(text: &str) -> String {
+    text.replace(|c: char| !c.is_alphanumeric() && !c.is_ascii_graphic(), " ")
+}

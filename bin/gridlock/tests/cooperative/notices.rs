@@ -1,0 +1,59 @@
+//! Notices of setoff, from seven real servers of which two are down, and across a refresh of the seeds.
+
+use std::time::Duration;
+
+use gridlock_protocol::{Limits, ServerId};
+use serde_json::{Value, json};
+
+use crate::amendments::Logs;
+use crate::firm::{CHARTER, Workdir};
+use crate::read;
+
+impl Workdir<'_> {
+    /// What a stranger learns from a firm's notice. A server may still be copying the result, so it waits.
+    fn notice(&self, from: &str, to: &str, run: u64) -> Value {
+        let write = format!("firm notice --dir {from} --counterparty {to} --run {run} --out notice.txt");
+        let pause = |_: &_| std::thread::sleep(Duration::from_millis(500));
+        assert!((0..60).inspect(pause).any(|_| self.run(&write).is_ok()), "{:?}", self.run(&write));
+        self.run(&format!("firm verify-notice --dir nowhere {CHARTER} notice.txt")).unwrap()
+    }
+}
+
+#[test]
+fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) =
+        &Logs(workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B", "CAFE"]));
+    workdir
+        .send("A", "payable,b,INV-001,100.00\npayable,b,4,7.00\nreceivable,cafe,SECRET-2,30.00", "")
+        .unwrap();
+    workdir.send("B", "receivable,a,1,100.00\npayable,cafe,3,50.00", "").unwrap();
+    workdir.send("CAFE", "payable,a,SECRET-2,30.00\nreceivable,b,3,50.00", "").unwrap();
+    cluster.kill(&ServerId::ALL[1..3]);
+    workdir.clear("A", 1);
+
+    let line = |side, number, earlier, open, setoff| json!([{"side": side, "number": number, "earlier_cents": earlier, "open_cents": open, "setoff_cents": setoff}]);
+    let of_b = workdir.notice("B", "a", 1);
+    let of_a = workdir.notice("A", "b", 1);
+    assert_eq!(of_a["invoices"], line("Payable", "INV-001", 0, 10_000, 3000));
+    assert_eq!(of_b["invoices"], line("Receivable", "1", 0, 10_000, 3000));
+    let date = &workdir.run("firm statement --dir A --run 1").unwrap()["date"];
+    assert!(of_a["date"] == *date && of_b["date"] == *date);
+
+    let text = read(dir.path(), "notice.txt");
+    assert!(!text.contains("CAFE") && !text.contains("SECRET"));
+    for (from, to) in [("30.00", "90.00"), ("To:   B", "To:   CAFE"), ("Proof -----\n0", "Proof -----\n1")] {
+        std::fs::write(dir.path().join("forged.txt"), text.replace(from, to)).unwrap();
+        assert_eq!(workdir.error_of(&format!("firm verify-notice {CHARTER} forged.txt")), "bad_notice");
+    }
+
+    // The cafe first looks when the seeds of run 1 are gone, so its notice has that setoff as an earlier one.
+    workdir.clear("A", 2);
+    workdir.until(5, |status| status["refreshed"] == 2);
+    assert_eq!(workdir.error_of("firm notice --dir A --counterparty b --run 2 --out none.txt"), "no_setoff");
+    let late = workdir.notice("CAFE", "b", 1);
+    assert_eq!((&late["run"], &late["invoices"]), (&json!(2), &line("Receivable", "3", 3000, 2000, 0)));
+    cluster.kill(&ServerId::ALL);
+    assert_eq!(workdir.notice("A", "b", 1), of_a);
+}

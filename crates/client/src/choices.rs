@@ -1,0 +1,94 @@
+//! For how long a firm's invoices take part, and what their other firms are told. It does no I/O.
+//!
+//! An invoice is settled twice if it is set off after its payment, or so shortly before it that the debtor has not
+//! read the statement. So each slot has a secret last day, after which it matches nothing.
+
+use gridlock_book::{Day, Options, Side};
+use gridlock_protocol::day_of;
+use serde::{Deserialize, Serialize};
+
+use crate::Listed;
+
+/// What a firm chooses once. By default its invoices take part for as long as the charter lets a book stand, and
+/// nobody is told anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choices {
+    /// An invoice takes part for so many days after it was last listed.
+    pub stands_days: Option<u16>,
+    /// An invoice takes part only in runs that are at least so many days before its pay day. With this set, a
+    /// payable's due date is its pay day unless it has [one of its own](Listed::pay_day).
+    pub days_before_paying: Option<u16>,
+    /// See [`Options::consents`].
+    pub tells_partners: bool,
+}
+
+impl Choices {
+    /// The last date of a run in which an invoice can be set off.
+    pub fn last_day(&self, listed: &Listed) -> Day {
+        let Listed { invoice, listed_on: Day(listed_on), pay_day, .. } = listed;
+        let due =
+            day(&invoice.due).filter(|_| invoice.side == Side::Payable && self.days_before_paying.is_some());
+        let margin = self.days_before_paying.unwrap_or(0).max(1);
+        // An invoice that is still listed well after its pay day was not paid then.
+        let paid = pay_day.or(due).filter(|paid| *listed_on <= paid.0.saturating_add(margin));
+        let limits = [
+            paid.map(|paid| paid.0.saturating_sub(margin)),
+            self.stands_days.map(|days| listed_on.saturating_add(days)),
+        ];
+        limits.into_iter().flatten().map(Day).fold(Day::LAST, Day::min)
+    }
+
+    /// The other firm is not told of an invoice that is held back, or it would learn that its amount is in doubt.
+    pub(crate) fn options(&self, listed: &Listed, is_held_back: bool) -> Options {
+        let Listed { invoice, .. } = listed;
+        let due = day(&invoice.due).or(day(&invoice.issued)).filter(|_| invoice.side == Side::Receivable);
+        Options {
+            due: due.unwrap_or(Day::LAST),
+            last_day: self.last_day(listed),
+            consents: self.tells_partners && !is_held_back,
+        }
+    }
+}
+
+fn day(date: &str) -> Option<Day> {
+    date.parse().ok().map(day_of)
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::Invoice;
+
+    use super::*;
+    use crate::Basis;
+
+    #[test]
+    fn an_invoice_drops_out_before_its_pay_day_and_comes_back_if_it_was_not_paid() {
+        let last_day = |stands_days, days_before_paying, side, listed_on, pay_day: Option<u16>| {
+            let [counterparty, number, name, issued] = Default::default();
+            // Day 30.
+            let invoice = Invoice {
+                side,
+                counterparty,
+                number,
+                amount_cents: 1,
+                name,
+                issued,
+                due: "1970-01-31".into(),
+            };
+            let listed = Listed {
+                listed_on: Day(listed_on),
+                pay_day: pay_day.map(Day),
+                ..Listed::new(invoice, Basis::AsIssued)
+            };
+            Choices { stands_days, days_before_paying, tells_partners: false }.last_day(&listed).0
+        };
+        assert_eq!(last_day(None, None, Side::Payable, 10, None), Day::LAST.0);
+        assert_eq!(last_day(None, None, Side::Receivable, 10, Some(20)), 19);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 10, None), 19);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 20, None), 23);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 20, Some(33)), 26);
+        assert_eq!(last_day(Some(9), Some(7), Side::Receivable, 20, None), 29);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 37, None), 23);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 38, None), 47);
+    }
+}

@@ -1,0 +1,70 @@
+//! What a firm may fetch besides its statements: the list of members, and attestations.
+
+use std::collections::BTreeMap;
+
+use gridlock_protocol::{
+    Attestation, Attested, Invalid, MemberPrefix, Publication, Question, Response, SERVERS, ServerId,
+    Signature, StatementBundle, WITNESSES,
+};
+
+use super::{Client, fanout::Recipients};
+use crate::{Error, Owner, SealedBook, Trouble};
+
+impl Client {
+    /// The next members after the first `known`, once three servers, and so an honest one, have listed the same.
+    /// There may be more if they are [`MemberPrefix::MAX_AN_ANSWER`].
+    pub async fn members_after(&self, owner: &Owner, known: u32) -> Result<Vec<MemberPrefix>, Error> {
+        let mut fanout =
+            self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Members(owner.tag, known));
+        (1..WITNESSES).for_each(|_| fanout.ask_another());
+        let (mut heard, mut idle) = (BTreeMap::new(), Vec::new());
+        loop {
+            let (server, response) = fanout.next().await?;
+            let Response::Members(members) = response else {
+                fanout.reject(server, Invalid::Mismatch.into());
+                continue;
+            };
+            heard.insert(server, members.clone());
+            if heard.values().filter(|&other| *other == members).count() == WITNESSES {
+                return Ok(members);
+            }
+            // Honest servers differ while firms are being enrolled, so they are asked again.
+            idle.push(server);
+            if heard.len() >= WITNESSES {
+                idle.drain(..).for_each(|server| fanout.reject(server, Trouble::Alone));
+            }
+        }
+    }
+
+    /// Five servers' attestations of a statement that has been [read](SealedBook::read). Servers give them until the
+    /// next refresh of the seeds.
+    pub async fn attestations(
+        &self,
+        owner: &Owner,
+        book: &SealedBook,
+        bundle: &StatementBundle,
+    ) -> Result<Attested, Error> {
+        let Publication { run, cutoff, .. } = bundle.certificate.message;
+        let mut fanout = self.ask(Recipients::All, &owner.key, Question::Attestation(owner.tag, run));
+        let mut roots = [None; SERVERS];
+        let mut by_epoch = BTreeMap::<u32, BTreeMap<ServerId, Signature>>::new();
+        loop {
+            let (server, response) = fanout.next().await?;
+            let Response::Attestation { epoch, signature } = response else {
+                fanout.reject(server, Invalid::Mismatch.into());
+                continue;
+            };
+            let root = *roots[server.index()].get_or_insert_with(|| book.share_tree(bundle, server).root());
+            let attestation = Attestation { firm: owner.tag, run, cutoff, epoch, root };
+            if let Err(invalid) = attestation.verify(self.charter(), server, &signature) {
+                fanout.reject(server, invalid.into());
+                continue;
+            }
+            let alike = by_epoch.entry(epoch).or_default();
+            alike.insert(server, signature);
+            if let Ok(signatures) = Vec::from_iter(alike.clone()).try_into() {
+                return Ok(Attested { epoch, signatures });
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Notices of setoff, and the attestations that they rest on.
+
+use std::collections::HashSet;
+
+use gridlock_book::normalise_firm_id;
+use gridlock_protocol::{FirmId, Notice, Publication, Refusal, RunId};
+
+use super::Firm;
+use crate::{Error, backup::OpenBook, history::key};
+
+impl Firm {
+    /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch: the
+    /// next refresh of the seeds ends the chance, and asking only after a setoff would tell the servers of it.
+    pub async fn fetch_attestations(&self) -> Result<(), Error> {
+        self.check_trusting_period()?;
+        let mut is_too_late = false;
+        for run in self.directory.runs()?.into_iter().rev() {
+            if self.directory.has_asked_for_attestations(run) {
+                continue;
+            }
+            let mut attested = None;
+            if !is_too_late {
+                let bundle = self.directory.statement(self.charter(), run)?;
+                let book = self.directory.book(bundle.slice.book)?;
+                book.read(&bundle)?;
+                match self.client.expecting(book.header()).attestations(&self.owner, &book, &bundle).await {
+                    Err(Error::Refused(Refusal::NotKept)) => is_too_late = true,
+                    outcome => attested = Some(outcome?),
+                }
+                self.store_charter()?;
+            }
+            self.directory.write_attestations(run, attested)?;
+        }
+        Ok(())
+    }
+
+    /// A notice of what `run` set off with one other firm. It needs no network.
+    ///
+    /// If that statement was not attested in time, it is a notice of the next that was, which has the sum of the
+    /// earlier setoffs of its book.
+    pub fn notice(&self, run: RunId, counterparty: &str) -> Result<Notice, Error> {
+        let to = FirmId::new(normalise_firm_id(counterparty))?;
+        let statement = self.statement(run)?;
+        let wanted = statement
+            .lines
+            .iter()
+            .filter(|(it, line)| it.entry().counterparty == to.tag() && line.setoff_cents > 0);
+        let wanted: HashSet<_> = wanted.map(|(invoice, _)| key(&invoice.entry())).collect();
+        if wanted.is_empty() {
+            return Err(Error::NoSetoff { counterparty: to.to_string(), run });
+        }
+        for later in self.directory.runs()?.into_iter().filter(|&later| later >= run) {
+            let bundle = self.directory.statement(self.charter(), later)?;
+            if bundle.slice.book != statement.book || !self.directory.has_asked_for_attestations(later) {
+                break;
+            }
+            let Some(attested) = self.directory.attestations(later)? else { continue };
+            let book = self.directory.book(statement.book)?;
+            let trees = attested.signatures.map(|(server, _)| book.share_tree(&bundle, server));
+            let rows = OpenBook::of(&book)?
+                .rows
+                .into_iter()
+                .filter(|row| wanted.contains(&key(&row.listed.invoice.entry())));
+            let lines = rows.map(|row| {
+                (row.listed.invoice.number, trees.each_ref().map(|tree| tree.open(row.slot as usize)))
+            });
+            let Publication { run: later, cutoff, .. } = bundle.certificate.message;
+            let notice =
+                Notice { from: self.id.clone(), to, run: later, cutoff, attested, lines: lines.collect() };
+            // A sum of erased statements may have setoffs of earlier books, which this one does not show.
+            return notice.verify(self.charter()).map(|_| notice).map_err(|_| Error::NotAttested(run));
+        }
+        Err(Error::NotAttested(run))
+    }
+}

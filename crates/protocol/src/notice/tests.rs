@@ -1,0 +1,104 @@
+use gridlock_book::{Book, Entry, Padding};
+use gridlock_sharing::{Label, Seeds};
+
+use super::*;
+use crate::{Operator, SecretKey, Terms, decode, encode};
+
+fn key(server: ServerId) -> SecretKey {
+    SecretKey::from_bytes(&[server.get(); 32])
+}
+
+fn charter() -> Charter {
+    let operator = |server| {
+        let [address, peer_address, run_address] = ["nowhere:1"; 3].map(String::from);
+        Operator { name: String::new(), key: key(server).public(), address, peer_address, run_address }
+    };
+    Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap()
+}
+
+/// A owes B 100 on each of invoices 1 to 3, of which 90, 90 and 100 are open, and 30, 40 and nothing is set off.
+/// The first five servers attest, and those among `liars` to a setoff of 31.
+fn notice(liars: &[usize], numbers: &[usize]) -> Notice {
+    let entry = |number| Entry {
+        side: Side::Payable,
+        counterparty: FirmTag::of("B"),
+        reference: ReferenceTag::of(number),
+        amount_cents: 100,
+    };
+    let book = Book::lay_out(&["1", "2", "3"].map(entry), Padding::default()).unwrap();
+    let (seeds, label, zero) = (Seeds::deal(), Label::new("test", &[]), Digest([0; 32]));
+    let publication = Publication {
+        run: RunId::FIRST,
+        cutoff: Timestamp::UNIX_EPOCH,
+        attempt: [0; 32],
+        root: zero,
+        firms: 1,
+        release: seeds.commit(&[], &[]),
+        audit: zero,
+        seed: zero,
+        blocks: 0,
+        certified: None,
+    };
+    let servers: [ServerId; QUORUM] = std::array::from_fn(|i| ServerId::ALL[i]);
+    let trees = servers.map(|server| {
+        let figures = [90, 30 + u64::from(liars.contains(&server.index())), 90, 40, 100, 0];
+        let mut sealed = [&book.bytes[..], figures.map(u64::to_le_bytes).as_flattened()].concat();
+        sealed.resize(book.shape.book_bytes() + book.shape.statement_bytes(), 0);
+        seeds.seal(&label, &mut sealed);
+        let (held, mut planes) = (seeds.held_by(server), [(); 3].map(|()| vec![0; sealed.len()]));
+        held.add_share(&label, &sealed, planes.each_mut().map(Vec::as_mut_slice));
+        ShareTree::new(&publication, BookId([0; 32]), book.shape, &held, planes.each_ref().map(Vec::as_slice))
+    });
+    let Publication { run, cutoff, .. } = publication;
+    let signatures = servers.map(|server| {
+        let attestation =
+            Attestation { firm: FirmTag::of("A"), run, cutoff, epoch: 0, root: trees[server.index()].root() };
+        (server, key(server).sign(charter().id(), &attestation))
+    });
+    let lines =
+        numbers.iter().map(|number| (number.to_string(), trees.each_ref().map(|tree| tree.open(number - 1))));
+    let [from, to] = ["A", "B"].map(|id| FirmId::new(id).unwrap());
+    Notice { from, to, run, cutoff, attested: Attested { epoch: 0, signatures }, lines: lines.collect() }
+}
+
+#[test]
+fn a_notice_proves_its_lines_and_no_bit_of_it_can_be_changed() {
+    let (charter, notice) = (charter(), notice(&[], &[1]));
+    let line = ProvedLine {
+        side: Side::Payable,
+        number: "1".into(),
+        earlier_cents: 10,
+        open_cents: 90,
+        setoff_cents: 30,
+    };
+    assert_eq!(notice.verify(&charter), Ok(vec![line.clone()]));
+    let bytes = encode(&notice);
+    for at in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1;
+        let is_accepted = decode::<Notice>(&altered).is_ok_and(|it| it.verify(&charter).is_ok());
+        assert!(!is_accepted, "byte {at}");
+    }
+}
+
+#[test]
+fn two_liars_cannot_change_a_figure_wherever_they_stand() {
+    for liars in (0..QUORUM).flat_map(|a| (a..QUORUM).map(move |b| [a, b])) {
+        assert_eq!(notice(&liars, &[1]).verify(&charter()), Err(Invalid::Contents), "{liars:?}");
+    }
+}
+
+#[test]
+fn a_line_needs_a_setoff_counts_once_and_has_one_slot_from_five_servers() {
+    assert_eq!(notice(&[], &[1, 2]).verify(&charter()).map(|lines| lines.len()), Ok(2));
+    for numbers in [&[][..], &[3], &[1, 1]] {
+        assert!(notice(&[], numbers).verify(&charter()).is_err(), "{numbers:?}");
+    }
+    let mut mixed = notice(&[], &[1, 2]);
+    mixed.lines[0].1[4] = mixed.lines.pop().unwrap().1[4].clone();
+    assert!(mixed.verify(&charter()).is_err());
+    let mut repeated = notice(&[], &[1]);
+    repeated.attested.signatures[4] = repeated.attested.signatures[3];
+    repeated.lines[0].1[4] = repeated.lines[0].1[3].clone();
+    assert_eq!(repeated.verify(&charter()), Err(Invalid::RepeatedSigner));
+}
