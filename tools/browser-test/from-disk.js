@@ -6,7 +6,8 @@
 // GRIDLOCK names the program, and SCREENSHOTS a folder for pictures of each stage.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
@@ -21,7 +22,8 @@ const kind = process.argv[2];
 const root = path.resolve(import.meta.dirname, "../..");
 const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-from-disk-"));
-const [BAKERY, MILL] = ["DE526003832", "SI15012557"];
+const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
+const PAGE = path.join(root, "target/page/gridlock.html");
 const SLOW = { timeout: 300_000 };
 
 const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
@@ -57,7 +59,7 @@ async function startProxy(ports) {
 
 const [browsers, errors] = [[], []];
 
-async function freshProfile(proxy) {
+async function freshProfile(proxy, address = `file://${PAGE}`) {
   const { port } = proxy.address();
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
@@ -72,7 +74,7 @@ async function freshProfile(proxy) {
   // Firefox reports a dead server as an error of the page.
   page.on("pageerror", (error) => error.message.includes("wss://") || errors.push(error));
   await page.setViewport({ width: 1180, height: 760 });
-  await page.goto(`file://${root}/target/page/gridlock.html`);
+  await page.goto(address);
   return Object.assign(page, {
     see: (text, options) => page.waitForFunction((it) => document.body.innerText.includes(it), { polling: 200, ...options }, text),
     text: (selector) => page.$eval(selector, (element) => element.innerText),
@@ -96,16 +98,20 @@ async function freshProfile(proxy) {
   });
 }
 
-let page;
+let [page, ui] = [];
 try {
   gridlock("local", "--dir", "coop");
   const { terms } = gridlock("charter", "show", "--charter", "coop/charter.toml");
   const proxy = await startProxy(terms.operator.map(({ address }) => Number(address.split(":")[1])));
   const urls = JSON.stringify(terms.operator.map((_, i) => `wss://operator-${i + 1}.test/`));
-  const charter = file("charter.toml", fs.readFileSync(`${dir}/coop/charter.toml`, "utf8").replace("urls = []", `urls = ${urls}`));
+  const amend = (edit) => operators("amend", "--to", file("amended.toml", edit(fs.readFileSync(`${dir}/coop/charter.toml`, "utf8"))));
+  const currentCharter = () => file("charter.toml", fs.readFileSync(`${dir}/coop/charter.toml`, "utf8").replace("urls = []", `urls = ${urls}`));
+  amend((text) => text.replace("urls = []", `urls = ${urls}`).replace("gives_reasons = false", "gives_reasons = true"));
+  const charter = currentCharter();
   for (const server of [6, 7]) process.kill(Number(fs.readFileSync(`${dir}/coop/server-${server}/pid`)), "SIGKILL");
   const mill = gridlock("firm", "init", "--dir", "mill", "--charter", "coop/charter.toml", "--id", MILL);
   operators("enrol", "--id", mill.id, "--firm-key", mill.key);
+  gridlock("firm", "choose", "--dir", "mill", "--tell-partners", "yes");
   gridlock("firm", "send", "--dir", "mill", book("mill.csv", `receivable,${BAKERY},,1,1000.00`, `payable,${BAKERY},,2,600.00`, `receivable,${BAKERY},,3,70.00`));
   let code;
 
@@ -129,14 +135,56 @@ try {
   });
 
   await step("it is asked which letters it uses, sends, and gets its statement", async () => {
-    await page.choose("#picker", book("open.csv", `payable,${MILL},Kati\xe8,1,1000.00`, `receivable,${MILL},,2,600.00`, `payable,${MILL},,3,75.00`));
+    await page.locator("#stands-days").fill("7");
+    await page.locator("#tell").click();
+    await page.press("Keep these choices");
+    await page.see("Kept.");
+    await page.choose("#picker", book("open.csv", `payable,${MILL},Kati\xe8,1,1000.00`, `receivable,${MILL},,2,600.00`, `payable,${MILL},,3,75.00`, `payable,${OUTSIDER},,9,1.00`));
     await page.see("Which of these reads correctly?");
     await page.press("Katič");
-    await page.press("Send 3 invoices");
+    await page.see(`o member has the id ${OUTSIDER}`);
+    await page.press("Send 4 invoices");
     await page.see("Five receipts are enough");
+    await page.see("Nothing is set off after");
     operators("close");
     await page.see("EUR 600.00 set off", SLOW);
     await page.inspect("4-statement");
+  });
+
+  await step("it is told why invoices did not match, and gives a notice that a stranger verifies", async () => {
+    await page.press("2 invoices did not match");
+    await page.see("the other firm has another amount");
+    await page.evaluate(() => (URL.createObjectURL = (blob) => (blob.text().then((text) => (window.saved = text)), "#")));
+    await page.press("Save the notice");
+    const text = await (await page.waitForFunction(() => window.saved)).jsonValue();
+    const { invoices } = gridlock("firm", "verify-notice", "--charter", charter, file("notice.txt", text));
+    assert.deepEqual(invoices.map(({ number, setoff_cents }) => [number, setoff_cents]).sort(), [["1", 60000], ["2", 60000]]);
+    await page.inspect("4a-reasons");
+
+    const stranger = await freshProfile(proxy);
+    await stranger.setUp(charter, "");
+    await stranger.locator("#join summary").click();
+    await stranger.choose("#notice-file", file("forged.txt", text.replace("600.00", "700.00")));
+    await stranger.see("NOT genuine");
+    gridlock("firm", "notice", "--dir", "mill", "--counterparty", BAKERY, "--out", "mills.txt");
+    await stranger.choose("#notice-file", `${dir}/mills.txt`);
+    await stranger.see("This notice is genuine");
+    await stranger.inspect("4b-notice");
+    await stranger.browser().close();
+    await page.choose("#picker", `${dir}/mills.txt`);
+    await page.see(`From: ${MILL}`);
+  });
+
+  await step("an invoice that will be paid today drops out", async () => {
+    await page.locator("#saved summary").click();
+    await page.$eval('[aria-label="Pay day of 9"]', (input) => {
+      input.valueAsDate = new Date();
+      input.dispatchEvent(new Event("input"));
+    });
+    await page.locator("#saved td button:not([hidden])::-p-text(Set)").click();
+    await page.see("1 invoice has dropped out");
+    await page.see("No longer");
+    await page.inspect("4c-pay-day");
   });
 
   await step("a partner's list shows why an invoice did not match", async () => {
@@ -175,6 +223,43 @@ try {
     await page.waitForSelector("#saved", { hidden: true });
   });
 
+  await step("the page follows an amendment, and says that it names a new page", async () => {
+    const hash = createHash("sha256").update(fs.readFileSync(PAGE)).digest("hex");
+    amend((text) => text.replace("[web]", `[web]\npage_sha256 = "${hash}"`).replace(terms.name, "Rhine Clearing"));
+    await page.see("Rhine Clearing", SLOW);
+    await page.see(hash);
+    await page.inspect("6-amended");
+    await page.press("I have done so");
+    await page.waitForSelector("#new-page", { hidden: true });
+  });
+
+  await step("after a year away it needs a fresh charter, and takes no older one", async () => {
+    const older = file("older.toml", fs.readFileSync(charter));
+    await page.evaluateOnNewDocument(() => {
+      const { now } = Date;
+      Date.now = () => now() + 365 * 86_400_000;
+    });
+    await page.reload();
+    await page.see("have not confirmed your charter");
+    await page.choose("#fresh-charter", older);
+    await page.see("older than the one that you have");
+    page.once("dialog", (dialog) => dialog.accept());
+    await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", currentCharter())]);
+    await page.see("EUR 600.00 set off");
+    assert.ok(await page.$eval("#enrolment", (banner) => banner.hidden));
+  });
+
+  await step("`firm ui` serves that very file, on its own folder, and no other", async () => {
+    assert.throws(() => gridlock("firm", "ui", "--dir", "mill", "--page", charter), /not the page that the charter names/);
+    ui = spawn(binary, ["--json", "firm", "ui", "--dir", "mill", "--page", PAGE], { cwd: dir, stdio: ["ignore", "pipe", "inherit"] });
+    const { link } = JSON.parse(await once(ui.stdout, "data"));
+    assert.ok(Buffer.from(await (await fetch(link)).arrayBuffer()).equals(fs.readFileSync(PAGE)));
+    const served = await freshProfile(proxy, link);
+    await served.see(`${MILL} · Rhine Clearing`);
+    await served.see("EUR 600.00 set off");
+    await served.inspect("7-served");
+  });
+
   await step("a proxy that swaps the servers is not taken for them", async () => {
     proxy.swaps = true;
     await page.reload();
@@ -184,7 +269,8 @@ try {
   console.error(await page?.text("body"), `\nThe servers' logs are in ${dir}.`);
   throw error;
 } finally {
-  await Promise.all(browsers.map((browser) => browser.close()));
+  await Promise.all(browsers.map((browser) => browser.connected && browser.close()));
+  ui?.kill();
   gridlock("local", "--dir", "coop", "--stop");
 }
 fs.rmSync(dir, { recursive: true });

@@ -59,10 +59,18 @@ fn each_ordinary_mistake_gets_its_reason_once_the_charter_and_the_partner_agree(
     workdir.send("C", "payable,a,1,1.00\npayable,b,1,1.00", "").unwrap();
     workdir.clear("A", 1);
 
+    let reason = |firm| {
+        let reasons = Vec::from_iter(
+            workdir.column(firm, 1, "number").into_iter().zip(workdir.column(firm, 1, "reason")),
+        );
+        move |number: &str| Vec::from_iter(reasons.iter().filter(|it| it.0 == number).map(|it| it.1.clone()))
+    };
+    let [told_a, told_b] = ["A", "B"].map(reason);
+    for (of_a, _, of_b, _, expected) in MISTAKES {
+        assert_eq!([told_a(of_a), told_b(of_b)], [[expected]; 2], "{of_a}");
+    }
     // C tells nothing, so A cannot tell it from D, who is no member.
-    let expected = MISTAKES.map(|(.., reason)| reason);
-    assert_eq!(workdir.column("A", 1, "reason"), [&expected[..], &["not_found"; 2]].concat());
-    assert_eq!(workdir.column("B", 1, "reason"), expected);
+    assert_eq!(told_a("1"), ["not_found"; 2]);
     assert_eq!(workdir.column("C", 1, "reason"), [json!("matched"), Value::Null]);
 
     let made = workdir.run(&format!("firm init --dir D --id D {CHARTER}")).unwrap();
