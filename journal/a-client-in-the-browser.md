@@ -20,5 +20,12 @@ A page opened from disk may share its storage with every other local page, which
 Our first version sent a book before the browser had stored it. The hostile review showed that a closed tab then forgets a book that may yet be admitted, and that the next
 book reuses its number. It also found that a statement, with names that other firms choose, was opened in the origin that holds the key. It is now a download.
 
-**Not built:** asking to join through the servers. It would let anybody make them store something, so the page writes a request that the firm sends by its own means. The page
-cannot yet take a fresh charter after 300 days without contact: the firm must remove itself from the browser and recover.
+**Not built:** asking to join through the servers. It would let anybody make them store something, so the page writes a request that the firm sends by its own means.
+
+## One file after all
+
+At first `firm ui` served the same sources with one script exchanged, so operators vouched for one page and some firms used another. Now the one file holds both scripts, and picks by its own address. The program serves that
+file byte for byte once its hash is the charter's, and falls back to the sources only if the firm has no copy. Committing the built file would have made it always there, at 1.8 MB a change. The price is that the file's policy must allow calls to 127.0.0.1.
+
+The page followed amendments only when a new run made it fetch, and only if the old addresses still answered. It now asks first, every minute. After 300 days a firm had to remove itself and recover. It now takes a fresh copy, behind a
+question that shows the fingerprint: a dropped file is not enough, since former operators could forge a history with the right id.

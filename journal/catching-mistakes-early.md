@@ -16,3 +16,17 @@ Against python-stdnum on 7,200 random ids, half of them valid, we differ on 11. 
 
 A firm's chosen decimal mark is ignored for a workbook. Otherwise a cell holding 1.234 would be sent as 1,234.00 by a firm whose CSV files have a comma.
 ZUGFeRD 1 and the old XLS format are still not read.
+
+## Who is a member
+
+A firm was asked which contacts are "not a member", and had no way to know. Asking a server about one id tells it whom the firm trades with.
+
+| Option | For 400,000 members | Why not |
+|---|---|---|
+| Private information retrieval among the servers | A pass over the list for each partner | The number and time of the questions still show, and two may lie |
+| Buckets of the list | Some KB each | A firm's set of buckets is a fingerprint of its partners |
+| The sorted list, compressed, whenever it has changed | About 0.9 MB (estimated) | It changes every day |
+| **The list in order of enrolment**, 32 bits a firm | 1.6 MB once, and then 4 bytes a newcomer | Chosen |
+
+Nobody is ever removed, so the list only grows. A firm takes each page once three servers give the same, which makes the first download 4.8 MB and needs no signature or tree. We first meant to put the list's hash into the account on which five
+servers agree, but then every enrolment would have disturbed every sending. One outsider in 10,000 passes for a member. The result is only a warning, and the invoice is sent anyway: otherwise the book's size would change when a partner joins.

@@ -41,6 +41,8 @@ begins with its digits instead, so the lowest invoice number goes first. And the
 balance for every slot, but that both sides hold the same figure now follows from the construction and is tested, not checked
 in the circuit.
 
+[Since then](longest-overdue-first.md) the creditor's due dates decide, and the permutation between invoices is set up after all.
+
 ## Smaller choices
 
 | Choice | Alternative | Why (estimates, in ANDs an invoice) |

@@ -154,9 +154,9 @@ try {
   await step("it is told why invoices did not match, and gives a notice that a stranger verifies", async () => {
     await page.press("2 invoices did not match");
     await page.see("the other firm has another amount");
-    await page.evaluate(() => (URL.createObjectURL = (blob) => (blob.text().then((text) => (window.saved = text)), "#")));
+    await page.evaluate(() => (URL.createObjectURL = (blob) => (blob.text().then((text) => (window.noticeText = text)), "#")));
     await page.press("Save the notice");
-    const text = await (await page.waitForFunction(() => window.saved)).jsonValue();
+    const text = await (await page.waitForFunction(() => window.noticeText)).jsonValue();
     const { invoices } = gridlock("firm", "verify-notice", "--charter", charter, file("notice.txt", text));
     assert.deepEqual(invoices.map(({ number, setoff_cents }) => [number, setoff_cents]).sort(), [["1", 60000], ["2", 60000]]);
     await page.inspect("4a-reasons");

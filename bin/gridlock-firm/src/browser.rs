@@ -61,7 +61,7 @@ pub fn describe_charter(text: &str) -> Result<String, JsError> {
 #[wasm_bindgen]
 pub fn verify_notice(charter: &str, notice: &[u8]) -> Result<String, JsError> {
     let charter = for_the_page(Charter::from_toml(charter).context("this is not a charter"))?;
-    Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.words())
+    Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.describe())
 }
 
 /// Whether an id has the form of a VAT id, and a wrong check digit.

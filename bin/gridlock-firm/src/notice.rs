@@ -7,7 +7,7 @@ use std::fmt::Write;
 use anyhow::{Context, Result, ensure};
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
-use gridlock_protocol::{Charter, FirmId, Notice, ProvedLine, RunId, decode, encode};
+use gridlock_protocol::{Charter, FirmId, Notice, ProvedLine, RunId, ServerId, decode, encode};
 use jiff::civil::Date;
 use serde::Serialize;
 
@@ -26,6 +26,7 @@ pub struct VerifiedNotice {
     pub run: RunId,
     date: Date,
     invoices: Vec<ProvedLine>,
+    former_signers: Vec<ServerId>,
     #[serde(skip)]
     proof: Vec<u8>,
 }
@@ -35,6 +36,7 @@ impl VerifiedNotice {
         let terms = charter.terms_of(notice.run);
         Ok(Self {
             invoices: notice.verify(charter)?,
+            former_signers: notice.former_signers(charter),
             cooperative: terms.name.clone(),
             currency: terms.currency.clone(),
             from: notice.from.clone(),
@@ -76,13 +78,25 @@ impl VerifiedNotice {
         format!("{}\n\n{PROOF}\n{}\n", self.words(), lines.join("\n"))
     }
 
-    pub fn words(&self) -> String {
+    /// What its reader is shown once it is verified.
+    pub fn describe(&self) -> String {
+        let warning = match self.former_signers.len() {
+            0 => String::new(),
+            count => format!(
+                "\n\nWarning: of its five signers, {count} no longer served when it was checked. Three of the five keys \
+                 together could have forged it."
+            ),
+        };
+        self.words() + &warning
+    }
+
+    fn words(&self) -> String {
         let Self { currency, run, date, .. } = self;
         let [cooperative, from, to] = [&*self.cooperative, self.from.as_str(), self.to.as_str()].map(plain);
         let mut text = format!(
             "NOTICE OF SETOFF\n\nFrom: {from}\nTo:   {to}\nDate: {date}\n\n\
              In run {run} of {cooperative}, these invoices were reduced by multilateral setoff.\n\
-             Both firms had confirmed each of them. Amounts are in {currency}.\n"
+             Both firms had confirmed each invoice when it was set off. Amounts are in {currency}.\n"
         );
         for (side, debtor, creditor) in [(Side::Payable, &from, &to), (Side::Receivable, &to, &from)] {
             let mut lines = self.invoices.iter().filter(|line| line.side == side).peekable();
@@ -94,13 +108,20 @@ impl VerifiedNotice {
                 );
             }
             for &ProvedLine { ref number, earlier_cents, open_cents, setoff_cents, .. } in lines {
-                let [open, setoff, remainder] =
-                    [open_cents, setoff_cents, open_cents.saturating_sub(setoff_cents)].map(Money::cents);
-                _ = writeln!(text, "  {:<24} {open:>14} {setoff:>14} {remainder:>14}", plain(number));
+                let number = format!("\"{}\"", plain(number).replace([' ', '"'], "_"));
+                _ = match open_cents {
+                    Some(open_cents) => {
+                        let [open, setoff, remainder] =
+                            [open_cents, setoff_cents, open_cents.saturating_sub(setoff_cents)]
+                                .map(Money::cents);
+                        writeln!(text, "  {number:<24} {open:>14} {setoff:>14} {remainder:>14}")
+                    }
+                    None => writeln!(text, "  {number:<24} nothing in this run"),
+                };
                 if earlier_cents > 0 {
                     _ = writeln!(
                         text,
-                        "    after {} had been set off in earlier runs",
+                        "    and at least {} was set off in earlier runs",
                         Money::cents(earlier_cents)
                     );
                 }

@@ -1,10 +1,10 @@
 //! Reading books from the run's input. A hostile firm may have put any bits in its own.
 //!
 //! The input is the largest secret of a run, so the first step keeps what later ones need and drops it:
-//! the outstanding amounts, the names in the present books, and the names and setoffs of the runs that
+//! the outstanding amounts, the names and options in the present books, and the names and setoffs of the runs that
 //! they missed.
 
-use gridlock_book::{AMOUNT_BITS, BOOK_SLOT_WORDS, PRIORITY_BITS, STATEMENT_SLOT_WORDS, Shape};
+use gridlock_book::{AMOUNT_BITS, BOOK_SLOT_WORDS, STATEMENT_SLOT_WORDS, Shape};
 use gridlock_circuit::{Bits, Int, Rows};
 
 use crate::layout::Layout;
@@ -12,8 +12,6 @@ use crate::{History, Job};
 
 /// A slot's name is two words: its counterparty and its reference.
 pub const NAME_BITS: usize = 128;
-/// The word with its options follows.
-pub const SLOT_BITS: usize = 64 * BOOK_SLOT_WORDS;
 
 /// Where one book lies in the input, in words.
 #[derive(Clone, Copy)]
@@ -71,9 +69,15 @@ pub fn outstanding(input: &Rows, layout: &Layout, books: &[Place]) -> Int {
     })
 }
 
-/// A row for each slot, with its name and options.
+/// The columns of each slot's third word, which has its options.
+pub fn options(input: &Rows, layout: &Layout, books: &[Place]) -> Vec<Bits> {
+    let words: Vec<u32> = slots(books).map(|slot| slot.options as u32).collect();
+    input.pick(layout.slots.inner(), 64, |slot| words[slot] as usize)
+}
+
+/// A row for each slot, with its name.
 pub fn names(input: &Rows, books: &[Place]) -> Rows {
-    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.options]))
+    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference]))
 }
 
 /// A row for each slot, with its name and options, and then its statement's setoff.
@@ -95,10 +99,14 @@ pub struct Names {
 }
 
 impl Names {
-    /// From the [`SLOT_BITS`] columns of the books. Both sides of a book that `is_left_out` count as malformed.
-    pub fn new(layout: &Layout, mut table: Vec<Bits>, is_left_out: impl Fn(usize) -> bool) -> Self {
+    /// From the [`NAME_BITS`] columns of the books' names. Both sides of a book that `is_left_out` count as malformed.
+    pub fn new(
+        layout: &Layout,
+        mut table: Vec<Bits>,
+        priority: Vec<Bits>,
+        is_left_out: impl Fn(usize) -> bool,
+    ) -> Self {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
-        let priority = table.split_off(NAME_BITS)[PRIORITY_BITS].to_vec();
         let (reference, counterparty) = (table.split_off(64), table);
 
         let name = Int::unsigned(&counterparty);

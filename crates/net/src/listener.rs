@@ -146,7 +146,8 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
 fn is_paid(response: &Response) -> bool {
     match response {
         Response::Receipt(_) | Response::Account(_) | Response::Book(_) => true,
-        Response::Statement(_) | Response::Audit(_) => true,
+        Response::Statement(_) | Response::Audit(_) | Response::Escrow(_) => true,
+        Response::Members(_) | Response::Attestation { .. } => true,
         Response::Refused(refusal) => matches!(
             refusal,
             Refusal::OverQuota { .. }

@@ -84,10 +84,12 @@ impl Charter {
         self.replacements().count() as u32
     }
 
-    /// The first terms of an epoch, if it has begun. All terms of one epoch have the same keys.
-    pub(crate) fn terms_in_epoch(&self, epoch: u32) -> Option<&Terms> {
+    /// Terms with the keys of `epoch`, if that has begun, and had not ended when `run` was published.
+    pub(crate) fn attesters_of(&self, run: RunId, epoch: u32) -> Option<&Terms> {
+        let had_ended =
+            self.replacements().nth(epoch as usize).is_some_and(|end| end.first_unpublished <= run);
         let later = self.replacements().map(|it| &it.amendment.terms);
-        [&self.founding].into_iter().chain(later).nth(epoch as usize)
+        [&self.founding].into_iter().chain(later).nth(epoch as usize).filter(|_| !had_ended)
     }
 
     /// The enactments that replaced an operator, oldest first.

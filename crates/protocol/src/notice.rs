@@ -24,6 +24,9 @@ const AMOUNT_BYTES: usize = AMOUNT_BITS / 8;
 /// slot's options and what the firm was told.
 const LINE_BYTES: usize = 16 + 3 * AMOUNT_BYTES;
 
+/// A tag has only 39 bits of hash, so a giver with time to spare can find other text for a number. This keeps it short.
+const MAX_NUMBER_BYTES: usize = 64;
+
 /// A share of a line, in three bit-planes.
 type Share = [[u8; LINE_BYTES]; 3];
 
@@ -36,8 +39,7 @@ pub struct Attestation {
     pub run: RunId,
     /// See [`Publication::cutoff`].
     pub cutoff: Timestamp,
-    /// The [epoch](Charter::epoch) in which it signs. Five must agree on it, so that operators who never served
-    /// together cannot sign together.
+    /// The [epoch](Charter::epoch) in which it signs, which must not have ended before the run was published.
     pub epoch: u32,
     /// That of its [`ShareTree`].
     pub root: Digest,
@@ -50,7 +52,7 @@ impl Signable for Attestation {
 impl Attestation {
     /// Checks that `server` signed it.
     pub fn verify(&self, charter: &Charter, server: ServerId, signature: &Signature) -> Result<(), Invalid> {
-        let terms = charter.terms_in_epoch(self.epoch).ok_or(Invalid::NotAnOperator)?;
+        let terms = charter.attesters_of(self.run, self.epoch).ok_or(Invalid::NotAnOperator)?;
         terms.operators[server.index()].key.verify(charter.id(), self, signature)
     }
 }
@@ -175,8 +177,9 @@ pub struct ProvedLine {
     pub number: String,
     /// What earlier runs had set off since the giver sent its book.
     pub earlier_cents: u64,
-    /// What was open when the run began.
-    pub open_cents: u64,
+    /// What was open when the run began, if the run set something off. Otherwise that figure is the giver's word
+    /// alone, and is left out.
+    pub open_cents: Option<u64>,
     /// What the run set off.
     pub setoff_cents: u64,
 }
@@ -187,8 +190,8 @@ impl Notice {
         charter.terms_of(self.run).schedule.date_at(self.cutoff)
     }
 
-    /// Checks all of it, offline, and gives its lines. Each has had a setoff, so both firms confirmed it. The
-    /// giver may have left some out.
+    /// Checks all of it, offline, and gives its lines. Each has had a setoff, and the giver may have left
+    /// some out. It takes three of the signers' keys to forge one: see [`Self::former_signers`].
     pub fn verify(&self, charter: &Charter) -> Result<Vec<ProvedLine>, Invalid> {
         let Attested { epoch, signatures } = self.attested;
         if !signatures.is_sorted_by(|a, b| a.0 < b.0) {
@@ -216,6 +219,15 @@ impl Notice {
         self.lines.iter().map(prove).collect()
     }
 
+    /// The signers whose operators have since been replaced. Their keys may have leaked, and each counts as a liar.
+    pub fn former_signers(&self, charter: &Charter) -> Vec<ServerId> {
+        let then = charter.attesters_of(self.run, self.attested.epoch);
+        let is_former = |server: &ServerId| {
+            then.is_none_or(|terms| terms.operators[server.index()].key != charter.operator(*server).key)
+        };
+        self.attested.signatures.into_iter().map(|(server, _)| server).filter(is_former).collect()
+    }
+
     fn read(&self, side: Side, number: &str, mut line: &[u8]) -> Option<ProvedLine> {
         let [counterparty, reference, sent_cents, open_cents, setoff_cents] =
             [8, 8, AMOUNT_BYTES, AMOUNT_BYTES, AMOUNT_BYTES].map(|length| {
@@ -225,13 +237,9 @@ impl Notice {
         let is_named =
             counterparty == self.to.tag().0 && reference == ReferenceTag::of(&normalise_number(number)).0;
         let earlier_cents = sent_cents.checked_sub(open_cents)?;
-        (is_named && earlier_cents + setoff_cents > 0).then(|| ProvedLine {
-            side,
-            number: number.into(),
-            earlier_cents,
-            open_cents,
-            setoff_cents,
-        })
+        let open_cents = (setoff_cents > 0).then_some(open_cents);
+        (is_named && number.len() <= MAX_NUMBER_BYTES && earlier_cents + setoff_cents > 0)
+            .then(|| ProvedLine { side, number: number.into(), earlier_cents, open_cents, setoff_cents })
     }
 }
 

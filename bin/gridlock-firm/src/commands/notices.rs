@@ -52,7 +52,7 @@ pub async fn write(session: &Session, args: Write, out: Output) -> Result<()> {
     };
     let (notice, path) = (VerifiedNotice::new(firm.charter(), &notice)?, args.out.display());
     std::fs::write(&args.out, notice.to_file()).with_context(|| format!("cannot write {path}"))?;
-    out.print(&notice, format!("{}\n\nWrote this, with its proof, to {path}.", notice.words()))
+    out.print(&notice, format!("{}\n\nWrote this, with its proof, to {path}.", notice.describe()))
 }
 
 pub fn verify(dir: &Path, args: Verify, out: Output) -> Result<()> {
@@ -64,5 +64,5 @@ pub fn verify(dir: &Path, args: Verify, out: Output) -> Result<()> {
     let notice = VerifiedNotice::read(&charter, &bytes)?;
     let verdict =
         format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.id());
-    out.print(&notice, format!("{}\n\n{verdict}", notice.words()))
+    out.print(&notice, format!("{}\n\n{verdict}", notice.describe()))
 }

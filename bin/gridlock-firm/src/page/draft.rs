@@ -50,7 +50,9 @@ impl App {
             return Ok(json!({"comparison": list.compare(&self.session).await?.sentences()}));
         }
         if VerifiedNotice::is_meant(&bytes) {
-            return Ok(json!({"notice": VerifiedNotice::read(self.session.firm.charter(), &bytes)?.words()}));
+            return Ok(
+                json!({"notice": VerifiedNotice::read(self.session.firm.charter(), &bytes)?.describe()}),
+            );
         }
         let source = Source::new(name, bytes);
         let mut draft = self.draft.lock().await;

@@ -33,11 +33,11 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     cluster.kill(&ServerId::ALL[1..3]);
     workdir.clear("A", 1);
 
-    let line = |side, number, earlier, open, setoff| json!([{"side": side, "number": number, "earlier_cents": earlier, "open_cents": open, "setoff_cents": setoff}]);
+    let line = |side, number, earlier, open: Option<u64>, setoff| json!([{"side": side, "number": number, "earlier_cents": earlier, "open_cents": open, "setoff_cents": setoff}]);
     let of_b = workdir.notice("B", "a", 1);
     let of_a = workdir.notice("A", "b", 1);
-    assert_eq!(of_a["invoices"], line("Payable", "INV-001", 0, 10_000, 3000));
-    assert_eq!(of_b["invoices"], line("Receivable", "1", 0, 10_000, 3000));
+    assert_eq!(of_a["invoices"], line("Payable", "INV-001", 0, Some(10_000), 3000));
+    assert_eq!(of_b["invoices"], line("Receivable", "1", 0, Some(10_000), 3000));
     let date = &workdir.run("firm statement --dir A --run 1").unwrap()["date"];
     assert!(of_a["date"] == *date && of_b["date"] == *date);
 
@@ -53,7 +53,7 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     workdir.until(5, |status| status["refreshed"] == 2);
     assert_eq!(workdir.error_of("firm notice --dir A --counterparty b --run 2 --out none.txt"), "no_setoff");
     let late = workdir.notice("CAFE", "b", 1);
-    assert_eq!((&late["run"], &late["invoices"]), (&json!(2), &line("Receivable", "3", 3000, 2000, 0)));
+    assert_eq!((&late["run"], &late["invoices"]), (&json!(2), &line("Receivable", "3", 3000, None, 0)));
     cluster.kill(&ServerId::ALL);
     assert_eq!(workdir.notice("A", "b", 1), of_a);
 }

@@ -20,7 +20,6 @@ impl StepContext<'_, '_> {
         let confirmed = self.confirmed(Receivable);
         let of_creditors =
             self.grouping(Receivable).distribute(&confirmed, graph.capacity(Receivable), &flow[Receivable]);
-        self.machine.evaluate(of_creditors.bits())?;
 
         // Only the creditor's book has the order of the due dates, so each payable is told by its match.
         let (sent, partners) = (of_creditors.expand(&on_side[Receivable]), self.state.take(PARTNERS, slots));

@@ -1,5 +1,6 @@
 //! The steps from the books to the graph of accounts.
 
+use gridlock_book::PRIORITY_BITS;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
 use gridlock_graph::{Graph, Sides, complete_permutation, permutation_span};
@@ -7,19 +8,17 @@ use gridlock_solver::SolverStage;
 
 use super::{INPUT, Stage, StepContext, Verdicts};
 use crate::accounts::{self, Grouping};
-use crate::books::{self, NAME_BITS, Names, SLOT_BITS};
+use crate::books::{self, NAME_BITS, Names};
 use crate::catch_up::{self, CatchUp};
 use crate::join::{self, Choices};
 use crate::sort_join::SortJoin;
 
 const NAMES: Key<Table> = Key::new("names");
-const CHECKED_NAMES: [Key<Vector>; 5] = [
-    Key::new("counterparties"),
-    Key::new("references"),
-    Key::new("priorities"),
-    Key::new("spoilers"),
-    Key::new("choices"),
-];
+const CHECKED_NAMES: [Key<Vector>; 3] =
+    [Key::new("counterparties"), Key::new("references"), Key::new("spoilers")];
+const PRIORITIES: Key<Vector> = Key::new("priorities");
+const HAS_DROPPED_OUT: Key<Vector> = Key::new("dropped out");
+const CONSENTS: Key<Vector> = Key::new("consents");
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
 const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
 pub const CONFIRMED: Key<Vector> = Key::new("confirmed");
@@ -44,8 +43,19 @@ impl<'a> StepContext<'a, '_> {
     pub(super) fn read(&mut self) -> Result<Stage, Abort> {
         let (input, places) = (self.state.take_rows(INPUT), books::places(self.job).collect::<Vec<_>>());
         let present: Vec<_> = places.iter().map(|places| places[0]).collect();
-        self.state
-            .put(self.machine, &[OUTSTANDING.with(&books::outstanding(&input, self.layout, &present))])?;
+        let options = books::options(&input, self.layout, &present);
+        let Choices { has_dropped_out, consents } = Choices::new(self.job, &options);
+        let priorities = Int::unsigned(&options[PRIORITY_BITS]);
+        drop(options);
+        self.state.put(
+            self.machine,
+            &[
+                OUTSTANDING.with(&books::outstanding(&input, self.layout, &present)),
+                PRIORITIES.with(&priorities),
+                HAS_DROPPED_OUT.with(&Int::from(&has_dropped_out)),
+                CONSENTS.with(&Int::from(&consents)),
+            ],
+        )?;
         self.state.put_rows(NAMES, books::names(&input, &present));
         for batch in 0..self.batches() {
             let old_books = self.batch(batch).old_books(&places);
@@ -56,9 +66,13 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn catch_up(&mut self, batch: usize, sort_join: Option<SortJoin>) -> Result<Stage, Abort> {
         let Some(mut sort_join) = sort_join else {
-            let records = self
-                .batch(batch)
-                .records(&self.state.rows(NAMES), &self.state.take_rows(MISSED.numbered(batch)));
+            let priorities = self.state.get(PRIORITIES, self.layout.slots.inner());
+            let priorities = self.machine.pack(&priorities.low_bits(64))?;
+            let records = self.batch(batch).records(
+                &self.state.rows(NAMES),
+                &priorities,
+                &self.state.take_rows(MISSED.numbered(batch)),
+            );
             return Ok(Stage::CatchUp {
                 batch,
                 sort_join: Some(SortJoin::shuffle(self.machine, self.state, records)?),
@@ -93,13 +107,11 @@ impl<'a> StepContext<'a, '_> {
     }
 
     pub(super) fn check_order(&mut self) -> Result<Stage, Abort> {
-        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), SLOT_BITS, |slot| slot);
-        let Choices { has_dropped_out, consents } = Choices::new(self.job, &table[NAME_BITS..]);
-        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
-        let Names { counterparty, reference, priority, ends_account, spoiler } = names;
-        let parts =
-            [counterparty, reference, priority, spoiler, vec![has_dropped_out, consents], vec![ends_account]]
-                .map(|table| Int::unsigned(&table));
+        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
+        let priority = self.state.get(PRIORITIES, self.layout.slots.inner()).bits().to_vec();
+        let names = Names::new(self.layout, table, priority, |firm| self.job.firms[firm].is_suspended);
+        let Names { counterparty, reference, ends_account, spoiler, .. } = names;
+        let parts = [counterparty, reference, spoiler, vec![ends_account]].map(|table| Int::unsigned(&table));
         let keys = CHECKED_NAMES.into_iter().chain([ENDS_ACCOUNT]);
         self.state.put(self.machine, &Vec::from_iter(keys.zip(&parts).map(|(key, part)| key.with(part))))?;
         Ok(Stage::Shuffle)
@@ -107,12 +119,15 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
         let slots = self.layout.slots.inner();
-        let [counterparty, reference, priority, spoiler, choices] =
+        let priority = self.state.take(PRIORITIES, slots).bits().to_vec();
+        let [has_dropped_out, consents] =
+            [HAS_DROPPED_OUT, CONSENTS].map(|key| self.state.take(key, slots).bit(0));
+        let [counterparty, reference, spoiler] =
             CHECKED_NAMES.map(|key| self.state.take(key, slots).bits().to_vec());
         let ends_account = self.state.get(ENDS_ACCOUNT, slots).bit(0);
         let account = accounts::numbers(self.layout, &ends_account);
         let names = Names { counterparty, reference, priority, ends_account, spoiler };
-        let choices = Choices { has_dropped_out: choices[0].clone(), consents: choices[1].clone() };
+        let choices = Choices { has_dropped_out, consents };
         let records =
             join::records(self.job, self.layout, names, choices, &self.outstanding_amounts(), &account);
         Ok(Stage::Join(SortJoin::shuffle(self.machine, self.state, records)?))

@@ -2,7 +2,7 @@ use gridlock_book::{Book, Entry, Padding};
 use gridlock_sharing::{Label, Seeds};
 
 use super::*;
-use crate::{Operator, SecretKey, Terms, decode, encode};
+use crate::{Amendment, Enactment, Operator, SecretKey, Terms, decode, encode};
 
 fn key(server: ServerId) -> SecretKey {
     SecretKey::from_bytes(&[server.get(); 32])
@@ -16,7 +16,7 @@ fn charter() -> Charter {
     Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap()
 }
 
-/// A owes B 100 on each of invoices 1 to 3, of which 90, 90 and 100 are open, and 30, 40 and nothing is set off.
+/// A owes B 100 on each of invoices 1 to 4, of which 90, 90, 100 and 70 are open. Of the first two 30 and 40 are set off.
 /// The first five servers attest, and those among `liars` to a setoff of 31.
 fn notice(liars: &[usize], numbers: &[usize]) -> Notice {
     let entry = |number| Entry {
@@ -25,7 +25,7 @@ fn notice(liars: &[usize], numbers: &[usize]) -> Notice {
         reference: ReferenceTag::of(number),
         amount_cents: 100,
     };
-    let book = Book::lay_out(&["1", "2", "3"].map(entry), Padding::default()).unwrap();
+    let book = Book::lay_out(&["1", "2", "3", "4"].map(entry), Padding::default()).unwrap();
     let (seeds, label, zero) = (Seeds::deal(), Label::new("test", &[]), Digest([0; 32]));
     let publication = Publication {
         run: RunId::FIRST,
@@ -41,7 +41,7 @@ fn notice(liars: &[usize], numbers: &[usize]) -> Notice {
     };
     let servers: [ServerId; QUORUM] = std::array::from_fn(|i| ServerId::ALL[i]);
     let trees = servers.map(|server| {
-        let figures = [90, 30 + u64::from(liars.contains(&server.index())), 90, 40, 100, 0];
+        let figures = [90, 30 + u64::from(liars.contains(&server.index())), 90, 40, 100, 0, 70, 0];
         let mut sealed = [&book.bytes[..], figures.map(u64::to_le_bytes).as_flattened()].concat();
         sealed.resize(book.shape.book_bytes() + book.shape.statement_bytes(), 0);
         seeds.seal(&label, &mut sealed);
@@ -68,7 +68,7 @@ fn a_notice_proves_its_lines_and_no_bit_of_it_can_be_changed() {
         side: Side::Payable,
         number: "1".into(),
         earlier_cents: 10,
-        open_cents: 90,
+        open_cents: Some(90),
         setoff_cents: 30,
     };
     assert_eq!(notice.verify(&charter), Ok(vec![line.clone()]));
@@ -101,4 +101,30 @@ fn a_line_needs_a_setoff_counts_once_and_has_one_slot_from_five_servers() {
     repeated.attested.signatures[4] = repeated.attested.signatures[3];
     repeated.lines[0].1[4] = repeated.lines[0].1[3].clone();
     assert_eq!(repeated.verify(&charter()), Err(Invalid::RepeatedSigner));
+}
+
+/// The giver may have raised the amount since the earlier setoff, and then nobody has confirmed what is open.
+#[test]
+fn a_line_with_only_earlier_setoffs_proves_no_open_amount() {
+    let line = notice(&[], &[4]).verify(&charter()).unwrap().remove(0);
+    assert_eq!((line.earlier_cents, line.open_cents, line.setoff_cents), (30, None, 0));
+}
+
+#[test]
+fn a_former_operator_is_named_and_cannot_attest_a_later_run() {
+    let replaced_before = |first_unpublished| {
+        let mut terms = charter().terms().clone();
+        terms.operators[1].key = SecretKey::from_bytes(&[9; 32]).public();
+        let amendment = Amendment { replaces: charter().digest(), terms };
+        charter().as_enacted(&[Enactment {
+            amendment,
+            open_run: first_unpublished,
+            first_unpublished,
+            block: (0, Digest([0; 32])),
+        }])
+    };
+    let (notice, later) = (notice(&[], &[1]), replaced_before(RunId(2)));
+    assert!(notice.former_signers(&charter()).is_empty() && notice.verify(&later).is_ok());
+    assert_eq!(notice.former_signers(&later), [ServerId::ALL[1]]);
+    assert_eq!(notice.verify(&replaced_before(RunId::FIRST)), Err(Invalid::NotAnOperator));
 }

@@ -17,7 +17,7 @@ export function statementRow({ run, summed_from, date, setoff, unmatched }) {
 }
 
 async function showDetails(run, date, count) {
-  const { partners, unmatched } = await call("GET", "details", undefined, run);
+  const { partners, unmatched } = await call("GET", "details", undefined, `${run}`);
   const notice = (id) => guarded(async () => save(`notice-${firm.id}-${id}-${run}.txt`, "text/plain", await call("POST", "notice", [run, id])));
   const rows = Object.entries(partners).map(([id, name]) => [name, link("Save the notice", notice(id))]);
   fill($("details"), el("h2", {}, `Run ${run}, of ${date}`),
