@@ -109,7 +109,7 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
 }
 
 fn priority(slot: &[u8; 24]) -> u64 {
-    u64::from_le_bytes(slot.as_chunks().0[2]) % (1 << PRIORITY_BITS.end) >> PRIORITY_BITS.start
+    (u64::from_le_bytes(slot.as_chunks().0[2]) % (1 << PRIORITY_BITS.end)) >> PRIORITY_BITS.start
 }
 
 /// No two firms still owe each other, and netting the pairs alone would not have cleared more.
