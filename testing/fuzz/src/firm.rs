@@ -4,7 +4,7 @@ use std::{fs, sync::LazyLock};
 
 use gridlock_book::{Book, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
-use gridlock_client::{Basis, Draft, Firm, Listed, SealedBook};
+use gridlock_client::{Basis, Choices, Draft, Firm, Listed, SealedBook};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{RunId, encode};
 use tempfile::TempDir;
@@ -41,14 +41,15 @@ fn contents() -> Vec<Vec<u8>> {
     book.slot_of.iter().for_each(|&slot| lines[slot as usize] = [400, 100]);
     let row = |(listed, slot)| (listed, Some((RunId(1), 5u64)), 0u64, None::<RunId>, false, slot);
     let rows: Vec<_> = list().into_iter().zip(book.slot_of).map(row).collect();
-    vec![encode(&rows), book.bytes, lines.as_flattened().iter().flat_map(|it| it.to_le_bytes()).collect()]
+    vec![
+        encode(&(Choices::default(), rows)),
+        book.bytes,
+        lines.as_flattened().iter().flat_map(|it| it.to_le_bytes()).collect(),
+    ]
 }
 
 fn list() -> Vec<Listed> {
-    invoices()
-        .into_iter()
-        .map(|invoice| Listed { invoice, basis: Basis::AsIssued, is_confirmed: false })
-        .collect()
+    invoices().into_iter().map(|invoice| Listed::new(invoice, Basis::AsIssued)).collect()
 }
 
 fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
@@ -64,7 +65,12 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
         ("receipts/1.json".into(), json(serde_json::json!(saved(&book)))),
         ("invoices.json".into(), json(serde_json::json!(list()))),
-        ("firm.json".into(), json(serde_json::json!({ "id": member.id, "padding": Padding::default() }))),
+        (
+            "firm.json".into(),
+            json(
+                serde_json::json!({ "id": member.id, "padding": Padding::default(), "choices": Choices::default() }),
+            ),
+        ),
     ]
 }
 

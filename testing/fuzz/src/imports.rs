@@ -142,7 +142,8 @@ fn read_file(bytes: &[u8]) {
 /// Whatever is imported must fit in a book, and must be harmless in a statement.
 fn read(source: Source, settings: &Settings) {
     read_contacts(&source, settings);
-    let found = import(&[source], Firm { id: "DE800000000", currency: "EUR" }, settings);
+    let found =
+        import(&[source], Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| true }, settings);
     found.findings.iter().for_each(|finding| drop(finding.to_string()));
     let entries: Vec<_> = found.items.iter().map(|item| item.invoice.entry()).collect();
     let book = Book::lay_out(&entries, Padding::default()).unwrap();
@@ -153,9 +154,9 @@ fn read(source: Source, settings: &Settings) {
     let heading = Heading { cooperative, firm, currency, run: 2, summed_from: Some(1), date };
     let lines = found.items.into_iter().map(|item| {
         let open_cents = item.invoice.amount_cents;
-        (item.invoice, Line { open_cents, setoff_cents: open_cents })
+        (item.invoice, Line { open_cents, setoff_cents: open_cents, told: gridlock_book::Told::Nothing })
     });
-    let statement = Statement::new(heading, lines).unwrap();
+    let statement = Statement::new(heading, lines, |_, _| None).unwrap();
     statement.write_csv(Vec::new()).unwrap();
     assert!(!statement.to_html().contains("<script"));
 }

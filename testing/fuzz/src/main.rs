@@ -32,6 +32,7 @@ struct Target {
 
 const TARGETS: &[Target] = &[
     messages::REQUEST,
+    messages::NOTICE,
     messages::RESPONSE,
     messages::CHARTER,
     messages::BOOK,

@@ -42,6 +42,8 @@ pub fn requests() -> Vec<Request> {
         Question::Statement(owner.tag, run),
         Question::Escrow(owner.tag, book.id()),
         Question::Audit(run),
+        Question::Members(owner.tag, 0),
+        Question::Attestation(owner.tag, run),
     ];
     let ask = |question| {
         Request::Ask(SignedQuestion::new(charter.id(), me, Session([0; 32]), question, &owner.key))
@@ -100,6 +102,32 @@ pub fn statement(run: RunId, book: &SealedBook, mut plain: Vec<u8>) -> Statement
     }
 }
 
+/// A notice whose signatures and shares hold. Its one line is padding.
+fn notice() -> Notice {
+    let (book, from) = (book(), fixtures::firm(0, 0).0.id);
+    let bundle = statement(RunId::FIRST, &book, vec![0; book.header().shape.statement_bytes()]);
+    let Publication { run, cutoff, .. } = bundle.certificate.message;
+    let trees: [_; QUORUM] = std::array::from_fn(|i| book.share_tree(&bundle, ServerId::ALL[i]));
+    let signatures = std::array::from_fn(|i| {
+        let attestation = Attestation { firm: from.tag(), run, cutoff, epoch: 0, root: trees[i].root() };
+        (ServerId::ALL[i], fixtures::operator_key(ServerId::ALL[i]).sign(COOPERATIVE.id(), &attestation))
+    });
+    let lines = vec![("1".into(), trees.map(|tree| tree.open(0)))];
+    Notice { to: from.clone(), from, run, cutoff, attested: Attested { epoch: 0, signatures }, lines }
+}
+
+pub const NOTICE: Target = Target {
+    name: "notice",
+    seeds: || vec![encode(&notice())],
+    run: |input| {
+        let Ok(notice) = decode::<Notice>(input) else { return };
+        round_trip(&notice);
+        assert!(notice.verify(&COOPERATIVE).is_err(), "no setoff was ever attested");
+        _ = (notice.date(&COOPERATIVE), notice.former_signers(&COOPERATIVE));
+    },
+    memory: (2, 64),
+};
+
 pub fn saved(book: &SealedBook) -> Saved {
     let BookHeader { firm, sequence, .. } = *book.header();
     let admission = Admission { firm, book: book.id(), sequence, run: RunId::FIRST };
@@ -146,6 +174,8 @@ fn responses() -> Vec<Response> {
         Response::Audit(AuditShare { certificate, audit, seeds: AuditSeeds::Held(seeds.clone()) }.into()),
         Response::Member(fixtures::firm(0, 1).0.into()),
         Response::Enactments(vec![renaming()]),
+        Response::Members(vec![MemberPrefix::of(book.header().firm)]),
+        Response::Attestation { epoch: 0, signature: Signature([0; 64]) },
         Response::Escrow(Escrow { sealed: vec![0; 32], seeds }.into()),
     ]
 }

@@ -28,7 +28,13 @@ pub const TARGET: Target = Target {
         let (damaged, bytes) = records::split(input).next().unwrap_or_default();
         _ = decode::<CheckpointManifest>(bytes).inspect(round_trip).map(|it| it.files());
         _ = decode::<ResultManifest>(bytes).inspect(round_trip).map(|it| it.files(RunId::FIRST));
-        let job = Job { firms: Vec::new(), mode: Mode::Fixed, audited: false, coins: Coins::default() };
+        let job = Job {
+            firms: Vec::new(),
+            mode: Mode::Fixed,
+            audited: false,
+            coins: Coins::default(),
+            matching: Default::default(),
+        };
         _ = Run::resume(&job, bytes, Vec::new());
 
         for (place, (name, intact)) in files.iter().enumerate() {

@@ -301,6 +301,15 @@ impl Runs for NoRuns {
         ready(Err(Refusal::NotYet)).boxed()
     }
 
+    fn root_of_shares(
+        &self,
+        _: RunId,
+        _: FirmTag,
+        _: gridlock_book::Shape,
+    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
+        ready(Err(Refusal::NotYet)).boxed()
+    }
+
     fn audit(&self, _: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {
         ready(Err(Refusal::NotYet)).boxed()
     }
