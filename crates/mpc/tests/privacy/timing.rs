@@ -17,11 +17,10 @@ use crate::nights::economy;
 
 /// Enough that the sort has several levels, whose sizes follow from what it opens.
 const SLOTS_A_SIDE: u64 = 32;
-const THREADS: usize = 4;
-const ROUNDS: usize = 30 * THREADS;
+const ROUNDS: usize = 120;
 /// In standard deviations. By Hoeffding's bound, one phase in 130,000 gets this far by chance.
 const THRESHOLD: f64 = 5.0;
-/// A phase that the test adds, in which the busy night takes a tenth longer.
+/// A phase that the test adds, in which the busy night takes a tenth longer: a millisecond.
 const PLANTED: &str = "planted";
 
 /// How long each phase of a night on shares takes, by the clock of one member.
@@ -37,7 +36,7 @@ fn durations(is_busy: bool) -> BTreeMap<&'static str, Duration> {
         }
         member.open(&run.finish().audit)?;
         let began = Instant::now();
-        thread::sleep(Duration::from_millis(if is_busy { 550 } else { 500 }));
+        thread::sleep(Duration::from_millis(if is_busy { 11 } else { 10 }));
         durations.insert(PLANTED, began.elapsed());
         Ok(durations)
     });
@@ -54,12 +53,10 @@ fn round() -> Vec<(&'static str, f64)> {
 }
 
 #[test]
-#[ignore = "240 whole nights on shares, 50 minutes of CPU"]
+#[ignore = "240 whole nights on shares, for a machine that does nothing else"]
 fn no_phase_of_a_night_takes_longer_for_some_books() {
-    let rounds = || (0..ROUNDS / THREADS).flat_map(|_| round()).collect::<Vec<_>>();
-    let threads: [_; THREADS] = std::array::from_fn(|_| thread::spawn(rounds));
     let mut ratios = BTreeMap::<_, Vec<f64>>::new();
-    for (phase, ratio) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
+    for (phase, ratio) in (0..ROUNDS).flat_map(|_| round()) {
         ratios.entry(phase).or_default().push(ratio);
     }
     let mut leaks = Vec::new();
