@@ -7,12 +7,12 @@ use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Amendment, Charter, Endorsed, Health, Request, Response, SecretKey, ServerId};
 
 use super::faults::{Faults, heal};
-use super::scenarios::{cores, failures, run_campaign, serving, start_with_books};
+use super::scenarios::{failures, run_campaign, serving, start_with_books};
 use super::world::{Image, World};
 use super::{clients, settle, simulate, until, within_limit};
 
 /// Operators 1 to 5 sign everything in these tests, so they stay.
-const SEAT: ServerId = ServerId::ALL[6];
+pub const SEAT: ServerId = ServerId::ALL[6];
 
 /// Asks all seven until one shows the certificate, and gives the amended charter.
 async fn amend(world: &World, charter: &Charter, wish: Endorsed<Amendment>) -> Arc<Charter> {
@@ -28,7 +28,7 @@ async fn amend(world: &World, charter: &Charter, wish: Endorsed<Amendment>) -> A
 }
 
 /// The old operator takes part to the end, unless its key `is_lost`.
-async fn replace(world: &Arc<World>, charter: &Arc<Charter>, is_lost: bool) -> Arc<Charter> {
+pub async fn replace(world: &Arc<World>, charter: &Arc<Charter>, is_lost: bool) -> Arc<Charter> {
     let key = SecretKey::from_bytes(&[100 + charter.epoch() as u8; 32]);
     world.checker.saw_wish_to_replace(charter.operator(SEAT).key);
     if is_lost {
@@ -42,7 +42,18 @@ async fn replace(world: &Arc<World>, charter: &Arc<Charter>, is_lost: bool) -> A
     amended
 }
 
-/// Retention and the time between refreshes rise and fall, a server moves, and one seat changes hands twice.
+/// Retention and the time between refreshes rise or fall, and a server may move.
+pub async fn change_terms(world: &World, charter: &Charter) -> Arc<Charter> {
+    let rng = &world.rng;
+    let wish = fixtures::amendment(charter, |terms| {
+        terms.limits.statement_retention_runs = 1 + rng.below(4) as u32;
+        terms.limits.refresh_every_runs = 1 + rng.below(5) as u32;
+        terms.operators[0].address = format!("nowhere:{}", rng.below(2));
+    });
+    amend(world, charter, wish).await
+}
+
+/// The terms change thrice, and one seat changes hands twice.
 async fn be_amenders(world: &Arc<World>) {
     let (rng, mut charter) = (&world.rng, world.charter.clone());
     for step in 0..5 {
@@ -50,12 +61,7 @@ async fn be_amenders(world: &Arc<World>) {
         charter = if step % 2 == 1 {
             replace(world, &charter, rng.one_in(2)).await
         } else {
-            let wish = fixtures::amendment(&charter, |terms| {
-                terms.limits.statement_retention_runs = 1 + rng.below(4) as u32;
-                terms.limits.refresh_every_runs = 1 + rng.below(5) as u32;
-                terms.operators[0].address = format!("nowhere:{}", rng.below(2));
-            });
-            amend(world, &charter, wish).await
+            change_terms(world, &charter).await
         };
     }
 }
@@ -97,7 +103,7 @@ fn trial(seed: u64) {
 
 #[test]
 fn a_few_seeds() {
-    assert_eq!(failures(0..4, cores(), trial), [0; 0]);
+    assert_eq!(failures(0..4, trial), [0; 0]);
 }
 
 /// This is the first seed whose liar has that seat.
@@ -107,7 +113,7 @@ fn the_operator_who_is_replaced_is_a_liar() {
 }
 
 #[test]
-#[ignore = "takes hours of one core; set SEEDS=first..end and THREADS"]
+#[ignore = "takes hours of one core; set SEEDS=first..end"]
 fn campaign() {
     run_campaign(trial);
 }

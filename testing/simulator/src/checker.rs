@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridlock_book::FirmTag;
-use gridlock_clearing::{History, Mode};
+use gridlock_clearing::{Coins, History, Job, Mode};
 use gridlock_client::SealedBook;
 use gridlock_protocol::{
-    Admission, BookId, Charter, Deposit, Digest, PublicKey, Receipt, RunId, ServerId, SignedHeader, decode,
+    Admission, BookId, Charter, Deposit, Digest, Escrow, PublicKey, Publication, Receipt, RunId, ServerId,
+    SignedHeader, StatementBundle, decode,
 };
 use gridlock_rules::run::Roster;
 use gridlock_server::books;
-use gridlock_sharing::HeldSeeds;
+use gridlock_sharing::{HeldSeeds, Pair, Seeds};
 use parking_lot::Mutex;
 
-use super::model;
+use super::runner::circuit;
 use super::world::World;
 use gridlock_consensus::peers::Query;
 use gridlock_server::node::Node;
@@ -37,7 +38,11 @@ struct Record {
     rosters: BTreeMap<RunId, Roster>,
     wished_abandoned: BTreeSet<RunId>,
     abandoned: BTreeSet<RunId>,
-    results: BTreeMap<RunId, Digest>,
+    results: BTreeMap<RunId, Publication>,
+    /// What firms and the auditor have been given, unmasked.
+    statements: BTreeMap<(RunId, FirmTag), Vec<u8>>,
+    audits: BTreeMap<RunId, Vec<u8>>,
+    verified: BTreeSet<Digest>,
 }
 
 impl Checker {
@@ -102,9 +107,70 @@ impl Checker {
         );
         let (state, mut record) = (node.core.replica.state.read(), self.0.lock());
         record.abandoned.extend(state.abandoned());
-        record
-            .results
-            .extend(state.runs().published().iter().map(|(&run, it)| (run, it.outcome.publication.root)));
+        state.runs().published().values().for_each(|run| record.saw_result(&run.outcome.publication));
+    }
+
+    /// No server is sent a seed of a run that it must not hold. The message begins with its length.
+    pub fn saw_seeds_of_a_run(&self, asker: ServerId, message: &[u8]) {
+        let seeds: Vec<(Pair, [u8; 32])> = decode(&message[4..]).unwrap();
+        assert!(seeds.iter().all(|(pair, _)| !pair.contains(asker)), "{asker} got a seed");
+    }
+
+    /// An honest server's statement is genuine, and the same as every other's.
+    pub fn saw_statement(&self, charter: &Charter, (run, firm): (RunId, FirmTag), bundle: &StatementBundle) {
+        let mut record = self.0.lock();
+        if record.verified.insert(Digest::of("certificate", &bundle.certificate)) {
+            bundle.verify(charter).unwrap();
+        }
+        bundle.check_against_certificate().unwrap();
+        record.saw_result(&bundle.certificate.message);
+        let book = &record.sent[&bundle.slice.book];
+        assert_eq!((bundle.run(), book.header().firm), (run, firm));
+        let statement = bundle.unseal(&seeds_of(book), book.header().shape.statement_bytes());
+        assert!(*record.statements.entry((run, firm)).or_insert(statement.clone()) == statement);
+    }
+
+    pub fn saw_audit(&self, run: RunId, audit: Vec<u8>) {
+        assert!(*self.0.lock().audits.entry(run).or_insert(audit.clone()) == audit);
+    }
+
+    /// Whether `master` is what a book's seeds came from.
+    pub fn is_in_escrow_for(&self, book: BookId, master: &[u8; 32]) -> bool {
+        let book = &self.0.lock().sent[&book];
+        let mut escrow = book.header().escrow;
+        seeds_of(book).unseal(&Escrow::label(), &mut escrow);
+        escrow == *master
+    }
+
+    /// Every statement and audit is what the circuit makes in the clear of the books that firms sent.
+    pub fn check_results(&self) {
+        let (record, mut expected) = (self.0.lock(), BTreeMap::<_, (BookId, Vec<u8>)>::new());
+        let slots = |book| record.sent[&book].unseal().slots;
+        for (&run, publication) in &record.results {
+            let (Roster { job, sources, .. }, mut input) = (&record.rosters[&run], Vec::new());
+            for (firm, sources) in job.firms.iter().zip(sources) {
+                input.extend(slots(sources.book));
+                for (book, statement) in
+                    sources.earlier.iter().map(|&earlier| &expected[&(earlier, firm.tag)])
+                {
+                    input.extend(if firm.history == History::Standing { Vec::new() } else { slots(*book) });
+                    input.extend(statement);
+                }
+            }
+            let job = Job { coins: Coins { seed: publication.seed.0 }, ..job.clone() };
+            let (mut statements, audit) = circuit::in_the_clear(&job, &input);
+            for (firm, sources) in job.firms.iter().zip(sources) {
+                let statement = statements.drain(..firm.shape.statement_bytes()).collect();
+                expected.insert((run, firm.tag), (sources.book, statement));
+            }
+            assert!(
+                record.audits.get(&run).is_none_or(|given| *given == audit),
+                "run {run} has a wrong audit"
+            );
+        }
+        for (key, given) in &record.statements {
+            assert!(*given == expected[key].1, "run {} has a wrong statement", key.0);
+        }
     }
 
     pub fn saw_wish_to_abandon(&self, run: RunId) {
@@ -135,7 +201,7 @@ impl Checker {
     pub fn saw_roster(&self, run: RunId, roster: &Roster) {
         let mut record = self.0.lock();
         let first = record.rosters.entry(run).or_insert_with(|| roster.clone());
-        assert_eq!(model::digest(first), model::digest(roster), "run {run} has two inputs");
+        assert_eq!(digest(first), digest(roster), "run {run} has two inputs");
     }
 
     /// Every book with a receipt was in its runs unless a newer one was, no other book got in, and each
@@ -143,10 +209,10 @@ impl Checker {
     pub fn check_rosters(&self, expiry_runs: u32) {
         let record = self.0.lock();
         assert!(record.abandoned.is_subset(&record.wished_abandoned), "the liars abandoned a run");
-        for (&run, &result) in &record.results {
-            assert!(!record.abandoned.contains(&run), "run {run} is both abandoned and published");
-            assert_eq!(result, model::result(run, &record.rosters[&run]), "run {run} has a wrong result");
-        }
+        assert!(
+            !record.results.keys().any(|run| record.abandoned.contains(run)),
+            "a run is both abandoned and published"
+        );
         let was_cleared = |run: &RunId| !record.abandoned.contains(run);
         let entry_in = |run: RunId, firm: FirmTag| {
             let roster = record.rosters.get(&run)?;
@@ -237,10 +303,20 @@ impl Checker {
     }
 }
 
-/// A server at rest has on its disk every result that is kept, whole, and no other file of a run.
-pub fn has_the_right_files(world: &World, node: &Node) -> bool {
-    let ([.., disk], due) = (world.disks(node.core.me), node.core.replica.runs.read().artifacts());
-    let count = disk.lock().records.len();
-    count == due.iter().map(|artifact| artifact.manifest()).collect::<BTreeSet<_>>().len()
-        && due.iter().all(|artifact| model::file_on(&disk, artifact.manifest()).is_some())
+impl Record {
+    fn saw_result(&mut self, result: &Publication) {
+        let first = self.results.entry(result.run).or_insert_with(|| result.clone());
+        assert!(first == result, "run {} has two results", result.run);
+    }
+}
+
+fn seeds_of(book: &SealedBook) -> Seeds {
+    let held: Vec<_> = ServerId::ALL[..3].iter().map(|&server| book.deposit(server).seeds).collect();
+    Seeds::collect(|pair| held.iter().find_map(|seeds| seeds.get(pair)).cloned()).unwrap()
+}
+
+fn digest(roster: &Roster) -> Digest {
+    let sources: Vec<_> = roster.sources.iter().map(|sources| (sources.book, &sources.earlier)).collect();
+    let to_refresh = roster.to_refresh.iter().flatten().map(|book| (book.key, book.slot_bytes));
+    Digest::of("roster", &(&roster.job, sources, to_refresh.collect::<Vec<_>>()))
 }

@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use gridlock_client::SealedBook;
 use gridlock_protocol::{QUORUM, Refusal, Request, Response, RunId, ServerId};
 
+use super::results;
 use super::world::World;
 use gridlock_fixtures as fixtures;
 
@@ -94,6 +95,9 @@ pub async fn be_a_firm(world: Arc<World>, firm: u8) {
         }
         let accounts_for =
             runs(&world).1.map(|run| RunId(run.0.saturating_sub(rng.below(3)))).filter(|run| run.0 > 0);
+        if let Some(run) = accounts_for {
+            drop(rng.0.spawn(results::fetch_one(world.clone(), (firm, generation), run)));
+        }
         let sequence = if firm == 0 { attempt / 2 + 1 } else { attempt };
         let owner = fixtures::firm(firm, generation).1;
         let book = fixtures::book(

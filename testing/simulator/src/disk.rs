@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_protocol::Digest;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,6 +23,10 @@ pub struct DiskState {
     pub has_refused: bool,
     /// Added to every sync.
     pub delay_ms: u64,
+    pub has_rotted: bool,
+    /// The files that its runner has attested to, by their manifest. They are the checker's notes, and are put back
+    /// or lost with the disk.
+    pub attested: BTreeMap<Digest, Vec<String>>,
 }
 
 pub type Disk = Arc<Mutex<DiskState>>;
@@ -29,6 +34,8 @@ pub type Disk = Arc<Mutex<DiskState>>;
 impl DiskState {
     /// Flips a bit in about half of the bulk records. The real store's checksums guard the small ones.
     pub fn rot(&mut self, rng: &Rng) {
+        self.has_rotted = true;
+        self.attested.clear();
         let bulk = self.records.iter_mut().filter(|(key, _)| key.contains(&b'/'));
         for (_, value) in bulk.filter(|_| rng.one_in(2)) {
             *value = rng.garble(value);

@@ -3,9 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlock_protocol::ServerId;
+use gridlock_rules::run::RunStage;
 
+use super::disk::DiskState;
 use super::world::{Image, NetworkFaults, Part, World};
 
 #[derive(Default)]
@@ -85,8 +88,56 @@ impl Faults {
         rng.pause(0..3_000).await;
     }
 
+    /// Waits a few seconds at most for a committee, and does one thing to an honest member. Half the time it
+    /// also waits for that member to attest.
+    pub async fn strike_a_member(&mut self, world: &Arc<World>) {
+        let (rng, must_have_attested) = (&world.rng, world.rng.one_in(2));
+        let is_open_to_it = |&server: &ServerId| {
+            let runs =
+                world.api(server).map(|api| api.node.core.replica.runs.read().clone()).unwrap_or_default();
+            let Some(RunStage::Computing(attempt)) = runs.active().map(|active| &active.stage) else {
+                return false;
+            };
+            runs.is_member(server) && (attempt.attested.contains_key(&server) || !must_have_attested)
+        };
+        let find = async {
+            loop {
+                rng.pause(1..100).await;
+                let members: Vec<_> = world.honest().filter(is_open_to_it).collect();
+                if !members.is_empty() {
+                    return rng.pick(&members);
+                }
+            }
+        };
+        let Some(victim) = rng.0.within(Duration::from_secs(3), find).await else { return heal(world) };
+        rng.pause(0..if must_have_attested { 20 } else { 1_000 }).await;
+        let (fault, may_forget, [.., disk]) =
+            (rng.below(8), self.may_forget(world, victim), world.disks(victim));
+        tracing::info!(fault, %victim, may_forget, "striking a member");
+        match fault {
+            0 => disk.lock().is_full = true,
+            1 => {
+                disk.lock().delay_ms = 400;
+                rng.pause(0..3_000).await;
+                disk.lock().delay_ms = 0;
+            }
+            _ => {
+                self.stop(world, &[victim]).await;
+                if fault < 5 && may_forget {
+                    self.forgetful.insert(victim);
+                    let mut disk = disk.lock();
+                    if fault == 2 { disk.rot(rng) } else { *disk = DiskState::default() }
+                }
+                world.start(victim);
+            }
+        }
+        rng.pause(0..1_000).await;
+    }
+
     fn may_forget(&mut self, world: &World, victim: ServerId) -> bool {
-        self.forgetful.retain(|&server| !world.api(server).is_some_and(|api| api.node.books.is_complete()));
+        self.forgetful.retain(|&server| {
+            !world.api(server).is_some_and(|api| api.node.books.is_complete() && api.runs.has_caught_up())
+        });
         let reserved = self.reserved.iter().filter(|server| !world.liars.contains(server)).count();
         Some(victim) != self.reserved
             && (self.forgetful.contains(&victim) || self.forgetful.len() + world.liars.len() + reserved < 2)

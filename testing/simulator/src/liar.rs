@@ -24,11 +24,6 @@ pub fn hide_counter(query: &[u8], answer: Bytes) -> Bytes {
     encode(&log::Report { your_counter: None, ..decode(&answer).unwrap() }).into()
 }
 
-/// A liar now and then attests to a wrong checkpoint or result.
-pub fn spoils_a_segment(rng: &Rng) -> bool {
-    rng.one_in(8)
-}
-
 /// The censor: as a leader it has heard of no entry from an odd-numbered server.
 pub fn censors(message: &[u8]) -> bool {
     matches!(decode(message), Ok(Gossip::Entry(entry)) if entry.author.get() % 2 == 1)
@@ -37,18 +32,20 @@ pub fn censors(message: &[u8]) -> bool {
 /// The forger: books that nobody holds, a stolen enrolment, an early close, an abandonment and a false time.
 pub async fn make_false_commands(world: Arc<World>, node: Node) {
     let (charter, rng) = (&world.charter, &world.rng);
+    let (stolen, _) = fixtures::firm(0, u8::MAX);
     loop {
         rng.pause(200..1500).await;
         let run = node.core.replica.state.read().open_run();
-        let (stolen, _) = fixtures::firm(0, u8::MAX);
         let command = match rng.below(4) {
             0 => {
                 let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
                 Command::Stored(vec![Summary::of(phantom.header(), 0)], 0)
             }
-            1 => {
-                Command::Enrol(fixtures::endorsed(charter, Enrolment { members: vec![stolen] }, &world.liars))
-            }
+            1 => Command::Enrol(fixtures::endorsed(
+                charter,
+                Enrolment { members: vec![stolen.clone()] },
+                &world.liars,
+            )),
             2 => {
                 let close = EarlyClose { run, mode: ScheduleMode::UntilOptimal };
                 Command::Close(fixtures::endorsed(charter, close, &world.liars))

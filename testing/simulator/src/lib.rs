@@ -9,7 +9,7 @@
 //!
 //! Sockets, fjall and the secure computation are not in it; tests on real processes cover those.
 
-#![cfg(test)]
+#![cfg(all(test, target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
 mod amendments;
 mod checker;
@@ -20,8 +20,11 @@ mod faults;
 mod forgeries;
 mod liar;
 mod log_limits;
-mod model;
+mod nights;
+mod os;
 mod questions;
+mod results;
+mod runner;
 mod scenarios;
 mod world;
 
@@ -31,12 +34,13 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_runtime::{Runner as _, deterministic};
-use gridlock_protocol::{CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
+use gridlock_protocol::{Charter, CutoffRule, Limits, Schedule, ScheduleMode, ServerId};
 use jiff::civil::Time;
 
 use self::world::World;
 use gridlock_consensus::platform::Platform;
 use gridlock_fixtures as fixtures;
+use gridlock_server::node::Node;
 
 /// Twenty seconds before a midnight, which is the charter's cutoff.
 const START: Duration = Duration::from_secs(20_000 * 86_400 - 20);
@@ -58,24 +62,29 @@ const LIMITS: Limits = Limits {
 };
 
 /// Runs `story` in a new world, and gives a hash of all that happened.
-pub fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>)) -> String {
-    simulate_on(deterministic::Config::new(), seed, liars, story)
+pub fn simulate(seed: u64, liars: usize, story: impl AsyncFnOnce(&Arc<World>) + Send) -> String {
+    simulate_on(deterministic::Config::new(), charter(LIMITS), seed, liars, story)
+}
+
+fn charter(limits: Limits) -> Charter {
+    let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::Fixed });
+    fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, limits)
 }
 
 fn simulate_on(
     config: deterministic::Config,
+    charter: Charter,
     seed: u64,
     liars: usize,
-    story: impl AsyncFnOnce(&Arc<World>),
+    story: impl AsyncFnOnce(&Arc<World>) + Send,
 ) -> String {
     let config = config.with_seed(seed).with_start_time(SystemTime::UNIX_EPOCH + START);
-    deterministic::Runner::new(config).start(async |context| {
+    let main = async |context: deterministic::Context| {
         let auditor = context.auditor();
-        let nightly = Some(CutoffRule { cutoff: Time::midnight(), mode: ScheduleMode::Fixed });
-        let charter = fixtures::charter(Schedule { nightly, ..Schedule::on_request() }, LIMITS);
         let liars =
             (0..liars as u64).map(|nth| ServerId::ALL[((seed / 4 + nth * (1 + seed / 28 % 6)) % 7) as usize]);
-        let world = World::new(context, charter, liars.collect()).await;
+        let world = World::new(context, seed, charter, liars.collect()).await;
+        let power = Power(world.clone());
         let watch = async {
             loop {
                 let running = world.honest().filter_map(|server| world.api(server));
@@ -87,10 +96,22 @@ fn simulate_on(
             biased;
             () = story(&world) => {}
             () = watch => {}
+            () = os::drive(world.rng.0.clone()) => {}
         }
-        world.shut_down();
+        drop(power);
+        os::wait_for_all();
         auditor.state()
-    })
+    };
+    os::run(seed, START, || deterministic::Runner::new(config).start(main))
+}
+
+/// Shuts a world down when it is dropped, so that its threads end even after a panic.
+struct Power(Arc<World>);
+
+impl Drop for Power {
+    fn drop(&mut self) {
+        self.0.shut_down();
+    }
 }
 
 /// A seed's two trials. The second goes on where the first ends, and cannot stand in for it: its restarts and
@@ -131,11 +152,11 @@ fn trial(seed: u64, rollbacks: usize) -> String {
 
 /// With the faults over, a last run must be published and every honest server must be whole.
 async fn settle(world: &Arc<World>) {
-    let is_true_of_all = |holds: &dyn Fn(&gridlock_server::node::Node) -> bool| {
+    let is_true_of_all = |holds: &dyn Fn(&Node) -> bool| {
         faults::heal(world);
         world.honest().all(|server| world.api(server).is_some_and(|api| holds(&api.node)))
     };
-    world.honest().for_each(|server| world.disks(server).iter().for_each(|disk| disk.lock().is_full = false));
+    world.honest().flat_map(|server| world.disks(server)).for_each(|disk| disk.lock().is_full = false);
     until(world, "all serving", || is_true_of_all(&|node| node.books.is_complete())).await;
     let last = clients::runs(world).0;
     within_limit(world, "the last close", clients::close(world, last)).await;
@@ -147,11 +168,15 @@ async fn settle(world: &Arc<World>) {
         is_true_of_all(&|node| world.checker.has_the_right_books(world, node))
     })
     .await;
-    until(world, "the right files", || is_true_of_all(&|node| checker::has_the_right_files(world, node)))
-        .await;
+    results::fetch_all(world).await;
+    let has_the_right_files =
+        |node: &Node| world.runner(node.core.me).is_some_and(|it| it.has_the_right_files());
+    until(world, "the right files", || is_true_of_all(&has_the_right_files)).await;
     world.checker.check_rosters(LIMITS.book_expiry_runs);
+    world.checker.check_results();
     let (books, runs) = world.checker.tally();
-    tracing::info!(books, runs, equivocations = world.checker.equivocations(), "settled");
+    let seconds = (world.rng.0.since(SystemTime::UNIX_EPOCH) - START).as_secs();
+    tracing::info!(seconds, books, runs, equivocations = world.checker.equivocations(), "settled");
 }
 
 async fn until(world: &World, what: &str, holds: impl Fn() -> bool) {

@@ -1,29 +1,27 @@
 //! Every kind of question, asked by everybody: only the one whom it concerns gets past the signature.
 
-use commonware_runtime::{Runner as _, deterministic};
+use commonware_runtime::deterministic;
 use gridlock_protocol::{
     Charter, Question, Refusal, Request, Response, RunId, Schedule, SecretKey, ServerId, Session,
     SignedQuestion, Terms,
 };
 
-use super::world::World;
-use super::{LIMITS, clients, settle};
+use super::{LIMITS, clients, settle, simulate_on};
 use gridlock_fixtures as fixtures;
 
 #[test]
 fn a_question_is_answered_only_to_its_own_firm_or_to_the_auditor() {
-    deterministic::Runner::seeded(1).start(async |context| {
-        let auditor = SecretKey::from_bytes(&[99; 32]);
-        let terms = fixtures::charter(Schedule::on_request(), LIMITS).terms().clone();
-        let charter = Charter::new(Terms { auditor: Some(auditor.public()), ..terms }).unwrap();
-        let world = World::new(context, charter, Vec::new()).await;
+    let auditor = SecretKey::from_bytes(&[99; 32]);
+    let terms = fixtures::charter(Schedule::on_request(), LIMITS).terms().clone();
+    let charter = Charter::new(Terms { auditor: Some(auditor.public()), ..terms }).unwrap();
+    simulate_on(deterministic::Config::new(), charter, 1, 0, async |world| {
         let [me, other, ..] = ServerId::ALL;
         let [owner, neighbour] = [0, 1].map(|firm| fixtures::firm(firm, 0).1);
         let book = fixtures::book(&world.charter, &owner, 1, None, 4);
         world.start_all();
-        clients::enrol(&world, 0, 0..2).await;
-        clients::save(&world, &ServerId::ALL, &book).await.unwrap();
-        settle(&world).await;
+        clients::enrol(world, 0, 0..2).await;
+        clients::save(world, &ServerId::ALL, &book).await.unwrap();
+        settle(world).await;
 
         let sign = |server, session, question, key| {
             SignedQuestion::new(world.charter.id(), server, Session([session; 32]), question, key)
@@ -52,6 +50,5 @@ fn a_question_is_answered_only_to_its_own_firm_or_to_the_auditor() {
                 assert!(is_unauthorised(replayed).await, "{question:?}, signed for another {what}");
             }
         }
-        world.shut_down();
     });
 }

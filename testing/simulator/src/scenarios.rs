@@ -15,40 +15,29 @@ use gridlock_server::books;
 
 use super::disk::Mounted;
 use super::world::{Image, Part, World};
-use super::{ROLLBACKS, clients, settle, simulate, simulate_on, trial, trials, until, within_limit};
+use super::{
+    LIMITS, ROLLBACKS, charter, clients, settle, simulate, simulate_on, trial, trials, until, within_limit,
+};
 use gridlock_consensus::log;
 use gridlock_fixtures as fixtures;
 use gridlock_server::books::Books;
 use gridlock_server::store::{Batch, Store, StoreError};
 
 /// The seeds whose trials fail.
-pub fn failures<T>(seeds: Range<u64>, threads: usize, trials: fn(u64) -> T) -> Vec<u64> {
-    let next = AtomicU64::new(seeds.start);
-    let work = || {
-        let mine = std::iter::from_fn(|| {
-            Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
-        });
-        mine.filter(|&seed| catch_unwind(|| trials(seed)).is_err())
-            .inspect(|seed| eprintln!("seed {seed} failed"))
-            .collect()
-    };
-    std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().flat_map::<Vec<_>, _>(|worker| worker.join().unwrap()).collect()
-    })
-}
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+pub fn failures<T>(seeds: Range<u64>, trials: fn(u64) -> T) -> Vec<u64> {
+    seeds
+        .filter(|&seed| catch_unwind(|| trials(seed)).is_err())
+        .inspect(|seed| eprintln!("seed {seed} failed"))
+        .collect()
 }
 
 #[test]
 fn a_few_seeds() {
-    assert_eq!(failures(0..12, cores(), trials), [0; 0]);
+    assert_eq!(failures(0..12, trials), [0; 0]);
 }
 
 #[test]
-#[ignore = "takes about four hours of one core; set SEEDS=first..end and THREADS"]
+#[ignore = "takes about four hours of one core; set SEEDS=first..end"]
 fn campaign() {
     run_campaign(trials);
 }
@@ -59,8 +48,7 @@ pub fn run_campaign<T>(trials: fn(u64) -> T) {
     tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
     let seeds = std::env::var("SEEDS").unwrap_or("0..2000".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
-    let threads = std::env::var("THREADS").map_or(cores(), |threads| threads.parse().unwrap());
-    assert_eq!(failures(first.parse().unwrap()..end.parse().unwrap(), threads, trials), [0; 0]);
+    assert_eq!(failures(first.parse().unwrap()..end.parse().unwrap(), trials), [0; 0]);
 }
 
 #[test]
@@ -330,7 +318,7 @@ fn a_full_disk_gives_no_receipt() {
 #[test]
 fn a_server_stops_when_only_its_journal_of_votes_cannot_be_written() {
     let config = commonware_runtime::deterministic::Config::new().with_catch_panics(true);
-    simulate_on(config, 16, 0, async |world| {
+    simulate_on(config, charter(LIMITS), 16, 0, async |world| {
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
         world.fail_journals(true);

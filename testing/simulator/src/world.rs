@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
@@ -10,13 +11,13 @@ use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOption
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_protocol::{Charter, Request, Response, SERVERS, SecretKey, ServerId, Session, decode, encode};
-use gridlock_rules::run::BlobRef;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::checker::Checker;
 use super::disk::{Disk, DiskState, Mounted};
-use super::{Rng, liar, model};
+use super::runner::Process;
+use super::{Rng, liar};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::{self, Gossip};
 use gridlock_consensus::peers::{Query, Transport};
@@ -30,12 +31,16 @@ const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
 
 pub struct World {
     context: Context,
+    pub seed: u64,
     pub rng: Rng,
     /// As founded.
     pub charter: Arc<Charter>,
     pub liars: Vec<ServerId>,
     pub checker: Checker,
     pub network_faults: Mutex<NetworkFaults>,
+    pub run_ports_are_far_apart: bool,
+    /// Between checkpoints, unless the runner chooses.
+    pub interval: Option<Duration>,
     /// The seven, and then a second machine for each liar, with the same key.
     machines: Vec<Mutex<Machine>>,
 }
@@ -64,6 +69,7 @@ struct Machine {
     incarnations: u32,
     process: Option<Handle<()>>,
     api: Option<Api>,
+    runner: Option<Arc<Process>>,
 }
 
 impl Machine {
@@ -111,7 +117,7 @@ impl Image {
 
 impl World {
     /// Founds the servers, and starts none.
-    pub async fn new(context: Context, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
+    pub async fn new(context: Context, seed: u64, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
         let rng = Rng(Platform::new(context.child("world")));
         let (charter, mut machines) = (Arc::new(charter), Vec::new());
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
@@ -128,10 +134,23 @@ impl World {
                 incarnations: 0,
                 process: None,
                 api: None,
+                runner: None,
             }));
         }
         let (checker, network_faults) = Default::default();
-        Arc::new(Self { context, rng, charter, liars, checker, network_faults, machines })
+        let (run_ports_are_far_apart, interval) = (rng.one_in(4), (!rng.one_in(4)).then_some(Duration::ZERO));
+        Arc::new(Self {
+            context,
+            seed,
+            rng,
+            charter,
+            liars,
+            checker,
+            network_faults,
+            run_ports_are_far_apart,
+            interval,
+            machines,
+        })
     }
 
     pub fn honest(&self) -> impl Iterator<Item = ServerId> {
@@ -164,6 +183,11 @@ impl World {
     /// The server, if it is running.
     pub fn api(&self, server: ServerId) -> Option<Api> {
         self.machines[server.index()].lock().api.clone()
+    }
+
+    /// Its runner, if it is running. Nobody calls a liar's twin.
+    pub fn runner(&self, server: ServerId) -> Option<Arc<Process>> {
+        self.machines[server.index()].lock().runner.clone()
     }
 
     /// The disks of its log, of its books and of its runs.
@@ -233,9 +257,9 @@ impl World {
                 disks[0].lock().records.clear();
                 open().unwrap()
             });
-            world.machines[place].lock().api =
-                Some(Api { node: node.clone(), runs: Arc::new(model::NoResults) });
-            drop(platform.spawn(model::take_part(world.clone(), node.clone(), disks[2].clone())));
+            let runner = Process::start(world.clone(), node.clone(), disks[2].clone(), place >= SERVERS);
+            world.machines[place].lock().api = Some(Api { node: node.clone(), runs: runner.clone() });
+            world.machines[place].lock().runner = Some(runner);
             drop(platform.spawn(world.clone().follow_amendments(place, node.clone())));
             if world.liars.contains(&me) {
                 drop(platform.spawn(liar::make_false_commands(world.clone(), node.clone())));
@@ -247,8 +271,7 @@ impl World {
             let has_journal_failed = context.storage_fault_config().read().sync_rate.is_some();
             let was_refused = has_journal_failed || disks.iter().any(|disk| disk.lock().has_refused);
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");
-            let mut machine = world.machines[place].lock();
-            (machine.process, machine.api) = (None, None);
+            Self::cut_power(&world.machines[place]);
         }));
     }
 
@@ -279,6 +302,7 @@ impl World {
     fn cut_power(machine: &Mutex<Machine>) {
         let mut machine = machine.lock();
         machine.api = None;
+        machine.runner.take().inspect(|runner| runner.cut_power());
         machine.process.take().inspect(|process| process.abort());
     }
 
@@ -316,14 +340,6 @@ impl World {
         response.await.ok()
     }
 
-    /// Fetches a file of a run from `peer`. Liars have none.
-    pub async fn copy_file(&self, asker: ServerId, peer: ServerId, file: BlobRef) -> Option<Bytes> {
-        let is_served =
-            self.travel(asker, peer).await && self.api(peer).is_some() && !self.liars.contains(&peer);
-        let bytes = model::file_on(&self.disks(peer)[2], file).filter(|_| is_served)?;
-        self.travel(peer, asker).await.then_some(bytes)
-    }
-
     /// Waits while a message travels. False if it is lost.
     async fn travel(&self, from: ServerId, to: ServerId) -> bool {
         let (is_lost, is_slow) = {
@@ -358,7 +374,7 @@ struct Wires {
 }
 
 /// Whether TLS would connect `peer` with the server `from` that has `charter`: each must have the other's key.
-fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
+pub fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
     [from, peer.core.me].iter().all(|&it| charter.operator(it).key == peer.core.charter.operator(it).key)
 }
 

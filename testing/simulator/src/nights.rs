@@ -1,0 +1,99 @@
+//! A short trial for long campaigns. It has fewer firms and faults than the others, and aims half the faults at a
+//! committee. Every seed has an amendment, and in half of them that replaces an operator.
+
+use std::sync::Arc;
+
+use commonware_runtime::deterministic::Config;
+use futures::future::{join, join_all};
+use gridlock_protocol::{Limits, RunId};
+
+use super::amendments::{SEAT, change_terms, replace};
+use super::faults::Faults;
+use super::scenarios::{failures, run_campaign};
+use super::world::World;
+use super::{LIMITS, charter, clients, settle, simulate_on, within_limit};
+
+const FAULTS: usize = 6;
+/// The hostile one, two that send often, and the one that stays away.
+const FIRMS: [u8; 4] = [0, 1, 2, clients::FIRMS - 1];
+
+fn trial(seed: u64) -> String {
+    let [every, retention] = [seed / 3, seed / 9].map(|draw| 1 + (draw % 3) as u32);
+    let limits = Limits { refresh_every_runs: every, statement_retention_runs: retention, ..LIMITS };
+    simulate_on(Config::new(), charter(limits), seed, [0, 0, 1, 2][seed as usize % 4], async |world| {
+        // An operator who is being replaced counts as one of the two faulty servers.
+        let replaces = (world.liars.len() < 2 || world.liars.contains(&SEAT)) && !world.rng.one_in(3);
+        world.start_all();
+        within_limit(world, "the enrolment", clients::enrol(world, 0, FIRMS.into_iter())).await;
+        let firms = join_all(FIRMS.map(|firm| clients::be_a_firm(world.clone(), firm)));
+        let amendment = async {
+            world.rng.pause(0..12_000).await;
+            match replaces {
+                true => replace(world, &world.charter, world.rng.one_in(2)).await,
+                false => change_terms(world, &world.charter).await,
+            }
+        };
+        let faults = async {
+            inject(world, replaces).await;
+            // The amendment needs five servers.
+            loop {
+                super::faults::heal(world);
+                world.rng.pause(100..200).await;
+                if world.newest_charter().amendments() > 0 {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = within_limit(world, "the amendment", join(amendment, faults)) => {}
+            _ = join(firms, close_run_after_run(world)) => {}
+        }
+        settle(world).await;
+        let due = world.newest_charter().replacements().last().map(|replacement| replacement.open_run);
+        let refreshed =
+            || world.api(world.honest().next().unwrap()).unwrap().node.core.replica.runs.read().refreshed();
+        if refreshed() < due {
+            // It may have waited for a book that had left out an earlier run.
+            settle(world).await;
+            assert!(refreshed() >= due, "no refresh has followed the replacement");
+        }
+    })
+}
+
+async fn inject(world: &Arc<World>, replaces: bool) {
+    let mut faults = Faults::default();
+    faults.reserved = replaces.then_some(SEAT);
+    world.rng.pause(1_000..4_000).await;
+    for _ in 0..FAULTS {
+        match world.rng.below(16) {
+            0..8 => faults.strike_a_member(world).await,
+            8..14 => faults.inject(world).await,
+            14 => faults.roll_back(world).await,
+            _ => clients::abandon(world).await,
+        }
+    }
+}
+
+/// Operators close the next run as soon as the last is published, and now and then sooner.
+async fn close_run_after_run(world: &World) {
+    world.rng.pause(500..2_000).await;
+    loop {
+        let (open, published) = clients::runs(world);
+        if RunId::after(published) >= open || world.rng.one_in(100) {
+            clients::close(world, open).await;
+        }
+        world.rng.pause(100..300).await;
+    }
+}
+
+#[test]
+fn a_few_nights() {
+    assert_eq!(failures(0..4, trial), [0; 0]);
+}
+
+#[test]
+#[ignore = "a seed takes a second or two; set SEEDS=first..end"]
+fn campaign() {
+    run_campaign(trial);
+}

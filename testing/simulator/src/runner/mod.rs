@@ -1,0 +1,202 @@
+//! The real runner beside each node, on [simulated threads](crate::os). Only the [`circuit`] and the [`network`]
+//! beneath it stand in for others.
+
+mod checks;
+pub mod circuit;
+mod files;
+mod liar;
+mod network;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use gridlock_book::{FirmTag, Shape};
+use gridlock_clearing::{Error, Job, Mode, Outline};
+use gridlock_protocol::{
+    AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
+};
+use gridlock_rules::run::{Roster, RunEntry, RunState};
+use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
+use gridlock_server::api::Runs;
+use gridlock_server::node::Node;
+
+use self::circuit::Mixer;
+use self::files::Files;
+use self::network::{Backlog, Port};
+use crate::disk::Disk;
+use crate::os;
+use crate::world::World;
+
+/// One incarnation of a runner. Its threads cannot be killed. After a crash they reach no log, disk or peer, and end.
+pub struct Process {
+    world: Arc<World>,
+    me: ServerId,
+    /// Whether it is on a liar's second machine.
+    is_a_twin: bool,
+    charter: Arc<Charter>,
+    node: Node,
+    disk: Disk,
+    files: Arc<Files>,
+    backlog: Backlog,
+    started_at: Instant,
+    /// Once it has crashed, how long its peers take to be told that its connections are gone.
+    silence: OnceLock<Duration>,
+    runner: OnceLock<Weak<Runner>>,
+    has_caught_up: AtomicBool,
+}
+
+impl Process {
+    pub fn start(world: Arc<World>, node: Node, disk: Disk, is_a_twin: bool) -> Arc<Self> {
+        let process = Arc::new(Self {
+            world,
+            me: node.core.me,
+            is_a_twin,
+            charter: node.core.charter.clone(),
+            node,
+            files: Arc::new(Files::mount(&disk)),
+            disk,
+            backlog: Backlog::default(),
+            started_at: Instant::now(),
+            silence: OnceLock::new(),
+            runner: OnceLock::new(),
+            has_caught_up: AtomicBool::new(false),
+        });
+        let main = process.clone();
+        thread::spawn(move || main.run());
+        process
+    }
+
+    fn run(self: Arc<Self>) {
+        let files = self.files.clone();
+        os::set_sync_handler(Arc::new(move |file| files.sync(file)));
+        let mut runner = None;
+        while self.is_alive() {
+            // It fails to start on a full disk, and its operator tries again.
+            runner = runner.or_else(|| self.start_runner().ok());
+            if !self.has_caught_up() && runner.as_ref().is_some_and(|runner| runner.holds_all()) {
+                self.has_caught_up.store(true, Ordering::Relaxed);
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    fn start_runner(self: &Arc<Self>) -> io::Result<Arc<Runner>> {
+        let config = Config {
+            charter: self.charter.clone(),
+            key: self.node.core.key.clone(),
+            listener: Box::new(Port(self.clone())) as _,
+            dir: self.files.path().into(),
+            interval: self.world.interval,
+        };
+        let runner = Arc::new(Runner::start_on(config, Arc::new(Log(self.clone())), self.clone())?);
+        self.runner.get_or_init(|| Arc::downgrade(&runner));
+        Ok(runner)
+    }
+
+    pub fn cut_power(&self) {
+        self.silence.get_or_init(|| os::millis(0..if os::one_in(4) { 8_000 } else { 1 }));
+        self.files.cut_power();
+    }
+
+    fn is_alive(&self) -> bool {
+        self.silence.get().is_none()
+    }
+
+    fn silence(&self) -> Duration {
+        self.silence.get().copied().unwrap_or_default()
+    }
+
+    fn is_a_liar(&self) -> bool {
+        self.world.liars.contains(&self.me)
+    }
+
+    fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Runner) -> Result<T, Refusal>,
+    ) -> BoxFuture<'static, Result<T, Refusal>> {
+        ready(self.runner().map_or(Err(Refusal::NotYet), |runner| question(&runner))).boxed()
+    }
+
+    fn runner(&self) -> Option<Arc<Runner>> {
+        self.runner.get()?.upgrade()
+    }
+}
+
+impl Middleware for Process {
+    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        Ok(Box::new(Mixer::new(job, start)))
+    }
+}
+
+/// The node, as its runner sees it.
+struct Log(Arc<Process>);
+
+impl Host for Log {
+    fn state(&self) -> Option<Arc<RunState>> {
+        let state = self.0.node.state().filter(|_| self.0.is_alive())?;
+        if os::one_in(16) && !self.0.is_a_liar() {
+            self.0.check_attested_files(&state);
+        }
+        os::maybe_stall();
+        Some(state)
+    }
+
+    fn submit(&self, entry: RunEntry) {
+        os::maybe_stall();
+        match &self.0 {
+            process if !process.is_alive() => {}
+            process if process.is_a_liar() => liar::submit(process, entry),
+            process => {
+                process.check_vote(&entry.vote);
+                process.node.submit(entry);
+            }
+        }
+    }
+
+    fn outlook(&self) -> (Outline, Mode) {
+        self.0.node.outlook()
+    }
+
+    fn roster(&self, run: RunId) -> io::Result<Roster> {
+        self.0.node.roster(run).inspect(|roster| self.0.world.checker.saw_roster(run, roster))
+    }
+
+    fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
+        if self.0.is_alive() { self.0.node.book(firm, book) } else { Err(io::ErrorKind::NotConnected.into()) }
+    }
+}
+
+impl Runs for Process {
+    fn statement(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<StatementBundle, Refusal>> {
+        self.ask(|runner| runner.statement(run, firm))
+    }
+
+    fn root_of_shares(
+        &self,
+        run: RunId,
+        firm: FirmTag,
+        shape: Shape,
+    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
+        self.ask(|runner| runner.root_of_shares(run, firm, shape))
+    }
+
+    fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {
+        self.ask(|runner| runner.audit(run))
+    }
+
+    fn escrow(&self, firm: FirmTag, book: BookId) -> BoxFuture<'static, Result<Escrow, Refusal>> {
+        self.ask(|runner| runner.escrow(firm, book))
+    }
+
+    fn status(&self) -> Option<RunStatus> {
+        self.runner()?.status()
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,198 @@
+//! Stands in for TCP and TLS between the run ports. A stream suffers the world's faults as TCP would: a loss delays
+//! it, a cut holds it up, and its peer's crash ends it, at once or only later.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use gridlock_protocol::ServerId;
+use gridlock_runner::{Answer, Connection, Event, Hello, Hold, Network, Stream, Wanted};
+use parking_lot::{Condvar, Mutex};
+
+use super::{Process, liar};
+use crate::os;
+use crate::world::{World, connects};
+
+/// What a lost packet costs.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+const GREETING_TIME: Duration = Duration::from_secs(20);
+
+/// One incarnation's run port.
+pub struct Port(pub Arc<Process>);
+
+/// The calls that a port has yet to take.
+#[derive(Default)]
+pub struct Backlog {
+    calls: Mutex<VecDeque<End>>,
+    changed: Condvar,
+}
+
+/// One direction of a stream.
+#[derive(Default)]
+struct Pipe {
+    /// Each message with the time of its arrival. `None` is the hang-up.
+    messages: Mutex<VecDeque<(Instant, Option<Vec<u8>>)>>,
+    changed: Condvar,
+}
+
+/// One end of a stream.
+#[derive(Clone)]
+struct End(Arc<Socket>);
+
+struct Socket {
+    owner: Arc<Process>,
+    peer: ServerId,
+    incoming: Arc<Pipe>,
+    outgoing: Arc<Pipe>,
+    /// What the caller has asked this end for.
+    wanted: OnceLock<Wanted>,
+}
+
+/// How long a packet takes.
+fn delay(world: &World, from: ServerId, to: ServerId) -> Duration {
+    let faults = world.network_faults.lock();
+    let is_slow = faults.slow.contains(&from) || faults.slow.contains(&to);
+    let usual = if world.run_ports_are_far_apart { 10..40 } else { 1..4 };
+    os::millis(if is_slow { 300..2500 } else { usual })
+        + RETRANSMISSION * (os::below(100) < faults.loss_percent).into()
+}
+
+fn is_cut(world: &World, one: ServerId, other: ServerId) -> bool {
+    let cuts = &world.network_faults.lock().cuts;
+    cuts.contains(&(one, other)) || cuts.contains(&(other, one))
+}
+
+impl Network for Port {
+    fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+        let (caller, world) = (&self.0, &self.0.world);
+        loop {
+            let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+            let handshake = 2 * (delay(world, caller.me, peer) + delay(world, peer, caller.me));
+            let is_blocked = is_cut(world, caller.me, peer);
+            thread::sleep(left.min(if is_blocked { RETRANSMISSION } else { handshake }));
+            if !caller.is_alive() {
+                return Err(ErrorKind::ConnectionRefused.into());
+            } else if !is_blocked && handshake <= left {
+                break;
+            }
+        }
+        let called = world.runner(peer).ok_or(ErrorKind::ConnectionRefused)?;
+        if !connects(caller.me, &caller.charter, &called.node) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let [there, back] = <[Arc<Pipe>; 2]>::default();
+        let end = |owner: &Arc<Process>, peer, incoming: &Arc<Pipe>, outgoing: &Arc<Pipe>| {
+            let (owner, incoming, outgoing) = (owner.clone(), incoming.clone(), outgoing.clone());
+            End(Arc::new(Socket { owner, peer, incoming, outgoing, wanted: OnceLock::new() }))
+        };
+        called.backlog.calls.lock().push_back(end(&called, caller.me, &there, &back));
+        called.backlog.changed.notify_all();
+        Ok(Connection::new(Box::new(end(caller, peer, &back, &there))))
+    }
+
+    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>) {
+        let Backlog { calls, changed } = &self.0.backlog;
+        thread::scope(|scope| {
+            let mut calls = calls.lock();
+            while is_open() {
+                for end in calls.drain(..) {
+                    scope.spawn(move || {
+                        let mut wire = Connection::new(Box::new(end.clone()) as Box<dyn Stream>);
+                        let hello = wire.recv(Instant::now() + GREETING_TIME)?;
+                        if let Hello::Fetch(wanted) = &hello {
+                            end.0.wanted.get_or_init(|| wanted.clone());
+                        }
+                        let peer = end.0.peer;
+                        drop(end);
+                        answer(peer, hello, wire)
+                    });
+                }
+                changed.wait_for(&mut calls, Duration::from_secs(1));
+            }
+            calls.clear();
+        });
+    }
+}
+
+impl Pipe {
+    fn push(&self, delay: Duration, message: Option<Vec<u8>>) {
+        self.messages.lock().push_back((Instant::now() + delay, message));
+        self.changed.notify_all();
+    }
+}
+
+impl Socket {
+    fn is_cut(&self) -> bool {
+        is_cut(&self.owner.world, self.owner.me, self.peer)
+    }
+
+    fn delay(&self) -> Duration {
+        delay(&self.owner.world, self.owner.me, self.peer)
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.owner.is_alive() { Ok(()) } else { Err(ErrorKind::NotConnected.into()) }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.outgoing.push(self.delay() + self.owner.silence(), None);
+    }
+}
+
+impl Stream for End {
+    fn queue(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<()> {
+        let (socket, owner) = (&self.0, &self.0.owner);
+        socket.check()?;
+        let mut message: Vec<u8> = pieces.iter().flat_map(|piece| piece.iter().copied()).collect();
+        let (wanted, mut delay) = (socket.wanted.get(), socket.delay());
+        if owner.is_a_liar() {
+            delay += liar::send(owner, wanted, &mut message);
+        } else if let Some(Wanted::Seeds(_)) = wanted {
+            owner.world.checker.saw_seeds_of_a_run(socket.peer, &message);
+        }
+        socket.outgoing.push(delay, Some(message));
+        Ok(())
+    }
+
+    /// Now and then the kernel's buffer seems full.
+    fn flush(&mut self) -> io::Result<bool> {
+        self.0.check().map(|()| !os::one_in(32))
+    }
+
+    fn fill(&mut self, _: &mut [u8], inbox: &mut VecDeque<u8>) -> io::Result<bool> {
+        self.0.check()?;
+        let (mut messages, before) = (self.0.incoming.messages.lock(), inbox.len());
+        while let Some((_, message)) =
+            messages.front().filter(|(at, _)| *at <= Instant::now() && !self.0.is_cut())
+        {
+            match message {
+                Some(message) => inbox.extend(message),
+                None if inbox.len() == before => return Err(ErrorKind::UnexpectedEof.into()),
+                None => break,
+            }
+            messages.pop_front();
+        }
+        Ok(inbox.len() > before)
+    }
+
+    fn wait(&self, event: Event, timeout: Duration) -> io::Result<()> {
+        self.0.check()?;
+        let Pipe { messages, changed } = &*self.0.incoming;
+        let (mut messages, timeout) = (messages.lock(), timeout.min(RETRANSMISSION));
+        let arrival = messages.front().map(|(at, _)| at.saturating_duration_since(Instant::now()));
+        let time = match event {
+            Event::Writable => Duration::ZERO,
+            Event::Readable => arrival.filter(|_| !self.0.is_cut()).unwrap_or(timeout),
+        };
+        changed.wait_for(&mut messages, time.min(timeout));
+        Ok(())
+    }
+
+    fn hold_open(&self) -> Hold {
+        self.0.clone()
+    }
+}
