@@ -130,10 +130,8 @@ impl Storage {
         }
         let (mut thread, (offset, initial)) = (0, variables());
         // SAFETY: the routine takes no argument. Being no thread of Rust's, it touches none of the variables.
-        assert_eq!(
-            unsafe { real_pthread_create(&mut thread, ptr::null(), sleep_for_ever, ptr::null_mut()) },
-            0
-        );
+        let error = unsafe { real_pthread_create(&mut thread, ptr::null(), sleep_for_ever, ptr::null_mut()) };
+        assert_eq!(error, 0);
         // Until it sleeps, it sets up the C library's part of its storage.
         while !HAS_STARTED.swap(false, Ordering::Acquire) {
             // SAFETY: it has no arguments.

@@ -166,7 +166,11 @@ impl Host for Log {
     }
 
     fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
-        if self.0.is_alive() { self.0.node.book(firm, book) } else { Err(io::ErrorKind::NotConnected.into()) }
+        self.0.node.book(firm, book)
+    }
+
+    fn book_without_slots(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {
+        self.0.node.book_without_slots(firm, book)
     }
 }
 
