@@ -92,23 +92,7 @@ impl Faults {
     /// also waits for that member to attest.
     pub async fn strike_a_member(&mut self, world: &Arc<World>) {
         let (rng, must_have_attested) = (&world.rng, world.rng.one_in(2));
-        let is_open_to_it = |&server: &ServerId| {
-            let runs =
-                world.api(server).map(|api| api.node.core.replica.runs.read().clone()).unwrap_or_default();
-            let Some(RunStage::Computing(attempt)) = runs.active().map(|active| &active.stage) else {
-                return false;
-            };
-            runs.is_member(server) && (attempt.attested.contains_key(&server) || !must_have_attested)
-        };
-        let find = async {
-            loop {
-                rng.pause(1..100).await;
-                let members: Vec<_> = world.honest().filter(is_open_to_it).collect();
-                if !members.is_empty() {
-                    return rng.pick(&members);
-                }
-            }
-        };
+        let find = find_a_member(world, must_have_attested);
         let Some(victim) = rng.0.within(Duration::from_secs(3), find).await else { return heal(world) };
         rng.pause(0..if must_have_attested { 20 } else { 1_000 }).await;
         let (fault, may_forget, [.., disk]) =
@@ -149,6 +133,24 @@ impl Faults {
         world.rng.pause(20..500).await;
         for &server in servers {
             self.backups.insert(server, world.back_up(server).await);
+        }
+    }
+}
+
+/// Waits for an honest server to be in a committee.
+pub async fn find_a_member(world: &World, must_have_attested: bool) -> ServerId {
+    let is_such = |&server: &ServerId| {
+        let runs = world.api(server).map(|api| api.node.core.replica.runs.read().clone()).unwrap_or_default();
+        let Some(RunStage::Computing(attempt)) = runs.active().map(|active| &active.stage) else {
+            return false;
+        };
+        runs.is_member(server) && (attempt.attested.contains_key(&server) || !must_have_attested)
+    };
+    loop {
+        world.rng.pause(1..100).await;
+        let members: Vec<_> = world.honest().filter(is_such).collect();
+        if !members.is_empty() {
+            return world.rng.pick(&members);
         }
     }
 }

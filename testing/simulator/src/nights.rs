@@ -8,10 +8,11 @@ use futures::future::{join, join_all};
 use gridlock_protocol::{Limits, RunId};
 
 use super::amendments::{SEAT, change_terms, replace};
-use super::faults::Faults;
-use super::scenarios::{failures, run_campaign};
+use super::faults::{Faults, find_a_member, heal};
+use super::runner::Lie;
+use super::scenarios::{failures, run_campaign, serving, start_with_books};
 use super::world::World;
-use super::{LIMITS, charter, clients, settle, simulate_on, within_limit};
+use super::{LIMITS, charter, clients, settle, simulate, simulate_on, within_limit};
 
 const FAULTS: usize = 6;
 /// The hostile one, two that send often, and the one that stays away.
@@ -37,7 +38,7 @@ fn trial(seed: u64) -> String {
             inject(world, replaces).await;
             // The amendment needs five servers.
             loop {
-                super::faults::heal(world);
+                heal(world);
                 world.rng.pause(100..200).await;
                 if world.newest_charter().amendments() > 0 {
                     break;
@@ -84,6 +85,24 @@ async fn close_run_after_run(world: &World) {
             clients::close(world, open).await;
         }
         world.rng.pause(100..300).await;
+    }
+}
+
+/// Its vote outlives the restart, so the liars can still make that checkpoint or result count.
+#[test]
+fn a_member_that_restarts_keeps_what_it_has_attested_to() {
+    for seed in 0..12 {
+        simulate(seed, 2, async |world| {
+            world.only_lie.get_or_init(|| Lie::AttestLate);
+            start_with_books(world).await;
+            clients::close(world, RunId::FIRST).await;
+            let member = within_limit(world, "a vote", find_a_member(world, true)).await;
+            world.crash(member);
+            world.rng.pause(20..100).await;
+            world.start(member);
+            serving(world, &[member]).await;
+            world.rng.pause(500..501).await;
+        });
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::checker::Checker;
 use super::disk::{Disk, DiskState, Mounted};
-use super::runner::Process;
+use super::runner::{Lie, Process};
 use super::{Rng, liar};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::{self, Gossip};
@@ -36,6 +36,8 @@ pub struct World {
     /// As founded.
     pub charter: Arc<Charter>,
     pub liars: Vec<ServerId>,
+    /// What they do in every attempt. Unless it is set, that is drawn for each.
+    pub only_lie: OnceLock<Lie>,
     pub checker: Checker,
     pub network_faults: Mutex<NetworkFaults>,
     pub run_ports_are_far_apart: bool,
@@ -145,6 +147,7 @@ impl World {
             rng,
             charter,
             liars,
+            only_lie: OnceLock::new(),
             checker,
             network_faults,
             run_ports_are_far_apart,

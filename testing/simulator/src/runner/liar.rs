@@ -16,7 +16,7 @@ use crate::os;
 const LONGEST_HOLD: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Lie {
+pub enum Lie {
     None,
     /// Flips bits in what it sends to the committee.
     Garble,
@@ -33,7 +33,7 @@ enum Lie {
 }
 
 fn lie_in(liar: &Process, run: RunId, attempt_number: u32) -> Lie {
-    match Digest::of("lie", &(liar.world.seed, run, attempt_number)).0[0] % 16 {
+    let drawn = match Digest::of("lie", &(liar.world.seed, run, attempt_number)).0[0] % 16 {
         0 | 1 => Lie::Garble,
         2 => Lie::Delay,
         3 | 4 => Lie::Misattest,
@@ -41,7 +41,8 @@ fn lie_in(liar: &Process, run: RunId, attempt_number: u32) -> Lie {
         6..=9 => Lie::AttestLate,
         10 | 11 => Lie::Twins,
         _ => Lie::None,
-    }
+    };
+    liar.world.only_lie.get().copied().unwrap_or(drawn)
 }
 
 /// Alters a message on the run port, and says how long to hold it up. No liar ever gives a peer a good file.
@@ -79,21 +80,22 @@ pub fn submit(liar: &Arc<Process>, mut entry: RunEntry) {
     liar.node.submit(entry);
 }
 
-/// A member that has restarted has lost its pins, and has yet to complain.
+/// A member that has restarted has lost its pins. The vote races with its complaint.
 fn attest_late(liar: &Process, entry: RunEntry) {
     let (began, patience) =
-        (Instant::now(), if os::one_in(16) { LONGEST_HOLD } else { os::millis(0..3_000) });
-    let is_restarting = || {
+        (Instant::now(), if os::one_in(16) { LONGEST_HOLD } else { os::millis(0..2_000) });
+    let is_time = || {
         let runs = liar.node.core.replica.runs.read().clone();
         let Some(RunStage::Computing(attempt)) = runs.active().map(|active| &active.stage) else {
             return true;
         };
-        attempt
-            .members()
-            .iter()
-            .any(|member| liar.world.runner(member).is_some_and(|it| it.started_at > began))
+        let runners: Vec<_> = attempt.members().iter().map(|member| liar.world.runner(member)).collect();
+        let is_back = |runner: &Arc<Process>| runner.started_at > began && runner.node.state().is_some();
+        let is_up =
+            |runner: &Option<Arc<Process>>| runner.as_ref().is_some_and(|it| it.node.state().is_some());
+        runners.iter().flatten().any(is_back) || runners.iter().all(is_up) && began.elapsed() > patience
     };
-    while liar.is_alive() && began.elapsed() < patience && !is_restarting() {
+    while liar.is_alive() && began.elapsed() < LONGEST_HOLD && !is_time() {
         thread::sleep(os::millis(20..60));
     }
     if liar.is_alive() {

@@ -26,6 +26,7 @@ use gridlock_server::node::Node;
 
 use self::circuit::Mixer;
 use self::files::Files;
+pub use self::liar::Lie;
 use self::network::{Backlog, Port};
 use crate::disk::Disk;
 use crate::os;
@@ -98,7 +99,7 @@ impl Process {
     }
 
     pub fn cut_power(&self) {
-        self.silence.get_or_init(|| os::millis(0..if os::one_in(4) { 8_000 } else { 1 }));
+        self.silence.get_or_init(|| os::millis(0..if os::one_in(2) { 8_000 } else { 1 }));
         self.files.cut_power();
     }
 
