@@ -83,10 +83,9 @@ impl gridlock_circuit::Lane for Lane {
 
 impl Lane {
     pub fn new(number: usize, party: Party, checking: Party, tuning: Tuning) -> Self {
-        let batch = || Batch::new(tuning.batch_words, party.lagrange().product_form());
         Self {
-            checker: Checker::spawn(checking, batch()),
-            batch: batch(),
+            checker: Checker::spawn(checking),
+            batch: Batch::new(tuning.batch_words, party.lagrange().product_form()),
             tile_buffers: BTreeMap::new(),
             party,
             receivers: ReceiverSchedule::new(number, tuning.term_layers),

@@ -42,6 +42,11 @@ impl Batch {
         Self { capacity: words.max(1), form, mapped, ..Self::default() }
     }
 
+    /// An empty one of the same size.
+    pub fn empty_twin(&self) -> Self {
+        Self::new(self.capacity, self.form)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.products.is_empty()
     }

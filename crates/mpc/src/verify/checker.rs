@@ -13,22 +13,27 @@ enum Request {
     Conclude,
 }
 
-/// The lane's end. There are two batches: one fills while the other is checked.
+/// The most batches that wait to be checked, or are being checked, while the lane fills another. One wide layer
+/// may fill several, and the lane should not have to wait for them with the links idle.
+const MOST_UNCHECKED: usize = 5;
+
+/// The lane's end.
 ///
 /// The thread ends when this is dropped, or at its first fault, which it leaves in both queues.
 pub(crate) struct Checker {
     requests: Sender<Request>,
-    spare: Receiver<Result<Batch, Fault>>,
+    checked: Receiver<Result<Batch, Fault>>,
+    /// How many batches are with the thread, or on their way back.
+    unchecked: usize,
     claims: Receiver<Result<Option<BlindClaim>, Fault>>,
 }
 
 impl Checker {
-    pub fn spawn(mut party: Party, spare_batch: Batch) -> Self {
+    pub fn spawn(mut party: Party) -> Self {
         let (requests, work) = channel();
-        let (return_batch, spare) = channel();
+        let (return_batch, checked) = channel();
         let (return_claim, claims) = channel();
         // Sending fails only when the lane is gone, and then nobody needs the answer.
-        let _ = return_batch.send(Ok(spare_batch));
         let body = move || {
             let give_back = |batch| drop(return_batch.send(Ok(batch)));
             if let Err(fault) = serve(&mut party, work, give_back, |claim| drop(return_claim.send(Ok(claim))))
@@ -38,12 +43,20 @@ impl Checker {
             }
         };
         thread::Builder::new().name("and-checker".into()).spawn(body).expect("a thread can be started");
-        Self { requests, spare, claims }
+        Self { requests, checked, unchecked: 0, claims }
     }
 
-    /// Hands in a batch for an empty one. Waits if the one before is still being read.
+    /// Hands in a batch for an empty one. A new one is made only if none has come back.
     pub fn swap(&mut self, batch: &mut Batch, transcripts: Transcripts) -> Result<(), Fault> {
-        let full = std::mem::replace(batch, self.spare.recv().expect("the checker reports its end")?);
+        let must_wait = self.unchecked == MOST_UNCHECKED;
+        let empty = match self.checked.try_recv() {
+            Err(_) if !must_wait => {
+                self.unchecked += 1;
+                batch.empty_twin()
+            }
+            returned => returned.or_else(|_| self.checked.recv()).expect("the checker reports its end")?,
+        };
+        let full = std::mem::replace(batch, empty);
         // If the thread has ended, the next answer says why.
         let _ = self.requests.send(Request::Check(Box::new(full), transcripts));
         Ok(())
@@ -56,7 +69,10 @@ impl Checker {
 
     /// What the batches since the last call come down to, if there were any.
     pub fn claim(&mut self) -> Result<Option<BlindClaim>, Fault> {
-        self.claims.recv().expect("the checker reports its end")
+        let claim = self.claims.recv().expect("the checker reports its end")?;
+        // All have come back. One is kept, and the memory of the others is free for what comes next.
+        self.unchecked -= self.checked.try_iter().take(self.unchecked.saturating_sub(1)).count();
+        Ok(claim)
     }
 }
 
