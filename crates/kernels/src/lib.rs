@@ -1,10 +1,10 @@
-//! SIMD kernels for bit-sliced computation: bit-matrix transposition, gathers and carry-less
+//! SIMD kernels for bit-sliced computation: bit-matrix transposition, permutation networks and carry-less
 //! multiplication in GF(2⁶⁴). Part of the trusted core, and the only crate that may use `unsafe`.
 //!
 //! Each kernel picks its instructions at run time and is tested against a portable twin.
 #![allow(unsafe_code)]
 
-pub mod gather;
+pub mod benes;
 pub mod gf64;
 pub mod gram;
 #[cfg(feature = "memory")]

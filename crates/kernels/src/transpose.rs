@@ -12,7 +12,6 @@ mod x86;
 
 use std::fmt::Debug;
 
-use crate::gather::prefetch_line;
 use crate::simd::copy_ragged;
 
 /// An unsigned integer that holds one row of a table.
@@ -161,6 +160,17 @@ fn to_planes_with<T: Row>(
                 }
             }
         }
+    }
+}
+
+/// Hints that a line will be read soon. The address need not be valid.
+#[inline(always)]
+fn prefetch_line<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(_address.cast()) };
     }
 }
 
