@@ -49,7 +49,7 @@ impl Clear {
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (ColumnBatch { route, table, .. }, recipient) in batches {
-            recipient(permute(&table, &self.routes[&route]).into());
+            recipient.deliver(&permute(&table, &self.routes[&route]).into());
         }
         Ok(())
     }

@@ -4,14 +4,13 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::iter::{Zip, repeat_n};
 use std::slice::Iter;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use gridlock_kernels::select;
 
 use crate::bits::Unary;
 use crate::program::{Gate, Program};
-use crate::queue::Deposit;
+use crate::queue::{Arrival, Deposit};
 use crate::schedule::Instruction;
 use crate::{Abort, Column, Lane, Product, Span, Urgency};
 
@@ -80,8 +79,8 @@ struct Registers<'a> {
 }
 
 struct Expected {
-    arrival: Receiver<Arc<Vec<Column>>>,
-    arrived: Option<Arc<Vec<Column>>>,
+    arrival: Receiver<Arrival>,
+    arrived: Option<Arrival>,
 }
 
 impl Registers<'_> {
@@ -106,7 +105,7 @@ impl Registers<'_> {
     }
 
     fn depart(&mut self, register: usize, urgency: Urgency) -> Deposit {
-        let Gate::ColumnBatch { route, rows, ref columns } = self.gates[register] else {
+        let Gate::ColumnBatch { route, rows, ref columns, arrival: ref span } = self.gates[register] else {
             unreachable!("only batches depart")
         };
         let (reply, arrival) = channel();
@@ -116,6 +115,7 @@ impl Registers<'_> {
             rows,
             urgency,
             pieces: columns.iter().map(|&column| self.take(column)).collect(),
+            kept: span.ranges().swap_remove(self.lane),
             reply,
         }
     }
@@ -123,12 +123,12 @@ impl Registers<'_> {
     /// Waits for a batch if need be, and cuts this lane's rows out of one column.
     fn unpack(&mut self, batch: usize, column: usize, span: &Span) -> Result<Column, Abort> {
         let Expected { arrival, arrived } = self.batches.get_mut(&batch).expect("it has left");
-        let table = match arrived {
+        let Arrival { first_row, table } = match arrived {
             Some(table) => table,
             None => arrived.insert(arrival.recv().map_err(|_| Abort::new(Lost))?),
         };
         let rows = span.ranges().swap_remove(self.lane);
-        let piece = table[column].window(rows.start as isize, rows.len());
+        let piece = table[column].window((rows.start - *first_row) as isize, rows.len());
         self.release(batch);
         if self.reads[batch] == 0 {
             self.batches.remove(&batch);

@@ -7,7 +7,7 @@ use crate::bits::{State, Unary};
 use crate::fusion::fuse;
 use crate::schedule::{Instruction, critical_path, depth, latest, schedule};
 use crate::urgency::{Urgency, urgencies};
-use crate::{Bits, Column, RouteId, Tally};
+use crate::{Bits, Column, RouteId, Span, Tally};
 
 /// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
 pub(crate) struct Program {
@@ -37,6 +37,8 @@ pub(crate) enum Gate {
         route: RouteId,
         rows: usize,
         columns: Vec<usize>,
+        /// The rows that are kept.
+        arrival: Span,
     },
 }
 
@@ -156,7 +158,12 @@ fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
             State::ColumnBatch(batch) => {
                 let (route, columns) = &**batch;
                 let columns = columns.iter().map(register).collect::<Result<_, _>>();
-                columns.map(|columns| Gate::ColumnBatch { route: route.id, rows: route.len, columns })
+                columns.map(|columns| Gate::ColumnBatch {
+                    route: route.id,
+                    rows: route.len,
+                    columns,
+                    arrival: route.arrival.clone(),
+                })
             }
         };
         drop(state);

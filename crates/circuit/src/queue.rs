@@ -39,8 +39,42 @@ impl ColumnBatch {
     }
 }
 
-/// Takes delivery of a batch's columns.
-pub type Recipient = Box<dyn FnOnce(Arc<Vec<Column>>) + Send>;
+/// Those who wait for a batch: each lane for its own rows, or one caller for the whole table.
+pub struct Recipient {
+    /// Empty for the latter.
+    lanes: Vec<Range<usize>>,
+    /// `None` for a lane that has its rows.
+    replies: Vec<Option<Sender<Arrival>>>,
+}
+
+/// Some rows of a batch that has arrived.
+pub(crate) struct Arrival {
+    pub first_row: usize,
+    pub table: Arc<Vec<Column>>,
+}
+
+// Whoever has stopped listening has failed, and says so itself.
+impl Recipient {
+    /// The rows that each lane keeps, in order and without gaps.
+    pub fn lanes(&self) -> &[Range<usize>] {
+        &self.lanes
+    }
+
+    /// Gives one lane its rows of `table`, in which other rows need not be final yet.
+    pub fn deliver_to(&mut self, lane: usize, table: &[Column]) {
+        let rows = &self.lanes[lane];
+        let piece = table.iter().map(|column| column.window(rows.start as isize, rows.len())).collect();
+        let reply = self.replies[lane].take().expect("a lane gets its rows once");
+        drop(reply.send(Arrival { first_row: rows.start, table: Arc::new(piece) }));
+    }
+
+    /// Gives the table to all who are still waiting.
+    pub fn deliver(self, table: &Arc<Vec<Column>>) {
+        for reply in self.replies.into_iter().flatten() {
+            drop(reply.send(Arrival { first_row: 0, table: table.clone() }));
+        }
+    }
+}
 
 /// Cuts a table into batches of about equal width. Few batches take the least CPU. But a long table
 /// spends its time on the links, and it takes several batches to keep them all busy.
@@ -53,7 +87,7 @@ pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = 
 }
 
 /// A whole table that is on its way in batches.
-pub struct PendingTable(Vec<Receiver<Arc<Vec<Column>>>>);
+pub struct PendingTable(Vec<Receiver<Arrival>>);
 
 impl PendingTable {
     /// Cuts up a table, and hands the contents of each batch to `send`.
@@ -62,8 +96,8 @@ impl PendingTable {
         let mut columns = table.into_iter();
         let batch = |range: Range<usize>| {
             let (reply, arrival) = channel();
-            let recipient = move |arrived| drop(reply.send(arrived));
-            send(columns.by_ref().take(range.len()).collect(), Box::new(recipient));
+            let recipient = Recipient { lanes: Vec::new(), replies: vec![Some(reply)] };
+            send(columns.by_ref().take(range.len()).collect(), recipient);
             arrival
         };
         Self(ranges.map(batch).collect())
@@ -71,7 +105,7 @@ impl PendingTable {
 
     /// The table, once every batch has been delivered.
     pub fn arrived(self) -> Vec<Column> {
-        self.0.into_iter().flatten().flat_map(Arc::unwrap_or_clone).collect()
+        self.0.into_iter().flatten().flat_map(|arrival| Arc::unwrap_or_clone(arrival.table)).collect()
     }
 }
 
@@ -81,7 +115,9 @@ pub(crate) struct Deposit {
     pub rows: usize,
     pub urgency: Urgency,
     pub pieces: Vec<Column>,
-    pub reply: Sender<Arc<Vec<Column>>>,
+    /// The rows that it keeps on arrival.
+    pub kept: Range<usize>,
+    pub reply: Sender<Arrival>,
 }
 
 /// Puts together the deposits of all lanes, in their order.
@@ -89,9 +125,6 @@ pub(crate) fn assemble(planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, R
     let Deposit { route, rows, urgency, ref pieces, .. } = deposits[0];
     let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), rows);
     let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(rows)).map(column).collect();
-    let replies: Vec<_> = deposits.into_iter().map(|deposit| deposit.reply).collect();
-    // A lane has stopped listening only if it has failed, and then it says so itself.
-    let deliver =
-        move |arrived: Arc<Vec<Column>>| replies.iter().for_each(|reply| drop(reply.send(arrived.clone())));
-    (ColumnBatch { route, table, urgency }, Box::new(deliver))
+    let (lanes, replies) = deposits.into_iter().map(|deposit| (deposit.kept, Some(deposit.reply))).unzip();
+    (ColumnBatch { route, table, urgency }, Recipient { lanes, replies })
 }

@@ -1,5 +1,7 @@
 //! The sizes that trade memory, traffic and round trips. None of them bears on security.
 
+use crate::Committee;
+
 /// How a committee divides its work. All five members must use the same, or set-up fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
@@ -15,7 +17,8 @@ pub struct Tuning {
     pub one_trip_words: usize,
     /// The same for what all five are told, at two and a half times the traffic.
     pub direct_words: usize,
-    /// A lane keeps its trio for this many layers.
+    /// A lane keeps its trio for this many layers. With `usize::MAX` it does for good, and its rows of an exchange
+    /// are returned to that trio.
     pub term_layers: usize,
     /// Anything wider is dealt to the kings in chunks of up to this many words.
     pub chunk_words: usize,
@@ -31,7 +34,7 @@ impl Tuning {
             batch_words: 1 << 18,
             one_trip_words: 4096,
             direct_words: 2048,
-            term_layers: 64,
+            term_layers: if lanes.is_multiple_of(Committee::SIZE) { usize::MAX } else { 64 },
             chunk_words: 8192,
         }
     }
@@ -45,6 +48,10 @@ impl Tuning {
     /// each lane's and its checker's, then each shuffle worker's, then each open worker's.
     pub fn channels(&self) -> usize {
         1 + 2 * self.lanes + self.workers + self.open_workers()
+    }
+
+    pub(crate) fn lanes_keep_their_trios(&self) -> bool {
+        self.term_layers == usize::MAX
     }
 
     /// The number of threads that announce the pieces of a long opening.

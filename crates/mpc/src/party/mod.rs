@@ -11,7 +11,7 @@ mod wire;
 use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Label, Prg};
 
-pub(crate) use self::receivers::ReceiverSchedule;
+pub(crate) use self::receivers::{ReceiverSchedule, RoleOrder};
 pub(crate) use self::sum::Audience;
 pub(crate) use self::wire::Wire;
 use crate::committee::{LagrangeConstants, PartyIndex, Trio, add_plane, add_weighted, planes, planes_mut};
@@ -23,7 +23,7 @@ const STRIDE_WORDS: usize = 512;
 
 pub(crate) struct Party {
     pub wire: Wire,
-    tuning: Tuning,
+    pub tuning: Tuning,
     trio_pads: [Option<Prg>; Trio::COUNT],
     pair_pads: [Option<Prg>; Committee::SIZE],
     quartet_pads: [Option<Prg>; Committee::SIZE],

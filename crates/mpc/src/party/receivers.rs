@@ -14,7 +14,7 @@ const LEAD_LAYERS: usize = 8;
 /// A lane's trios, one term after another.
 ///
 /// A change costs a trip, since the new non-receiver is not yet ahead. But without changes, members
-/// would differ in load and in how long they wait, unless the lanes were a multiple of five.
+/// would differ in load and in how long they wait, unless the lanes are a multiple of five. Then a term never ends.
 pub(crate) struct ReceiverSchedule {
     lane: usize,
     term_layers: usize,
@@ -28,12 +28,9 @@ impl ReceiverSchedule {
         Self { lane, term_layers, begun: 0, trio_has_begun: 0 }
     }
 
-    /// For the latest layer. Any five lanes in a row load all members alike, and ten all links.
+    /// For the latest layer.
     pub fn roles(&self) -> RoleOrder {
-        let (term, stride) =
-            (self.begun.saturating_sub(1) / self.term_layers, 1 + self.lane / Committee::SIZE % 2);
-        let first = PartyIndex::ALL[0].after(1 + 2 * self.lane + stride * term);
-        RoleOrder(std::array::from_fn(|place| first.after(place * stride)))
+        RoleOrder::of(self.lane, self.begun.saturating_sub(1) / self.term_layers)
     }
 
     /// Each proxy tells its non-receiver, who waits if it is too far ahead.
@@ -74,6 +71,13 @@ impl ReceiverSchedule {
 pub(crate) struct RoleOrder([PartyIndex; Committee::SIZE]);
 
 impl RoleOrder {
+    /// Any five lanes in a row load all members alike, and ten all links.
+    pub fn of(lane: usize, term: usize) -> Self {
+        let stride = 1 + lane / Committee::SIZE % 2;
+        let first = PartyIndex::ALL[0].after(1 + 2 * lane + stride * term);
+        Self(std::array::from_fn(|place| first.after(place * stride)))
+    }
+
     pub fn receivers(&self) -> &[PartyIndex] {
         &self.0[..3]
     }

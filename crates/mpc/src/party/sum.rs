@@ -169,7 +169,7 @@ impl Party {
     }
 
     /// Adds the parts of `peers` to mine.
-    fn collect(
+    pub fn collect(
         &mut self,
         step: Step,
         peers: impl IntoIterator<Item = PartyIndex>,

@@ -33,6 +33,20 @@ impl BitMatrix {
         Self { width, chunks: chunks.collect() }
     }
 
+    /// These words of each plane, end to end.
+    pub fn words(&self, range: Range<usize>) -> Vec<u64> {
+        let mut words = Vec::with_capacity(self.width * range.len());
+        for plane in 0..self.width {
+            for chunk in range.start / CHUNK_WORDS..range.end.div_ceil(CHUNK_WORDS) {
+                let (all, first) = (self.planes(chunk).nth(plane).expect("a plane"), chunk * CHUNK_WORDS);
+                words.extend_from_slice(
+                    &all[range.start.saturating_sub(first)..all.len().min(range.end - first)],
+                );
+            }
+        }
+        words
+    }
+
     /// The planes of one chunk.
     pub fn planes(&self, chunk: usize) -> impl Iterator<Item = &[u64]> {
         self.chunks[chunk].chunks(self.chunks[chunk].len() / self.width)

@@ -4,7 +4,7 @@
 //! (Laur, Willemson and Zhang, ISC 2011). `docs/exchange.md` has the protocol and its argument.
 //!
 //! - [`path`] says who holds the data when, and [`hops`] what each trio does to it.
-//! - [`pass`] takes up to eight columns along, with [`masks`] and a [`worker`].
+//! - [`pass`] takes up to eight columns along, with [`masks`] and a [`worker`], and ends with a [`reshare`].
 //! - [`pipeline`] runs many passes at once, and [`check`] holds them to account.
 //! - [`permutation`] draws an order, and a [`plan`] applies it to a [`matrix`].
 
@@ -17,6 +17,7 @@ mod path;
 mod permutation;
 mod pipeline;
 mod plan;
+mod reshare;
 mod worker;
 
 use std::collections::BTreeMap;

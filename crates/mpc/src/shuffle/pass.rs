@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{BATCH_COLUMNS, Column, Urgency};
+use gridlock_circuit::{BATCH_COLUMNS, Column, Recipient, Urgency};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
 
 use super::hops::Hops;
 use super::masks::Masks;
-use super::matrix::{BitMatrix, CHUNK_WORDS, chunk_of, planes_mut};
+use super::matrix::{BitMatrix, chunk_of, planes_mut};
 use super::path::HOPS;
+use super::reshare::Reshare;
 use super::worker::{Packing, ShuffleWorker};
 use crate::Fault;
-use crate::committee::{self, LagrangeConstants, Trio, add_plane, add_weighted, planes};
+use crate::committee::{LagrangeConstants, Trio, add_plane, planes};
 
 /// Some columns to be moved.
 pub struct Pass<'a> {
@@ -34,8 +35,8 @@ pub struct Trace {
 }
 
 impl Pass<'_> {
-    /// Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
-    pub fn run(self, worker: &mut ShuffleWorker) -> Result<Trace, Fault> {
+    /// The output is delivered before it is checked. Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
+    pub fn run(self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
         let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
         assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
         let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));
@@ -44,12 +45,14 @@ impl Pass<'_> {
         worker.begin_pass()?;
 
         let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
+        let reshare = Reshare::new(path.holders(HOPS - 1), packing, recipient.lanes(), worker.party.tuning);
         for (round, leg) in legs.iter().enumerate() {
             let hand_overs_left = Urgency::of_hand_overs(legs.len() - round, rows * width);
             worker.party.wire.set_urgency(self.urgency + hand_overs_left);
             // The output's mask is drawn while I have no share that anyone could be waiting for.
             if leg.is_none() && mask.is_none() {
-                mask = Some(pads.random_table(width, rows));
+                let table = mask.insert(pads.random_table(width, rows));
+                reshare.lanes_without(lagrange.me()).for_each(|lane| recipient.deliver_to(lane, table));
             }
             if round == 0 && leg.is_some() {
                 share = Some(BitMatrix::build(width, rows, |chunk, words| {
@@ -69,19 +72,13 @@ impl Pass<'_> {
             }
         }
 
-        // The last trio learns the output plus the mask, and corrects its shares of the mask.
         let mut output = mask.expect("every member sits out a round");
-        if let Some(share) = share {
-            let weight = lagrange.weight(path.trio(HOPS - 1));
-            worker.sum(packing, path.holders(HOPS - 1), &share, |chunk, words| {
-                for (column, bits) in output.iter_mut().zip(words.chunks(words.len() / width)) {
-                    add_weighted(&mut committee::planes_mut(column), chunk * CHUNK_WORDS, weight, bits);
-                }
-            })?;
-            output.iter_mut().for_each(Column::clear_tail);
-        }
+        let deliver = |lane, table: &[Column]| recipient.deliver_to(lane, table);
+        reshare.run(&mut worker.party, share.as_ref(), &pads, &mut output, deliver)?;
+        let output = Arc::new(output);
+        recipient.deliver(&output);
         worker.end_pass(width * rows.div_ceil(64))?;
-        Ok(Trace { input: self.input, entering, output: output.into() })
+        Ok(Trace { input: self.input, entering, output })
     }
 
     /// Permutes my share, and pads it for the change of holders that follows. After the last hop it

@@ -67,7 +67,7 @@ impl Path {
         self.holders.reverse();
     }
 
-    /// The first of them is the king, if the path ends there.
+    /// If the path ends there, the first of them is the king of the rows that no lane claims.
     pub fn holders(&self, hop: usize) -> [PartyIndex; 3] {
         self.holders[hop]
     }
@@ -96,16 +96,10 @@ impl Path {
     }
 
     /// With whom `me` shares a pad after `hop`. Whoever is about to send has one with each member
-    /// who is not, and before the king the two senders have one with each other.
+    /// who is not. After the last hop nobody leaves.
     pub fn pad_partners(&self, hop: usize, me: PartyIndex) -> Vec<PartyIndex> {
         let holders = self.holders[hop];
-        let Some(next) = self.holders.get(hop + 1) else {
-            return holders[1..]
-                .iter()
-                .copied()
-                .filter(|&party_index| me != holders[0] && party_index != me)
-                .collect();
-        };
+        let next = self.holders.get(hop + 1).unwrap_or(&holders);
         holders.into_iter().filter(|party_index| next.contains(party_index) != next.contains(&me)).collect()
     }
 }
@@ -141,6 +135,17 @@ mod tests {
         }
     }
 
+    /// The bound on what is unread counts on this.
+    #[test]
+    fn no_link_carries_two_hand_overs() {
+        for me in PartyIndex::ALL {
+            let mut joiners =
+                Vec::from_iter(Path::new(0).legs(me).into_iter().flatten().filter_map(|leg| leg.to));
+            joiners.sort();
+            assert!(joiners.windows(2).all(|pair| pair[0] != pair[1]));
+        }
+    }
+
     #[test]
     fn a_sender_has_a_pad_with_everyone_who_stays() {
         let path = Path::new(0);
@@ -152,8 +157,5 @@ mod tests {
             assert_eq!((leavers.len(), path.pad_partners(hop, leavers[0])), (1, stayers.clone()));
             assert!(stayers.into_iter().all(|stayer| path.pad_partners(hop, stayer) == leavers));
         }
-        let [king, second, third] = path.holders(HOPS - 1);
-        let partners = [king, second, third].map(|me| path.pad_partners(HOPS - 1, me));
-        assert_eq!(partners, [vec![], vec![third], vec![second]]);
     }
 }

@@ -72,7 +72,7 @@ pub fn carry<'a>(
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
 fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: SyncSender<Result<Trace, Fault>>) {
     for Job { pass, recipient, .. } in jobs {
-        let trace = pass.run(worker).inspect(|trace| recipient(trace.output.clone()));
+        let trace = pass.run(worker, recipient);
         let failed = trace.is_err();
         if report.send(trace).is_err() || failed {
             break;

@@ -2,15 +2,13 @@
 
 use std::ops::Range;
 
-use gridlock_kernels::planes::xor;
-
 use super::matrix::{BitMatrix, CHUNK_ROWS, CHUNK_WORDS, chunk_words};
-use crate::committee::{PartyIndex, Trio};
+use crate::committee::PartyIndex;
 use crate::party::Party;
-use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag};
+use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step};
 
 /// A pass sends at most two bit matrices from one member to another, and this much of each may be unread.
-const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
+pub const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
 /// What may be unread from earlier passes when one starts.
 const BACKLOG_BYTES: usize = MAX_UNREAD_BYTES / 8;
 const WINDOW_MESSAGES: usize = WINDOW_BYTES / MAX_MESSAGE_BYTES;
@@ -33,7 +31,7 @@ pub struct Packing {
 }
 
 impl Packing {
-    fn chunks_a_message(self) -> usize {
+    pub fn chunks_a_message(self) -> usize {
         MAX_MESSAGE_BYTES / (8 * CHUNK_WORDS * self.width)
     }
 
@@ -116,56 +114,19 @@ impl ShuffleWorker {
         }
         Ok(from.map(|_| BitMatrix { width: packing.width, chunks }))
     }
-
-    /// Adds up the XOR shares of three holders, of whom the first is the king. `learn` gets each
-    /// chunk of the sum, with its number, while later ones are still on their way.
-    pub fn sum(
-        &mut self,
-        packing: Packing,
-        holders: [PartyIndex; 3],
-        share: &BitMatrix,
-        mut learn: impl FnMut(usize, &[u64]),
-    ) -> Result<(), Fault> {
-        let ([king, others @ ..], trio, party) = (holders, Trio::new(holders), &mut self.party);
-        let (answer, mut words) = (Tag { step: Step::ExchangeReturn, from_king: true }, Vec::new());
-        let mine = |message: usize| share.chunks[packing.chunks(message)].concat();
-        let mut heard = |party: &mut Party, message: usize, sum: &[u64]| {
-            party.record(trio, sum);
-            packing.chunks(message).zip(packing.unpack(sum)).for_each(|(chunk, words)| learn(chunk, words));
-        };
-        if party.me() == king {
-            for message in 0..packing.messages() {
-                let mut sum = mine(message);
-                words.resize(sum.len(), 0);
-                for other in others {
-                    party.wire.recv(other, Step::ExchangeReturn, &mut words)?;
-                    xor(&mut sum, &words);
-                }
-                others.into_iter().try_for_each(|other| party.wire.send(other, answer, &sum))?;
-                heard(party, message, &sum);
-            }
-        } else {
-            let lead = packing.messages().min(WINDOW_MESSAGES);
-            for turn in 0..packing.messages() + lead {
-                if let Some(answered) = turn.checked_sub(lead) {
-                    words.resize(packing.words(answered), 0);
-                    party.wire.recv(king, answer, &mut words)?;
-                    heard(party, answered, &words);
-                }
-                if turn < packing.messages() {
-                    party.wire.send(king, Step::ExchangeReturn, &mine(turn))?;
-                }
-            }
-        }
-        Ok(())
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use gridlock_circuit::Column;
+
     use super::*;
+    use crate::PLANES;
+    use crate::committee::{Trio, add_weighted, planes_mut};
+    use crate::shuffle::masks::Masks;
+    use crate::shuffle::reshare::Reshare;
     use crate::testing::{Fate, Harness};
 
     /// A ring of relays and a sum, twice over, with bit matrices larger than a channel may hold. The test
@@ -186,10 +147,18 @@ mod tests {
                 let got = worker.relay(packing, Some((me.after(1), matrix(me.index()))), Some(from))?;
                 assert!(got.unwrap().chunks == matrix(from.index()).chunks);
                 let holders = [0, 3, 4].map(|party_index| PartyIndex::ALL[party_index]);
-                if holders.contains(&me) {
-                    let (part, mut sum) = (matrix(usize::from(me.index() == 3)), Vec::new());
-                    worker.sum(packing, holders, &part, |chunk, words| sum.push((chunk, words.to_vec())))?;
-                    assert!(sum.into_iter().eq(matrix(1).chunks.into_iter().enumerate()));
+                let part = holders.contains(&me).then(|| matrix(usize::from(me.index() == 3)));
+                let (pads, mut sum) =
+                    (Masks::draw(&mut worker.party), vec![Column::zeros(PLANES, rows); width]);
+                let reshare = Reshare::new(holders, packing, &[], worker.party.tuning);
+                reshare.run(&mut worker.party, part.as_ref(), &pads, &mut sum, |_, _| ())?;
+                let weight = worker.party.lagrange().weight(Trio::new(holders));
+                let words = matrix(1).words(0..rows.div_ceil(64));
+                for (column, words) in sum.iter().zip(words.chunks(rows.div_ceil(64))) {
+                    let mut expected = Column::zeros(PLANES, rows);
+                    add_weighted(&mut planes_mut(&mut expected), 0, weight, words);
+                    expected.clear_tail();
+                    assert!(*column == expected);
                 }
                 worker.end_pass(width * rows.div_ceil(64))?;
             }
@@ -202,6 +171,32 @@ mod tests {
         for width in [1, 7] {
             assert_eq!(send_large_matrices(&Harness::new(1), width), [const { Ok(()) }; 5]);
         }
+    }
+
+    /// Member 1 is no holder, so no king waits for it. It is told of six rows in ten.
+    #[test]
+    fn returns_to_lanes_flood_nobody() {
+        let packing = Packing { width: 8, rows: WINDOW_BYTES };
+        let lanes =
+            Vec::from_iter((0..10).map(|lane| lane * packing.rows / 10..(lane + 1) * packing.rows / 10));
+        let holders = [0, 3, 4].map(|party_index| PartyIndex::ALL[party_index]);
+        let outcomes = Harness::new(lanes.len()).run(|_, member| {
+            let worker = &mut member.exchanges().workers[0];
+            let (me, mut delivered) = (worker.party.me(), 0);
+            for _ in 0..6 {
+                worker.begin_pass()?;
+                std::thread::sleep(Duration::from_millis(if me.index() == 1 { 100 } else { 0 }));
+                let part = holders.contains(&me).then(|| BitMatrix::build(8, packing.rows, |_, _| ()));
+                let (pads, mut sum) =
+                    (Masks::draw(&mut worker.party), vec![Column::zeros(PLANES, packing.rows); 8]);
+                let reshare = Reshare::new(holders, packing, &lanes, worker.party.tuning);
+                reshare.run(&mut worker.party, part.as_ref(), &pads, &mut sum, |_, _| delivered += 1)?;
+                worker.end_pass(WINDOW_BYTES / 8)?;
+            }
+            worker.begin_pass()?;
+            Ok(delivered)
+        });
+        assert_eq!(outcomes, [const { Ok(6 * 6) }; 5]);
     }
 
     #[test]
