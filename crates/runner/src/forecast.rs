@@ -17,8 +17,8 @@ const USUAL_KILOBYTES_A_SECOND: u32 = 125_000;
 /// A member's peak memory. The buffers of its lanes grow with the job until it has all of them.
 const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
 const BYTES_A_SLOT: u64 = 370;
-const LANE_BYTES_A_SLOT: u64 = 1000;
-const MOST_LANE_BYTES: u64 = 2 << 30;
+const LANE_BYTES_A_SLOT: u64 = 1300;
+const MOST_LANE_BYTES: u64 = 2700 << 20;
 
 /// Reading these takes some 40 system calls, and anybody may ask for the status.
 static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));

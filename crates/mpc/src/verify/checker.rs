@@ -15,7 +15,7 @@ enum Request {
 
 /// The most batches that wait to be checked, or are being checked, while the lane fills another. One wide layer
 /// may fill several, and the lane should not have to wait for them with the links idle.
-const MOST_UNCHECKED: usize = 5;
+const MOST_UNCHECKED: usize = 3;
 
 /// The lane's end.
 ///
