@@ -104,10 +104,13 @@ try {
   const { terms } = gridlock("charter", "show", "--charter", "coop/charter.toml");
   const proxy = await startProxy(terms.operator.map(({ address }) => Number(address.split(":")[1])));
   const urls = JSON.stringify(terms.operator.map((_, i) => `wss://operator-${i + 1}.test/`));
-  const amend = (edit) => operators("amend", "--to", file("amended.toml", edit(fs.readFileSync(`${dir}/coop/charter.toml`, "utf8"))));
-  const currentCharter = () => file("charter.toml", fs.readFileSync(`${dir}/coop/charter.toml`, "utf8").replace("urls = []", `urls = ${urls}`));
+  const currentCharter = () => fs.readFileSync(`${dir}/coop/charter.toml`, "utf8");
+  const amend = (edit) => {
+    operators("amend", "--to", file("amended.toml", edit(currentCharter())));
+    gridlock("charter", "update", "--charter", "coop/charter.toml");
+  };
   amend((text) => text.replace("urls = []", `urls = ${urls}`).replace("gives_reasons = false", "gives_reasons = true"));
-  const charter = currentCharter();
+  const charter = file("charter.toml", currentCharter());
   for (const server of [6, 7]) process.kill(Number(fs.readFileSync(`${dir}/coop/server-${server}/pid`)), "SIGKILL");
   const mill = gridlock("firm", "init", "--dir", "mill", "--charter", "coop/charter.toml", "--id", MILL);
   operators("enrol", "--id", mill.id, "--firm-key", mill.key);
@@ -234,17 +237,16 @@ try {
   });
 
   await step("after a year away it needs a fresh charter, and takes no older one", async () => {
-    const older = file("older.toml", fs.readFileSync(charter));
     await page.evaluateOnNewDocument(() => {
       const { now } = Date;
       Date.now = () => now() + 365 * 86_400_000;
     });
     await page.reload();
     await page.see("have not confirmed your charter");
-    await page.choose("#fresh-charter", older);
+    await page.choose("#fresh-charter", charter);
     await page.see("older than the one that you have");
     page.once("dialog", (dialog) => dialog.accept());
-    await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", currentCharter())]);
+    await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", `${dir}/coop/charter.toml`)]);
     await page.see("EUR 600.00 set off");
     assert.ok(await page.$eval("#enrolment", (banner) => banner.hidden));
   });

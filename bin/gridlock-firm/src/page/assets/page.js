@@ -143,7 +143,7 @@ async function showOpenInvoices() {
   const { count, first } = await call("GET", "book");
   const withdraw = (invoice) => guarded(() => saveBook("withdraw", invoice));
   const listFor = (id) => guarded(async () => save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await call("GET", "list", undefined, id))));
-  const until = ({ last_day, has_dropped_out }) => (has_dropped_out ? "No longer" : last_day ? `Until ${last_day}` : "Yes");
+  const until = ({ last_day, has_dropped_out }) => (has_dropped_out ? "No longer" : last_day ? ["Until ", el("time", {}, last_day)] : "Yes");
   const row = (it) => [it.side, it.name || it.counterparty, it.number, payDay(it), until(it), link("Withdraw", withdraw(it)), link("List for this firm", listFor(it.counterparty)), it.amount];
   fill($("open-invoices"), list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
     quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", withdraw(null))));
