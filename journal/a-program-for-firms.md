@@ -23,7 +23,7 @@ unoptimised program played two firms against seven Linux servers: `init`, `send`
 setoff. That Wine lacks `ProcessPrng`, which we supplied from `RtlGenRandom`. The web page was not tried there, and nothing was tried
 on Windows itself. On Windows the client does not sync folders after a rename, and does not restrict the permissions of the key.
 
-After the client gained the charter's amendments and refreshes, the same was done again, for a whole night of two firms.
+After the client gained the charter's amendments and refreshes, the same was done again, for a whole night of two firms. It is now `tools/night-under-wine`.
 
 **Escaping and money.** `html-escape` replaced two hand-written escapers. A template engine would escape by default, but costs a procedural
 macro in every build for two short pages. The commands' own formatter of money gave way to `Money`.

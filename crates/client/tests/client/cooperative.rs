@@ -43,6 +43,20 @@ impl Stored {
         &self.deposit.signed.header
     }
 
+    fn root_of_shares(&self, me: ServerId, bundle: &StatementBundle) -> Digest {
+        let (publication, seeds) = (&bundle.certificate.message, self.all_seeds().held_by(me));
+        let (blob, mut sealed) = (&self.deposit.body.blob, bundle.slice.sealed.clone());
+        bundle
+            .release
+            .unseal(&Publication::release_label(&publication.attempt, bundle.slice.firm), &mut sealed);
+        let mut share = [(); 3].map(|()| vec![0; blob.len() + sealed.len()]);
+        seeds.add_share(&BookHeader::blob_label(), blob, share.each_mut().map(|it| &mut it[..blob.len()]));
+        let label = Publication::statement_label(&publication.attempt);
+        seeds.add_share(&label, &sealed, share.each_mut().map(|it| &mut it[blob.len()..]));
+        let planes = share.each_ref().map(Vec::as_slice);
+        ShareTree::new(publication, bundle.slice.book, self.header().shape, &seeds, planes).root()
+    }
+
     fn all_seeds(&self) -> Seeds {
         Seeds::collect(|pair| self.seeds.iter().find_map(|held| held.get(pair)).cloned()).unwrap()
     }
@@ -300,12 +314,21 @@ impl Cooperative {
                 Response::Statement(statement(run.0).ok_or(Refusal::NotInRun)?.clone().into())
             }
             Question::Members(_, known) => {
-                let mut members: Vec<_> =
-                    model.members.keys().copied().map(gridlock_protocol::MemberPrefix::of).collect();
+                let mut members: Vec<_> = model.members.keys().copied().map(MemberPrefix::of).collect();
                 members.sort_unstable();
                 Response::Members(members.split_off(known as usize))
             }
-            Question::Escrow(..) | Question::Attestation(..) => Refusal::NotYet.into(),
+            Question::Attestation(_, run) => {
+                let bundle = statement(run.0).ok_or(Refusal::NotInRun)?;
+                let root = model.books[&bundle.slice.book].root_of_shares(me, bundle);
+                let attestation =
+                    Attestation { firm, run, cutoff: bundle.certificate.message.cutoff, epoch: 0, root };
+                Response::Attestation {
+                    epoch: 0,
+                    signature: self.keys[me.index()].sign(self.charter.id(), &attestation),
+                }
+            }
+            Question::Escrow(..) => Refusal::NotYet.into(),
             Question::Audit(_) => Refusal::Unauthorised.into(),
         })
     }

@@ -22,6 +22,7 @@ const FORGER: Conduct = Liar(|mut response| {
         Response::Receipt(receipt) => receipt.signature.0[0] ^= 1,
         Response::Account(account) => (account.sequence, account.statements) = (u64::MAX, vec![RunId(99)]),
         Response::Statement(bundle) => bundle.slice.sealed[8] ^= 1,
+        Response::Attestation { signature, .. } => signature.0[0] ^= 1,
         Response::Members(members) => members.clear(),
         Response::Book(deposit) => {
             deposit.seeds = gridlock_sharing::Seeds::deal().held_by(deposit.seeds.server())
@@ -52,6 +53,8 @@ async fn two_faulty_servers_of_any_kind_change_nothing() {
         heir.fetch_members().await.unwrap();
         let members = heir.members().unwrap().unwrap();
         assert_eq!(["A", "b", "C"].map(|id| members.contains(id)), [true, true, false]);
+        heir.fetch_attestations().await.unwrap();
+        assert_eq!(heir.notice(RunId(1), "B").unwrap().verify(heir.charter()).unwrap().len(), 2);
     }
 }
 
