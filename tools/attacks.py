@@ -183,6 +183,26 @@ def ballast(ledger):
     ledger.owe(firms.repeat(len(firms)), np.tile(firms, len(firms)), 0)
 
 
+def drawn(ledger):
+    """A band of a random shape and size, tied in a random way, and about as thickly as the walk requires."""
+    draw, spread = ledger.random.choice, lambda low, high: np.exp(ledger.random.uniform(np.log(low), np.log(high)))
+    hubs, chain, band = np.split(ledger.newcomers(), [4, 304])
+    links, tie = draw([1, 2, 3, 6]), spread(0.0005, 2)
+    reach, tied = links * draw([1, 2, 8]), band[:: draw([1, 1, 4, 16])]
+    ledger.forward(band, links, reach, tie * spread(2, 100) * len(tied) / len(band) * 2 / links / (1 + reach / links) ** 0.5)
+    for owes, hub, partner in ((True, *hubs[:2]), (False, *hubs[2:])):
+        owe = ledger.owe if owes else lambda creditors, debtors, size: ledger.owe(debtors, creditors, size)
+        role = "debtor" if owes else "creditor"
+        if draw([True, False]):
+            owe(tied, ledger.busy(role, len(tied)), tie)
+            continue
+        owe(tied, hub, tie)
+        owe(hub, ledger.busy(role, int(np.clip(len(tied) * tie * spread(0.05, 2), 1, 2000))), 2)
+        owe([hub], partner, tie * spread(1, 1e5))
+        owe([partner], draw([hub, chain[0 if owes else -1]]), tie * spread(1, 1e5))
+    ledger.chain(chain)
+
+
 ATTACKS = {
     "chain": path(1, 1, 1000, 1999, 1),
     "band": path(12, 24, 100, 100, 1),
@@ -201,6 +221,7 @@ ATTACKS = {
     "ladder": ladder,
     "heavy-recruits": heavy_recruits,
     "ballast": ballast,
+    "drawn": drawn,
 }
 
 

@@ -1,13 +1,14 @@
 //! The series of attempts: one on the whole economy, and then some in cells, each on a partition of its own.
 //!
 //! The clustering is long and narrow, and PDHG is wide. So on the fixed schedule the next attempt's cells are
-//! found while this attempt's PDHG is still running, in the same layers.
+//! merged while this attempt's PDHG is still running, in the same layers.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Vector};
 use gridlock_graph::Partition;
 
-use crate::clustering::{self, ClusterStage, Clustering, Guide};
+use crate::clustering::{self, ClusterStage, Clustering, Guide, RISE, WAS_STUCK};
+use crate::pdhg::FULL_REWARD;
 use crate::solve::{self, CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
 use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
 use crate::{pair_netting, rings};
@@ -33,7 +34,8 @@ impl<'a, 'b> Solver<'a, 'b> {
         let (capacity, flow) = (self.graph.capacity(Payable).saturate(CAPACITY_BITS), self.flow());
         let flow = rings::clear(self.machine, self.graph, &capacity, &flow, rings::FIRST_PORTS)?;
         let is_inside = Bits::constant(capacity.span(), true);
-        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside })?;
+        let reward = Int::constant(&self.graph.firms, FULL_REWARD);
+        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })
     }
 
@@ -43,7 +45,8 @@ impl<'a, 'b> Solver<'a, 'b> {
         cells.store(self.machine, self.state, CELLS)?;
         Partition::remove(self.machine, self.state, clustering::CELLS);
         let [flow, capacity, is_inside] = [BEST, TIGHT, clustering::IS_INSIDE].map(|key| self.payables(key));
-        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0) };
+        let reward = self.state.take(clustering::REWARD, &self.graph.firms);
+        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward };
         Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
     }
 
@@ -77,14 +80,21 @@ impl<'a, 'b> Solver<'a, 'b> {
     }
 
     fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
-        let Solved { flow, rough, capacity, price, is_settled } = Solved::take(self.state, self.graph);
+        let Solved { flow, rough, rise, capacity, price, is_settled, is_stuck } =
+            Solved::take(self.state, self.graph);
         Partition::remove(self.machine, self.state, CELLS);
-        let was_unsettled = if attempt == 0 {
-            self.state.put(self.machine, &[TIGHT.with(&capacity), ROUGH.with(&rough), PRICE.with(&price)])?;
-            capacity.is_nonzero()
+        let (was_unsettled, was_stuck) = if attempt == 0 {
+            let parts = [TIGHT.with(&capacity), ROUGH.with(&rough), RISE.with(&rise), PRICE.with(&price)];
+            self.state.put(self.machine, &parts)?;
+            // Where the whole economy got stuck says little: one giant imbalance can keep all others from moving.
+            (capacity.is_nonzero(), Bits::constant(&self.graph.firms, false))
         } else {
-            self.payables(IS_UNSETTLED).bit(0)
+            (
+                self.payables(IS_UNSETTLED).bit(0),
+                self.state.get(WAS_STUCK, &self.graph.firms).bit(0) | is_stuck,
+            )
         };
+        self.state.put(self.machine, &[WAS_STUCK.with(&Int::from(&was_stuck))])?;
         let is_unsettled = Int::from(&(was_unsettled & !is_settled));
         let fell_back = Int::from(&self.machine.any(&is_unsettled.bit(0))?);
         let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
@@ -96,7 +106,7 @@ impl<'a, 'b> Solver<'a, 'b> {
             return Ok(Next::Continue(conclude));
         }
         let resume = match self.schedule.clusters_from(attempt) {
-            Some(_) => SolverStage::BeginInCells { attempt: attempts },
+            Some(_) => SolverStage::Cluster { attempt: attempts, stage: ClusterStage::Heat, beside: None },
             None => SolverStage::Weigh { attempt: attempts, beside: None },
         };
         Ok(Next::Verdict { balanced: !fell_back.bit(0), conclude, resume })
@@ -134,9 +144,9 @@ impl<'a, 'b> Solver<'a, 'b> {
             })?,
         };
         Ok(match (next, beside) {
+            (Some(ClusterStage::Heat), Some(stage)) => SolverStage::Attempt { attempt: attempt - 1, stage },
             (Some(stage), _) => SolverStage::Cluster { attempt, stage, beside },
-            (None, Some(stage)) => SolverStage::Attempt { attempt: attempt - 1, stage },
-            (None, None) => SolverStage::BeginInCells { attempt },
+            (None, _) => SolverStage::BeginInCells { attempt },
         })
     }
 
@@ -164,7 +174,7 @@ impl<'a, 'b> Solver<'a, 'b> {
     /// Takes all that the attempts leave out of the state, and returns PDHG's flow and prices on the whole economy.
     pub(crate) fn retire_attempts(&mut self) -> (Int, Int) {
         let (rough, price) = (self.payables(ROUGH), self.state.take(PRICE, &self.graph.firms));
-        [IS_UNSETTLED, clustering::IS_INSIDE, TIGHT, ROUGH]
+        [IS_UNSETTLED, clustering::IS_INSIDE, clustering::IS_MAIN, TIGHT, ROUGH, RISE, WAS_STUCK]
             .into_iter()
             .for_each(|key| self.state.remove(key));
         (rough, price)

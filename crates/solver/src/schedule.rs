@@ -22,6 +22,8 @@ impl StepSizes {
 pub const MAX_WEIGHT: usize = 8;
 /// The weights of the first sweeps.
 const WEIGHTS: [usize; 4] = [8, 4, 2, 2];
+/// These sweeps spill, one in each direction. By then only lumps are left, and there is time to move their pieces on.
+const SPILLS: [usize; 2] = [4, 5];
 
 /// One move of the imbalance along one forest.
 #[derive(Clone)]
@@ -38,6 +40,8 @@ pub struct Sweep {
     pub wait: usize,
     /// How often it adds up the subtrees.
     pub looks: usize,
+    /// Whether what its forest could not carry then leaves by other arcs.
+    pub spills: bool,
 }
 
 impl Sweep {
@@ -56,6 +60,7 @@ impl Sweep {
             head_start: if number < two_way { 4 * wait } else { 0 },
             wait,
             looks: if number < two_way { 3 } else { 2 },
+            spills: false,
         };
         (0..count).map(sweep).collect()
     }
@@ -92,6 +97,15 @@ impl SolveSchedule {
             clusters_in_epoch: None,
             sizes: StepSizes::USUAL,
         }
+    }
+
+    /// The same for an attempt in cells, whose main cell may hold colluders: its [`SPILLS`] do so.
+    fn with_spills(mut self) -> Self {
+        self.sweeps
+            .iter_mut()
+            .enumerate()
+            .for_each(|(number, sweep)| sweep.spills = SPILLS.contains(&number));
+        self
     }
 
     /// PDHG's iterations, in all epochs.
@@ -152,9 +166,10 @@ pub struct Schedule {
 const FIRST_CLIP_BITS: usize = 20;
 /// Up to so many firms, a run takes minutes at most, and every attempt is a long one.
 const SMALL: usize = 8192;
-/// Up to so many accounts, gates take less time than layers, and the first attempt is a long one.
-const FEW_ACCOUNTS: usize = 1_000_000;
-/// Beyond so many, it is shortened. Firms then have many partners, and PDHG converges sooner.
+/// Up to so many firms, gates take less time than layers, and the first attempt is a long one. It goes by firms since
+/// a few colluders can add any number of accounts.
+const MEDIUM: usize = 75_000;
+/// Beyond so many accounts, it is shortened. Firms then have many partners, and PDHG converges sooner.
 const MANY_ACCOUNTS: usize = 10_000_000;
 
 /// A run that may stop early has this many times the sweeps on the whole economy.
@@ -174,14 +189,14 @@ impl Schedule {
             17..=63 => (vec![attempt(firms, 8, standard(7), 10)], vec![cut]),
             64..=SMALL => {
                 let first = attempt(firms, 16, long(), 14);
-                (series(first, 5, attempt(firms, 4, standard(7), 10)), vec![cut])
+                (series(first, 5, attempt(firms, 4, standard(7), 10).with_spills()), vec![cut])
             }
-            _ if census.is_thin() || census.accounts <= FEW_ACCOUNTS => {
+            _ if census.is_thin() || firms <= MEDIUM => {
                 let mut first = attempt(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
                 for sweep in &mut first.sweeps[WEIGHTS.len()..] {
                     (sweep.passes, sweep.looks) = (80, 3);
                 }
-                (series(first, 5, in_cells(4, short(6), 10, 44, 6)), vec![cut])
+                (series(first, 5, in_cells(4, short(6), 12, 44, 6)), vec![cut])
             }
             // Here every gate counts. The last attempt only wins back the borders, in cells that are very small.
             _ => {
@@ -198,7 +213,7 @@ impl Schedule {
             attempts,
             clusterings,
             checks: Vec::new(),
-            further: attempt(firms, 4, standard(7), 12),
+            further: attempt(firms, 4, standard(7), 12).with_spills(),
             further_attempts: 0,
             bound_iterations: match firms {
                 0..=8192 => firms.min(240),
@@ -279,9 +294,9 @@ fn in_cells(
 ) -> SolveSchedule {
     let sweep = |number: usize| {
         let (weight, head_start) = if number == 0 { (4, 4 * wait) } else { (0, 0) };
-        Sweep { two_way: number == 0, weight, passes, head_start, wait, looks: 3 }
+        Sweep { two_way: number == 0, weight, passes, head_start, wait, looks: 3, spills: false }
     };
-    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect())
+    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect()).with_spills()
 }
 
 /// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.

@@ -10,7 +10,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Reduction, SecretState, V
 use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::pdhg::{FLOW_FRACTION, Iterated, PRICE, Pdhg};
+use crate::pdhg::{FLOW_FRACTION, FULL_REWARD, Iterated, PRICE, Pdhg};
 use crate::presolve::scale::Scale;
 use crate::presolve::tighten_bounds::tighten;
 use crate::schedule::SolveSchedule;
@@ -26,14 +26,17 @@ const TIGHTENINGS_PER_STEP: usize = 4;
 const CAPACITY: Key<Vector> = Key::new("attempt: capacities");
 const START: Key<Vector> = Key::new("attempt: starting flows");
 const IS_INSIDE: Key<Vector> = Key::new("attempt: accounts inside cells");
+const REWARD: Key<Vector> = Key::new("attempt: rewards");
 /// By how much each flow may fall.
 const BELOW: Key<Vector> = Key::new("attempt: residual capacities below");
 const COARSEST_UNIT: Key<Vector> = Key::new("attempt: coarsest flow units");
 const IS_CLIPPED: Key<Vector> = Key::new("attempt: clipped accounts");
-/// The clipped accounts that PDHG wanted to fill, and all in a cell whose flow unit is too coarse.
+/// The clipped accounts that PDHG wanted to fill, the tolled ones, and all in a cell whose flow unit is too coarse.
 const IS_INEXACT: Key<Vector> = Key::new("attempt: inexact accounts");
 const ROUGH_CHANGE: Key<Vector> = Key::new("attempt: rough changes");
+const RISE: Key<Vector> = Key::new("attempt: rises");
 const FLOW: Key<Vector> = Key::new("attempt: flows");
+const IS_STUCK: Key<Vector> = Key::new("attempt: stuck firms");
 const IS_SETTLED: Key<Vector> = Key::new("attempt: settled accounts");
 
 /// What an attempt starts from, on the payables.
@@ -44,6 +47,8 @@ pub struct Problem {
     pub capacity: Int,
     /// The accounts whose flow may change. None may join two cells.
     pub is_inside: Bits,
+    /// For each firm, what a cent on one of its payables is worth to PDHG: [`FULL_REWARD`] or less.
+    pub reward: Int,
 }
 
 /// The next step of an attempt.
@@ -111,6 +116,15 @@ impl SolveStage {
     }
 }
 
+/// How an attempt would end, between two sweeps.
+struct Outcome {
+    /// The change of each flow that can be kept.
+    change: Int,
+    is_settled: Bits,
+    /// For each firm, whether its cell is.
+    is_balanced: Bits,
+}
+
 /// What a step of an attempt works with.
 pub struct Solve<'a, 'o, 'b> {
     pub machine: &'a mut Oblivious<'o, 'b>,
@@ -127,10 +141,12 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         state: &mut SecretState,
         problem: Problem,
     ) -> Result<SolveStage, Abort> {
-        let Problem { flow, capacity, is_inside } = problem;
+        let Problem { flow, capacity, is_inside, reward } = problem;
         let capacity = Int::choose(&is_inside, &capacity, &flow);
         let is_inside = Int::from(&is_inside);
-        state.put(machine, &[CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)])?;
+        let parts =
+            [CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside), REWARD.with(&reward)];
+        state.put(machine, &parts)?;
         Ok(SolveStage::Tighten { pass: 0 })
     }
 
@@ -169,7 +185,7 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
 
     /// A scalar: whether every account inside a cell would be settled if the sweeps ended here.
     pub fn has_settled(&mut self) -> Result<Bits, Abort> {
-        let (_, is_settled) = self.outcome()?;
+        let Outcome { is_settled, .. } = self.outcome()?;
         let is_inside = self.payables(IS_INSIDE).bit(0);
         Ok(!self.machine.any(&(is_inside ^ is_settled))?)
     }
@@ -191,7 +207,10 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
         let inside = capacity.when(&is_inside.bit(0));
         let scale = Scale::of(self.machine, graph, partition, &inside, schedule.clip_bits)?;
-        let (below, _) = scale.clip(graph, &start.when(&is_inside.bit(0)));
+        // PDHG would drain the start's flow through a toll, and that too may take it a long way.
+        let reward = self.state.take(REWARD, &graph.firms);
+        let may_fall = is_inside.bit(0) & !is_tolled(graph, &reward);
+        let (below, _) = scale.clip(graph, &start.when(&may_fall));
         let (above, is_clipped) = scale.clip(graph, &(&capacity - &start).assume_range(capacity.range()));
 
         // A capacity that is all ones stands for any larger one.
@@ -201,22 +220,26 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
             [BELOW.with(&below), IS_CLIPPED.with(&is_clipped), COARSEST_UNIT.with(&scale.coarsest_unit)];
         parts.iter().for_each(|part| self.machine.schedule_early(part.bits()));
         let range = (&below + above).assume_range(capacity.range());
-        Pdhg::start(self.machine, self.state, graph, &scale, &below, &range)?;
+        Pdhg::start(self.machine, self.state, graph, &scale, &below, &range, &reward)?;
         self.state.put(self.machine, &parts)?;
         Ok(SolveStage::Window { iteration: 0 })
     }
 
     fn round(&mut self) -> Result<SolveStage, Abort> {
-        let (pdhg, below) = (Pdhg::load(self.state, self.graph), self.payables(BELOW));
+        let graph = self.graph;
+        let (pdhg, below) = (Pdhg::load(self.state, graph), self.payables(BELOW));
         let coarsest_unit = self.state.get(COARSEST_UNIT, &self.graph.firms);
         let is_held_back = self.state.take(IS_CLIPPED, below.span()).bit(0) & pdhg.is_half_full(&below);
         self.machine.schedule_early(std::slice::from_ref(&is_held_back));
+        let rise = pdhg.rise(&below).bit_length();
+        self.machine.schedule_early(rise.bits());
         let (change, unit) = self.sweeps().start(&pdhg, &below)?;
         let is_coarse = self.graph.accounts(Payable).spread_bits(&coarsest_unit.is_below(&unit));
-        let is_inexact = Int::from(&(is_held_back | is_coarse));
+        let is_inexact = Int::from(&(is_held_back | is_coarse | is_tolled(graph, &pdhg.reward)));
         Pdhg::retire(self.state);
         self.state.remove(BELOW);
-        self.state.put(self.machine, &[ROUGH_CHANGE.with(&change), IS_INEXACT.with(&is_inexact)])?;
+        let parts = [ROUGH_CHANGE.with(&change), RISE.with(&rise), IS_INEXACT.with(&is_inexact)];
+        self.state.put(self.machine, &parts)?;
         Ok(self.before_sweep(0))
     }
 
@@ -229,15 +252,17 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
     }
 
     fn finish(&mut self) -> Result<(), Abort> {
-        let (change, is_settled) = self.outcome()?;
+        let Outcome { change, is_settled, is_balanced } = self.outcome()?;
         let flow = (self.payables(START) + change).assume_range(self.payables(CAPACITY).range());
+        let is_stuck = Int::from(&(self.sweeps().was_blocked() & !is_balanced));
         Sweeps::retire(self.state);
         [IS_INSIDE, IS_INEXACT, COARSEST_UNIT].into_iter().for_each(|key| self.state.remove(key));
-        self.state.put(self.machine, &[FLOW.with(&flow), IS_SETTLED.with(&Int::from(&is_settled))])
+        let is_settled = Int::from(&is_settled);
+        self.state
+            .put(self.machine, &[FLOW.with(&flow), IS_STUCK.with(&is_stuck), IS_SETTLED.with(&is_settled)])
     }
 
-    /// Between two sweeps, the change of each flow that can be kept, and the accounts that are settled.
-    fn outcome(&mut self) -> Result<(Int, Bits), Abort> {
+    fn outcome(&mut self) -> Result<Outcome, Abort> {
         let payables = self.graph.accounts(Payable);
         let [rough_change, is_inside, is_inexact] =
             [ROUGH_CHANGE, IS_INSIDE, IS_INEXACT].map(|key| self.payables(key));
@@ -252,7 +277,8 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let coarse_gain = gain.shifted_right(&coarsest_unit, TOLERANCE_BITS + 2);
         let has_failed = !&is_balanced | coarse_gain.plus(1 << TOLERANCE_BITS).is_negative();
         let is_settled = is_inside.bit(0) & !is_inexact.bit(0) & !payables.spread_bits(&has_failed);
-        Ok((change.when(&payables.spread_bits(&(is_balanced & !gain.is_negative()))), is_settled))
+        let change = change.when(&payables.spread_bits(&(&is_balanced & !gain.is_negative())));
+        Ok(Outcome { change, is_settled, is_balanced })
     }
 
     fn payables(&mut self, key: Key<Vector>) -> Int {
@@ -263,6 +289,11 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let Self { graph, partition, schedule, .. } = *self;
         Sweeps { machine: self.machine, state: self.state, graph, partition, schedule }
     }
+}
+
+/// The payables of the firms that have less than the full `reward`.
+fn is_tolled(graph: &Graph, reward: &Int) -> Bits {
+    graph.accounts(Payable).spread_bits(&reward.plus(-FULL_REWARD).is_negative())
 }
 
 /// Records PDHG's iterations from `first` to the end of its epoch, but no more than `most`. Also returns the stage
@@ -290,18 +321,22 @@ pub fn so_far(state: &mut SecretState, graph: &Graph) -> (Int, Int) {
     (flow.assume_range(0..=2 * capacity.range().end()), capacity)
 }
 
-/// What an attempt leaves. All but the prices are on the payables.
+/// What an attempt leaves. All are on the payables, unless they are said to be for firms.
 pub struct Solved {
     /// It is valid, and no cell's total is less than at the start.
     pub flow: Int,
     /// PDHG's flow, which is nearly optimal but does not balance.
     pub rough: Int,
+    /// The bit length of what PDHG added to the start, before rounding to the sweeps' unit, which may be far coarser.
+    pub rise: Int,
     /// After tightening.
     pub capacity: Int,
     /// For each firm.
     pub price: Int,
-    /// The accounts inside a cell that balanced in a fine unit, unless clipping held their flow back.
+    /// The accounts inside a cell that balanced in a fine unit, unless clipping or a toll held their flow back.
     pub is_settled: Bits,
+    /// The firms of a failed cell that late sweeps could not rid of their excess.
+    pub is_stuck: Bits,
 }
 
 impl Solved {
@@ -312,10 +347,12 @@ impl Solved {
                 .map(|key| state.take(key, graph.accounts(Payable).inner()));
         Self {
             flow,
+            rise: state.take(RISE, start.span()),
             rough: (start + rough_change).assume_range(capacity.range()),
             capacity,
             price: state.take(PRICE, &graph.firms),
             is_settled: is_settled.bit(0),
+            is_stuck: state.take(IS_STUCK, &graph.firms).bit(0),
         }
     }
 }

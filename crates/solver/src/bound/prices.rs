@@ -8,7 +8,7 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector, width_of};
 use gridlock_graph::{Graph, Sides};
 
-use crate::pdhg::{GAIN_FRACTION, PRICE_FRACTION, gain};
+use crate::pdhg::{FULL_REWARD, GAIN_FRACTION, PRICE_FRACTION, gain};
 
 /// An account's *size* is the power of two above its capacity. Its step is that over 2 to this power.
 const STEP_SHIFT: usize = 4;
@@ -121,7 +121,8 @@ impl Prices {
         has_shift: &Sides<Vec<Bits>>,
         most: usize,
     ) -> Result<(), Abort> {
-        let gain = gain(machine, graph, &self.price)?.saturate(GAIN_BITS);
+        let gain =
+            gain(machine, graph, &self.price, &Int::constant(&graph.firms, FULL_REWARD))?.saturate(GAIN_BITS);
         let wanted = &self.flow + &gain;
         let is_below_top = wanted.is_below(top);
         let is_free = &is_below_top ^ wanted.is_negative();

@@ -29,7 +29,7 @@ const MUCH_HEAVIER: i128 = 4 * OCTAVE;
 /// A finished cell takes in only those that have a third of their border with it.
 const WELCOME: i128 = 3 * OCTAVE / 2;
 
-/// Returns the new labels, and the logarithms of each old cell's size and volume.
+/// Returns the new labels, and the logarithm of each old cell's size.
 ///
 /// `retention` is the logarithm of the ratio of volume to border that finishes a cell.
 pub fn merge(
@@ -37,7 +37,7 @@ pub fn merge(
     cells: &Cells,
     priority: &Sides<Int>,
     retention: i128,
-) -> Result<[Int; 3], Abort> {
+) -> Result<[Int; 2], Abort> {
     let [size, volume] = cells.size_and_volume(machine)?.each_ref().map(logarithm);
     let density = (&volume - &size).positive_part();
     let (own, limit) = (&density >> 1, &density.plus(MUCH_DENSER) >> 1);
@@ -55,7 +55,7 @@ pub fn merge(
         label = Int::choose(&moves, &target_label, &label);
         is_placed = is_placed ^ moves;
     }
-    Ok([label, size, volume])
+    Ok([label, size])
 }
 
 fn wants_to_move(

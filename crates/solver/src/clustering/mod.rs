@@ -1,45 +1,60 @@
 //! Cuts the economy into cells that an [attempt](crate::solve) can solve, across little weight.
 //!
 //! 1. Cells [`merge`] until they are finished, which cuts whatever is long into short pieces.
-//! 2. A random walk ([`diffusion`]) finds the *main cell*, an expander that is one cell however large it is.
+//! 2. Two random walks ([`diffusion`]) find the [`main_cell`], an expander that is one cell however large it is.
 //! 3. Firms at a border move to the cell with which they trade most ([`borders`]).
-//! 4. Firms that trade mostly with the main cell become its *leaves*, among which no long path survives.
 //!
 //! Every partition is safe. Only the value that is cleared depends on it. `docs/clustering.md` has the bounds.
 
 mod borders;
 mod diffusion;
+mod main_cell;
+mod median;
 mod merge;
 mod survey;
 #[cfg(test)]
 mod tests;
 mod weights;
 
-use gridlock_book::Side::Payable;
+use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Partition, Sides};
 use serde::{Deserialize, Serialize};
 
-use self::borders::{attach_leaves, with_main};
+use self::borders::with_main;
+use self::diffusion::Walks;
+use self::main_cell::MainCell;
 use self::survey::Cells;
-use self::weights::{Measure, OCTAVE, Weights, logarithm};
+use self::weights::{FRACTION_BITS, Measure, OCTAVE, Weights, logarithm};
+
+/// Needed from [`ClusterStage::Heat`] on: the bit length of what the first descent added to each payable's flow.
+pub const RISE: Key<Vector> = Key::new("rough rises");
+/// Likewise: the firms at which an attempt in cells has got stuck.
+pub const WAS_STUCK: Key<Vector> = Key::new("stuck firms");
 
 /// The result: a stored [`Partition`].
 pub const CELLS: Key<Vector> = Key::new("cells");
 /// The result: the payables whose flow an attempt in those cells may change.
 pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
+/// The result: the main cell, which the next partition reads too. During the walks it is the largest cell.
+pub const IS_MAIN: Key<Vector> = Key::new("main cell");
+/// The result: each firm's reward for a cent on its payables.
+pub const REWARD: Key<Vector> = Key::new("rewards");
 
 const LABEL: Key<Vector> = Key::new("clustering: labels");
 /// The logarithm of each payable's [`Measure::Blend`].
 const BLEND: Key<Vector> = Key::new("clustering: blended weights");
 /// The logarithm of each cell's size, before the last level.
 const SIZE: Key<Vector> = Key::new("clustering: sizes");
-/// The labels, sizes and volumes at the [`piece_level`].
+/// The labels at the [`piece_level`].
 const PIECE: Key<Vector> = Key::new("clustering: pieces");
-const PIECE_VOLUME: Key<Vector> = Key::new("clustering: pieces' volumes");
-const PIECE_SIZE: Key<Vector> = Key::new("clustering: pieces' sizes");
-/// The largest cell, and after the diffusion the main cell.
-const IS_MAIN: Key<Vector> = Key::new("clustering: main cell");
+/// The bit length of each payable's capacity.
+const CAPACITY: Key<Vector> = Key::new("clustering: capacities");
+/// The firms that hold no heat.
+const IS_SHUNNED: Key<Vector> = Key::new("clustering: shunned firms");
+/// Set for all firms if the last attempt's main cell balanced. This one then has little to lose, and takes in all that
+/// an undirected walk along the capacities finds. Colluders can fool that, but it needs no help from the first descent.
+const IS_BOLD: Key<Vector> = Key::new("clustering: bold");
 const HEAT: Key<Vector> = Key::new("clustering: heat");
 
 /// An account weighs at least a quarter of its capacity, whatever its flow.
@@ -52,8 +67,6 @@ const SOURCE_COINS: usize = 16;
 const REST_COINS: usize = 3;
 /// The bits of the uniform number behind a priority.
 const PRIORITY_COINS: usize = 12;
-/// The bits of a leaf's rank.
-const RANK_COINS: usize = 3;
 const PASSES_PER_STEP: usize = 4;
 
 /// The counts for one partition.
@@ -63,7 +76,7 @@ pub struct ClusterSchedule {
     pub levels: usize,
     /// A cell is finished once a random walk stays in it for `2^(retention / 8)` steps: its volume over its border.
     pub retention: i128,
-    /// Steps of the random walk.
+    /// Steps of the random walks. Without any, the main cell is the largest.
     pub passes: usize,
     /// Rounds of label propagation.
     pub rounds: usize,
@@ -94,7 +107,7 @@ pub enum ClusterStage {
         /// The level that follows.
         level: usize,
     },
-    /// Heats some pieces of the largest cell.
+    /// Heats some pieces of the largest cell. The attempt before must have ended.
     Heat,
     /// A few steps of the random walk.
     Diffuse {
@@ -108,7 +121,7 @@ pub enum ClusterStage {
         /// How many came before.
         round: usize,
     },
-    /// Attaches the leaves, and stores the result.
+    /// Stores the result.
     Finish,
 }
 
@@ -140,7 +153,7 @@ pub struct Clustering<'a, 'o, 'b> {
     pub graph: &'a Graph,
     pub schedule: &'a ClusterSchedule,
     pub coins: Coins,
-    /// Partitions with different numbers draw independent coins.
+    /// From 1 on. Partitions with different numbers draw independent coins.
     pub number: u32,
 }
 
@@ -152,16 +165,16 @@ impl Clustering<'_, '_, '_> {
         let blend = (&flow + bonus(FLOW_BONUS, &flow.is_nonzero())).max(&capacity)
             + bonus(CUT_BONUS, &(capacity.is_nonzero() & &guide.was_cut));
         let label = Int::positions(&self.graph.firms);
-        self.machine.schedule_early(capacity.bits());
-        self.state.put(self.machine, &[BLEND.with(&blend), LABEL.with(&label)])?;
-        for (measure, logarithm) in Measure::ALL.into_iter().zip([blend, capacity]) {
-            let weights = Weights::new(self.machine, self.graph, measure, &logarithm)?;
-            weights.store(self.machine, self.state, measure)?;
-        }
+        self.state.put(
+            self.machine,
+            &[BLEND.with(&blend), CAPACITY.with(&(&capacity >> FRACTION_BITS)), LABEL.with(&label)],
+        )?;
+        let weights = Weights::new(self.machine, self.graph, Measure::Blend, &blend)?;
+        weights.store(self.machine, self.state, Measure::Blend)?;
         Ok(ClusterStage::Merge { level: 0 })
     }
 
-    /// Does one stage and returns the next. After the last, the state holds [`CELLS`] and [`IS_INSIDE`].
+    /// Does one stage and returns the next. After the last, the state holds [`CELLS`], [`IS_INSIDE`] and [`REWARD`].
     pub fn step(&mut self, stage: ClusterStage) -> Result<Option<ClusterStage>, Abort> {
         Ok(Some(match stage {
             ClusterStage::Merge { level } => self.merge(level)?,
@@ -185,13 +198,10 @@ impl Clustering<'_, '_, '_> {
         let load = || Partition::load(self.machine, self.state, CELLS, &graph.firms);
         let partition = (level > 0).then(load).transpose()?;
         let cells = Cells { graph, weights: &weights, label: &label, partition: partition.as_ref() };
-        let [merged, size, volume] = merge::merge(self.machine, &cells, &priority, schedule.retention)?;
+        let [merged, size] = merge::merge(self.machine, &cells, &priority, schedule.retention)?;
         self.state.put(self.machine, &[LABEL.with(&merged), SIZE.with(&size)])?;
         if level == piece_level(graph.firms.len()).min(schedule.levels - 1) {
-            self.state.put(
-                self.machine,
-                &[PIECE.with(&label), PIECE_SIZE.with(&size), PIECE_VOLUME.with(&volume)],
-            )?;
+            self.state.put(self.machine, &[PIECE.with(&label)])?;
         }
         Partition::remove(self.machine, self.state, CELLS);
         Ok(if level + 1 < schedule.levels {
@@ -202,30 +212,51 @@ impl Clustering<'_, '_, '_> {
     }
 
     fn heat(&mut self) -> Result<ClusterStage, Abort> {
-        let firms = &self.graph.firms;
-        let [size, piece, piece_size, piece_volume] =
-            [SIZE, PIECE, PIECE_SIZE, PIECE_VOLUME].map(|key| self.state.take(key, firms));
-        let label = self.firms(LABEL);
+        let Self { graph, schedule, .. } = *self;
+        let firms = &graph.firms;
+        let ([size, piece], label) =
+            ([SIZE, PIECE].map(|key| self.state.take(key, firms)), self.firms(LABEL));
         let is_in_largest =
             diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
-        if self.schedule.passes == 0 {
-            return self.set_main(&is_in_largest);
+        if schedule.passes == 0 {
+            return self.set_main(MainCell::untolled(is_in_largest));
         }
-        let lots =
-            (0..diffusion::RANDOM_SOURCES).map(|source| self.draw("sources", source, firms, SOURCE_COINS));
-        let scores = Vec::from_iter(lots.chain([piece_size, piece_volume]));
-        let is_source = diffusion::with_highest(self.machine, &piece, &is_in_largest, &scores)?;
-        let weights = Weights::load(self.state, self.graph, Measure::Capacity);
-        let heat = diffusion::start(self.machine, &is_source, &is_in_largest, &weights)?;
-        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(&is_in_largest))])?;
-        self.store_heats(&diffusion::WALKS.map(|_| heat.clone()))?;
+        let ([rise, capacity], was_stuck) = (
+            [RISE, CAPACITY].map(|key| self.state.get(key, graph.accounts(Payable).inner())),
+            self.firms(WAS_STUCK).bit(0),
+        );
+        let is_bold = match self.number {
+            1 => Bits::constant(&Span::scalar(self.machine.lanes()), false),
+            _ => {
+                let was_main = self.firms(IS_MAIN).bit(0);
+                !self.machine.any(&(was_main & &was_stuck))?
+            }
+        };
+        let length = Int::choose(&is_bold.fill(rise.span()), &capacity, &rise);
+        let weights = Weights::new(self.machine, graph, Measure::Walk, &(&length << FRACTION_BITS))?;
+        weights.store(self.machine, self.state, Measure::Walk)?;
+
+        let is_counted = &is_in_largest & weights.exponent.is_nonzero();
+        let lots = (0..diffusion::SOURCES).map(|source| self.draw("sources", source, firms, SOURCE_COINS));
+        let lots = Vec::from_iter(lots);
+        let is_source = diffusion::with_highest(self.machine, &piece, &is_counted, &lots)?;
+        let (heat, is_light) = diffusion::start(self.machine, &is_source, &is_counted, &weights)?;
+        let is_bold = is_bold.fill(firms);
+        let flags = [is_in_largest, (is_light & !&is_bold) | was_stuck, is_bold].each_ref().map(Int::from);
+        self.state.put(
+            self.machine,
+            &[IS_MAIN.with(&flags[0]), IS_SHUNNED.with(&flags[1]), IS_BOLD.with(&flags[2])],
+        )?;
+        self.store_heats(&Sides([heat.clone(), heat]))?;
         Ok(ClusterStage::Diffuse { pass: 0 })
     }
 
     fn diffuse(&mut self, first: usize) -> Result<ClusterStage, Abort> {
         let end = self.schedule.passes.min(first + PASSES_PER_STEP);
-        let (weights, heats) = (Weights::load(self.state, self.graph, Measure::Capacity), self.take_heats());
-        let heats = diffusion::spread(self.machine, self.graph, &weights, heats, end - first)?;
+        let (weights, heats) = (Weights::load(self.state, self.graph, Measure::Walk), self.take_heats());
+        let [is_shunned, is_undirected] = [IS_SHUNNED, IS_BOLD].map(|key| self.firms(key).bit(0));
+        let walks = Walks { graph: self.graph, weights, is_shunned, is_undirected };
+        let heats = walks.advance(self.machine, heats, end - first)?;
         self.store_heats(&heats)?;
         Ok(if end < self.schedule.passes {
             ClusterStage::Diffuse { pass: end }
@@ -236,13 +267,15 @@ impl Clustering<'_, '_, '_> {
 
     fn find_main(&mut self) -> Result<ClusterStage, Abort> {
         let (heats, is_in_largest) = (self.take_heats(), self.firms(IS_MAIN).bit(0));
-        let is_main = diffusion::main_cell(self.machine, &is_in_largest, heats)?;
-        self.set_main(&is_main)
+        let weights = Weights::load(self.state, self.graph, Measure::Walk);
+        let is_counted = &is_in_largest & weights.exponent.is_nonzero();
+        let main = MainCell::find(self.machine, &is_in_largest, &is_counted, &heats)?;
+        self.set_main(main)
     }
 
-    fn set_main(&mut self, is_main: &Bits) -> Result<ClusterStage, Abort> {
-        let label = with_main(&self.firms(LABEL), is_main);
-        self.state.put(self.machine, &[IS_MAIN.with(&Int::from(is_main)), LABEL.with(&label)])?;
+    fn set_main(&mut self, MainCell { is_member, reward }: MainCell) -> Result<ClusterStage, Abort> {
+        let (label, is_main) = (with_main(&self.firms(LABEL), &is_member), Int::from(&is_member));
+        self.state.put(self.machine, &[IS_MAIN.with(&is_main), REWARD.with(&reward), LABEL.with(&label)])?;
         Ok(self.before_round(0))
     }
 
@@ -264,24 +297,21 @@ impl Clustering<'_, '_, '_> {
 
     fn finish(&mut self) -> Result<(), Abort> {
         let graph = self.graph;
-        let [label, is_main] = [LABEL, IS_MAIN].map(|key| self.state.take(key, &graph.firms));
-        let weights = Weights::load(self.state, graph, Measure::Capacity);
-        let rank = self.draw("ranks", 0, &graph.firms, RANK_COINS);
-        let (is_inside, label) =
-            attach_leaves(self.machine, graph, &weights, &label, &is_main.bit(0), &rank)?;
-        self.machine.schedule_early(label.bits());
-        self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&is_inside))])?;
+        let label = self.state.take(LABEL, &graph.firms);
+        let creditors = graph.of_creditors(self.machine, &label)?;
+        let is_cut = Bits::differ(graph.accounts(Payable).spread(&label).bits(), creditors.bits());
+        self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&!is_cut))])?;
+        [IS_SHUNNED, IS_BOLD, BLEND, CAPACITY].into_iter().for_each(|key| self.state.remove(key));
         Weights::retire(self.state);
-        self.state.remove(BLEND);
         self.store_cells(&label)
     }
 
-    fn store_heats(&mut self, heats: &[Int; 3]) -> Result<(), Abort> {
-        self.state.put(self.machine, &[0, 1, 2].map(|walk| HEAT.numbered(walk).with(&heats[walk])))
+    fn store_heats(&mut self, heats: &Sides<Int>) -> Result<(), Abort> {
+        self.state.put(self.machine, &Side::BOTH.map(|side| HEAT.numbered(side as usize).with(&heats[side])))
     }
 
-    fn take_heats(&mut self) -> [Int; 3] {
-        [0, 1, 2].map(|walk| self.state.take(HEAT.numbered(walk), &self.graph.firms))
+    fn take_heats(&mut self) -> Sides<Int> {
+        Sides::from_fn(|side| self.state.take(HEAT.numbered(side as usize), &self.graph.firms))
     }
 
     fn store_cells(&mut self, label: &Int) -> Result<(), Abort> {

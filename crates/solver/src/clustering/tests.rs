@@ -14,8 +14,15 @@ type Account = (usize, usize, i64, i64);
 const MARKET: Range<usize> = 0..1500;
 const COLLUDERS: Range<usize> = 1500..2100;
 
-/// Each firm's label, and the accounts that stay inside. Checks what every partition must meet.
-fn cut(firms: usize, mut accounts: Vec<Account>, seed: u8) -> (Vec<i64>, Vec<Account>) {
+struct Cut {
+    /// For each firm.
+    label: Vec<i64>,
+    reward: Vec<i64>,
+    inside: Vec<Account>,
+}
+
+/// Checks what every partition must meet.
+fn cut(firms: usize, mut accounts: Vec<Account>, stuck: &[usize], seed: u8) -> Cut {
     accounts.sort_unstable();
     let mut backend = Clear::new(1 + usize::from(seed) % 3);
     let opener = &mut Opener::new(&mut backend).unwrap();
@@ -29,6 +36,9 @@ fn cut(firms: usize, mut accounts: Vec<Account>, seed: u8) -> (Vec<i64>, Vec<Acc
     let guide = Guide { flow: secret(opener, &span, &flow), capacity, was_cut: Bits::constant(&span, false) };
 
     let mut state = SecretState::default();
+    let was_stuck = Vec::from_iter((0..firms).map(|firm| i64::from(stuck.contains(&firm))));
+    let was_stuck = secret(opener, &graph.firms, &was_stuck);
+    state.put(opener, &[RISE.with(&guide.flow.bit_length()), WAS_STUCK.with(&was_stuck)]).unwrap();
     let mut clustering = Clustering {
         machine: &mut Oblivious::new(opener, &graph),
         state: &mut state,
@@ -43,12 +53,14 @@ fn cut(firms: usize, mut accounts: Vec<Account>, seed: u8) -> (Vec<i64>, Vec<Acc
     }
     let label = read(opener, &state.take(CELLS, &graph.firms));
     let is_inside = read(opener, &state.take(IS_INSIDE, &span));
+    let reward = read(opener, &state.take(REWARD, &graph.firms));
+    [RISE, WAS_STUCK, IS_MAIN].into_iter().for_each(|key| state.remove(key));
     assert_eq!(state.ids(), [], "nothing else is left in the state");
 
     let inside = (0..accounts.len()).filter(|&i| is_inside[place(i)] == 1);
     let inside = Vec::from_iter(inside.map(|i| accounts[i]));
     assert!(inside.iter().all(|&(u, v, ..)| label[u] == label[v]), "an account inside joins two cells");
-    (label, inside)
+    Cut { label, reward, inside }
 }
 
 /// Each firm owes five others at random and is owed by five, and all of it flows.
@@ -62,18 +74,18 @@ fn market(random: &mut fastrand::Rng) -> Vec<Account> {
     creditors.into_iter().enumerate().map(account).collect()
 }
 
-/// The most colluders that the accounts inside join to each other in the market's cell. Also checks that the
+/// The longest path of colluders in the market's cell along which PDHG is rewarded. Also checks that the
 /// market keeps nearly all its accounts.
 fn longest_intruder(accounts: Vec<Account>, seed: u8) -> usize {
     let is_honest = |&&(u, v, ..): &&Account| MARKET.contains(&u) && MARKET.contains(&v);
     let honest = accounts.iter().filter(is_honest).count();
-    let (label, inside) = cut(COLLUDERS.end, accounts, seed);
+    let Cut { label, reward, inside } = cut(COLLUDERS.end, accounts, &[], seed);
     assert!(1000 * inside.iter().filter(is_honest).count() >= 999 * honest, "seed {seed}");
 
     // Colluders owe only later ones, so one pass finds the longest path.
     let mut length = vec![1; COLLUDERS.end];
     for &(u, v, ..) in &inside {
-        if COLLUDERS.contains(&u) && COLLUDERS.contains(&v) && label[u] == label[0] {
+        if COLLUDERS.contains(&u) && COLLUDERS.contains(&v) && label[u] == label[0] && reward[u] > 0 {
             length[v] = length[v].max(length[u] + 1);
         }
     }
@@ -109,7 +121,7 @@ fn debts_that_carry_nothing_do_not_bring_a_chain_in() {
             accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), 600, 0)]);
         }
         let longest = longest_intruder(accounts, seed);
-        assert!(longest <= 1 << RANK_COINS, "seed {seed}: {longest}");
+        assert!(longest <= 8, "seed {seed}: {longest}");
     }
 }
 
@@ -130,12 +142,33 @@ fn nor_do_they_with_a_hub_on_the_other_side() {
     assert!(longest <= 20, "{longest}");
 }
 
-/// Giant debts can make the first descent so coarse that it sees no ordinary account.
+/// The market feeds a hub, which feeds a band and a long chain. Hardly any of the hub's flow returns soon, yet to cut it
+/// off would leave the band without a way in.
 #[test]
-fn a_market_stays_whole_without_a_flow_to_go_by() {
-    let mut accounts = market(&mut fastrand::Rng::with_seed(1));
-    accounts.iter_mut().enumerate().filter(|(i, _)| i % 20 > 0).for_each(|(_, (.., flow))| *flow = 0);
-    longest_intruder(accounts, 1);
+fn a_firm_that_feeds_warm_ones_stays_with_them_and_pays_a_toll() {
+    let random = &mut fastrand::Rng::with_seed(1);
+    let (mut accounts, hub) = (market(random), COLLUDERS.start);
+    let (band, chain) = (hub + 1..hub + 101, hub + 101..COLLUDERS.end);
+    let mut flows = |debtor, creditor, cents| accounts.push((debtor, creditor, cents, cents));
+    (0..100).for_each(|firm| flows(firm, hub, 50_000));
+    for firm in band.clone() {
+        flows(hub, firm, 5_000);
+        flows(firm, random.usize(MARKET), 5_000);
+    }
+    flows(hub, chain.start, 4_500_000);
+    (chain.start..chain.end - 1).for_each(|firm| flows(firm, firm + 1, 4_500_000));
+    (100..190).for_each(|firm| flows(chain.end - 1, firm, 50_000));
+
+    let Cut { label, reward, .. } = cut(COLLUDERS.end, accounts, &[], 1);
+    assert!(band.filter(|&firm| label[firm] == label[0] && reward[firm] > 0).count() > 50);
+    assert!(label[hub] == label[0] && reward[hub] < 0);
+    assert_ne!(label[chain.start + 100], label[0]);
+}
+
+#[test]
+fn a_firm_at_which_an_attempt_got_stuck_is_left_out_of_the_main_cell() {
+    let label = cut(MARKET.end, market(&mut fastrand::Rng::with_seed(1)), &[7], 1).label;
+    assert_eq!(Vec::from_iter(MARKET.filter(|&firm| label[firm] != label[0])), [7]);
 }
 
 #[test]
@@ -149,7 +182,7 @@ fn a_grid_is_cut_into_small_cells_across_few_accounts() {
         [(u, v, cents, cents), (v, u, cents, cents)]
     }));
     let all = accounts.len();
-    let (label, inside) = cut(SIDE * SIDE, accounts, 1);
+    let Cut { label, inside, .. } = cut(SIDE * SIDE, accounts, &[], 1);
     let mut sizes = BTreeMap::new();
     label.into_iter().for_each(|cell| *sizes.entry(cell).or_insert(0) += 1);
     assert!(sizes.values().all(|&size| size < SIDE * SIDE / 3), "{sizes:?}");
@@ -159,6 +192,6 @@ fn a_grid_is_cut_into_small_cells_across_few_accounts() {
 #[test]
 fn one_firm_and_firms_without_debts_are_cut_too() {
     for firms in [1, 2, 300] {
-        cut(firms, Vec::new(), 0);
+        cut(firms, Vec::new(), &[], 0);
     }
 }

@@ -5,7 +5,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
 /// The fractional bits of a [`logarithm`].
-const FRACTION_BITS: usize = 3;
+pub const FRACTION_BITS: usize = 3;
 /// A factor of two, as a difference of logarithms.
 pub const OCTAVE: i128 = 1 << FRACTION_BITS;
 
@@ -36,19 +36,19 @@ pub fn exceeds(one: &Int, other: &Int, margin: i128) -> Bits {
 pub enum Measure {
     /// Its flow, or a fraction of its capacity if that is more. Cells grow on this.
     Blend,
-    /// Its capacity, rounded down to a power of two.
-    Capacity,
+    /// What the walks follow, rounded down to a power of two.
+    Walk,
 }
 
 impl Measure {
-    pub const ALL: [Self; 2] = [Self::Blend, Self::Capacity];
+    pub const ALL: [Self; 2] = [Self::Blend, Self::Walk];
 
     /// The bits of a weight, and how many of those after the leading one may be set.
     /// An account that is too light for them counts for nothing at that firm.
     fn precision(self) -> (usize, usize) {
         match self {
             Self::Blend => (12, FRACTION_BITS),
-            Self::Capacity => (8, 0),
+            Self::Walk => (8, 0),
         }
     }
 }

@@ -2,7 +2,7 @@
 //! scales to fine.
 //!
 //! Every firm has a price. An account *gains* 1 a cent, plus its creditor's price, less its debtor's:
-//! that is its reduced cost, negated.
+//! that is its reduced cost, negated. The 1 is its debtor's *reward*, which a toll may lower.
 //!
 //! In each iteration every flow moves along its gain, within a narrow [`window`], and every firm moves its
 //! price against its imbalance ([`prices`]). Each epoch begins a new window, at a finer scale.
@@ -33,6 +33,8 @@ use crate::schedule::SolveSchedule;
 pub const FLOW_FRACTION: usize = 4;
 pub const PRICE_FRACTION: usize = 8;
 pub const GAIN_FRACTION: usize = 5;
+/// A gain of 1.
+pub const FULL_REWARD: i128 = 1 << GAIN_FRACTION;
 /// At a gain of 1, the shortest step is 2 to this power units of the window.
 const LEAST_STEP_BITS: usize = 2;
 /// The longest step is 2 to this power times the shortest.
@@ -52,6 +54,8 @@ pub struct Pdhg {
     /// What each firm's receivables carry beyond its payables.
     pub inflow: Int,
     pub price: Int,
+    /// For each firm, what a cent on one of its payables gains at equal prices.
+    pub reward: Int,
     /// For each firm, the bit lengths of its cell's typical and largest accounts.
     typical: Int,
     largest: Int,
@@ -81,6 +85,7 @@ impl Pdhg {
         scale: &Scale,
         flow: &Int,
         capacity: &Int,
+        reward: &Int,
     ) -> Result<(), Abort> {
         let capacity = capacity << FLOW_FRACTION;
         let flow = (flow << FLOW_FRACTION).assume_range(0..=2 * capacity.range().end());
@@ -89,6 +94,7 @@ impl Pdhg {
         let (prices, inflow) = (Prices::new(&graph.firms), Int::constant(&graph.firms, 0));
         let mut parts =
             vec![CAPACITY.with(&capacity), FLOW.with(&flow), INFLOW.with(&inflow), UNIT.with(&inflow)];
+        parts.push(REWARD.with(reward));
         parts.extend([TYPICAL.with(&typical), LARGEST.with(&largest)].into_iter().chain(prices.parts()));
         state.put(machine, &parts)
     }
@@ -122,13 +128,19 @@ impl Pdhg {
         iterations: Range<usize>,
     ) -> Result<Iterated, Abort> {
         let (mut window, mut prices) = (Window::load(state, graph), Prices::load(state, &graph.firms));
+        let reward = state.get(REWARD, &graph.firms);
         for iteration in iterations {
-            let gain = gain(machine, graph, &prices.price)?;
+            let gain = gain(machine, graph, &prices.price, &reward)?;
             let preconditioner = window.iterate(machine, graph, &gain, epoch, iteration)?;
             prices.iterate(epoch, iteration, &window.imbalance(), &preconditioner);
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));
         }
         Ok(Iterated { window, prices })
+    }
+
+    /// By how many cents each flow is above `start`, within its capacity.
+    pub fn rise(&self, start: &Int) -> Int {
+        ((&self.flow >> FLOW_FRACTION).min(&(&self.capacity >> FLOW_FRACTION)) - start).positive_part()
     }
 
     /// The flows that have risen at least half way from `start`, which is in cents, to their capacity.
@@ -170,14 +182,16 @@ impl Pdhg {
 
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let [capacity, flow] = [CAPACITY, FLOW].map(|key| state.get(key, graph.accounts(Payable).inner()));
-        let [inflow, price, typical, largest, unit] =
-            [INFLOW, PRICE, TYPICAL, LARGEST, UNIT].map(|key| state.get(key, &graph.firms));
-        Self { capacity, flow, inflow, price, typical, largest, unit }
+        let [inflow, price, reward, typical, largest, unit] =
+            [INFLOW, PRICE, REWARD, TYPICAL, LARGEST, UNIT].map(|key| state.get(key, &graph.firms));
+        Self { capacity, flow, inflow, price, reward, typical, largest, unit }
     }
 
     /// Forgets all but the prices.
     pub fn retire(state: &mut SecretState) {
-        [CAPACITY, FLOW, INFLOW, TYPICAL, LARGEST, UNIT].into_iter().for_each(|key| state.remove(key));
+        [CAPACITY, FLOW, INFLOW, REWARD, TYPICAL, LARGEST, UNIT]
+            .into_iter()
+            .for_each(|key| state.remove(key));
         Prices::retire(state);
     }
 }
@@ -185,13 +199,14 @@ impl Pdhg {
 const CAPACITY: Key<Vector> = Key::new("descent: capacities");
 const FLOW: Key<Vector> = Key::new("descent: flows");
 const INFLOW: Key<Vector> = Key::new("descent: inflows");
+const REWARD: Key<Vector> = Key::new("descent: rewards");
 const TYPICAL: Key<Vector> = Key::new("descent: typical size");
 const LARGEST: Key<Vector> = Key::new("descent: largest size");
 const UNIT: Key<Vector> = Key::new("descent: units");
 
 /// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
-pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {
+pub fn gain(machine: &mut Machine, graph: &Graph, price: &Int, reward: &Int) -> Result<Int, Abort> {
     let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
     let creditors = graph.of_creditors(machine, &price)?;
-    Ok(creditors - graph.accounts(Payable).spread(&price.plus(-1 << GAIN_FRACTION)))
+    Ok(creditors - graph.accounts(Payable).spread(&(&price - reward)))
 }

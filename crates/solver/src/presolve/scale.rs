@@ -17,12 +17,15 @@ const ABOVE_MEDIAN: usize = 3;
 const LARGE_BITS: usize = 8;
 /// In a large cell, the sweeps' unit should be at least this many bits below the typical size.
 const UNIT_BELOW_TYPICAL: i128 = 12;
+/// Where several flows are equally good, PDHG's choice shows the scale at which it began. So in a large cell it begins
+/// at the first of these numbers of bits above the typical size that no account exceeds, or else at the clip.
+const STARTS: [usize; 3] = [8, 11, 14];
 
 /// Sizes are bit lengths, and each firm has those of its cell.
 pub struct Scale {
     /// The size that one account in eight reaches, of those that are not zero.
     pub typical: Int,
-    /// The largest size, after clipping.
+    /// The largest size, after clipping. In a large cell it is rounded up to one of the [`STARTS`].
     pub largest: Int,
     /// The exponent of the largest unit to which the sweeps can round at no real loss.
     pub coarsest_unit: Int,
@@ -64,13 +67,18 @@ impl Scale {
             None => Bits::constant(firms, true),
         }));
         let present = Vec::from_iter(debtors.iter().map(Int::is_nonzero));
-        let largest = Vec::from_iter(present.iter().zip(&limit).map(|(present, limit)| present & limit));
-
-        let typical = Int::reading(&typical);
+        let (typical, largest) = (Int::reading(&typical), Int::reading(&present));
+        let above = &largest - &typical;
+        let start = STARTS.iter().rfold(Int::constant(firms, clip_bits as i128), |start, &bits| {
+            let fits = above.plus(-(bits as i128) - 1).is_negative();
+            Int::choose(&fits, &Int::constant(firms, bits.min(clip_bits) as i128), &start)
+        });
+        let largest =
+            Int::choose(&is_small, &largest, &(&typical + start).min(&Int::constant(firms, width as i128)));
         let any_unit = Int::constant(firms, width as i128);
         let coarsest_unit =
             Int::choose(&is_small, &any_unit, &typical.plus(-UNIT_BELOW_TYPICAL).positive_part());
-        Ok(Self { typical, largest: Int::reading(&largest), coarsest_unit, limit })
+        Ok(Self { typical, largest, coarsest_unit, limit })
     }
 
     /// Each payable's amount up to its cell's limit, and whether it was more.

@@ -5,11 +5,12 @@
 //!
 //! 1. A [`flood`] finds a shortest-path forest towards the firms where excess is wanted.
 //! 2. [`push`] moves all excess up that forest at once, as far as the residual capacities allow.
-//! 3. What an arc could not carry stays where it is, for the next sweep's forest.
+//! 3. What an arc could not carry may [`spill`] over the firm's other arcs. The rest waits for the next sweep's forest.
 
 mod flood;
 mod lengths;
 mod push;
+mod spill;
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, SecretState, Vector, width_of};
@@ -33,6 +34,8 @@ const GAIN_BITS: usize = 6;
 /// A cell's root is its firm with most accounts that have more than this many bits of residual capacity
 /// both ways.
 const WIDE_BITS: usize = 8;
+/// From this sweep on, a firm that is left with an excess is likely to be in a part that is hard to balance.
+const FIRST_LATE_SWEEP: usize = 3;
 
 /// What a step of a sweep works with. Residual capacities and excesses count *flow units*.
 pub struct Sweeps<'a, 'o, 'b> {
@@ -81,7 +84,7 @@ impl Sweeps<'_, '_, '_> {
         let surplus = imbalance.shifted_right(&unit, width_of(&for_surplus.range()) + 2);
         let bases = [&surplus - for_surplus, -&surplus - for_shortfall];
 
-        let gain = gain(self.machine, graph, &pdhg.price)?;
+        let gain = gain(self.machine, graph, &pdhg.price, &pdhg.reward)?;
         let size = (&gain.abs() >> (GAIN_FRACTION - MAX_WEIGHT.ilog2() as usize)).saturate(GAIN_BITS);
         let gain = Int::unsigned(&[&[gain.is_negative()], size.bits()].concat());
         let gain = graph.copy_to_reverse_arcs(self.machine, &gain)?;
@@ -98,7 +101,13 @@ impl Sweeps<'_, '_, '_> {
 
         let most = partition.max(self.machine, &wide)?;
         let root = partition.first(self.machine, &!wide.is_below(&most))?;
-        self.state.put(self.machine, &[ROOT.with(&Int::from(&root))])?;
+        self.state.put(
+            self.machine,
+            &[
+                ROOT.with(&Int::from(&root)),
+                WAS_BLOCKED.with(&Int::from(&Bits::constant(&graph.firms, false))),
+            ],
+        )?;
         Ok((change, unit))
     }
 
@@ -147,16 +156,43 @@ impl Sweeps<'_, '_, '_> {
         let own = payables.spread(&modulo(&amount));
         let creditors = graph.of_creditors(self.machine, &modulo(&-&amount))?;
         let moved = Int::select([(&forest.to_parent(Payable), own), (forest.to_child(Payable), creditors)]);
-        let (ahead, back) = (modulo(&(ahead - &moved)), modulo(&(back + &moved)));
+        self.shift(turn, &moved)?;
+        forest.forget(self.machine)?;
 
-        // The next sweep goes the other way. Its sums begin on the low bits while the high bits are still on theirs.
+        // The state is ready for the next sweep, to which this one's excess is negative.
+        let lack = wrapped(&self.state.get(EXCESS, &graph.firms));
+        if number >= FIRST_LATE_SWEEP {
+            let was_blocked = Int::from(&(self.was_blocked() | lack.is_negative()));
+            self.state.put(self.machine, &[WAS_BLOCKED.with(&was_blocked)])?;
+        }
+        if sweep.spills {
+            let [ahead, back] = [turn, 1 - turn].map(|way| self.state.get(RESIDUAL[way], payables.inner()));
+            let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &back)?;
+            let moved =
+                spill::amounts(self.machine, graph, &Sides([ahead, receivables]), &lack, &most, &height)?;
+            self.shift(turn, &moved)?;
+        }
+        Ok(())
+    }
+
+    /// Moves so much along each payable, in the direction of this `turn`, and prepares for a sweep in the other.
+    fn shift(&mut self, turn: usize, moved: &Int) -> Result<(), Abort> {
+        let (graph, payables) = (self.graph, self.graph.accounts(Payable));
+        let [ahead, back] = [turn, 1 - turn].map(|way| self.state.get(RESIDUAL[way], payables.inner()));
+        let (ahead, back) = (modulo(&(ahead - moved)), modulo(&(back + moved)));
+
+        // The sums begin on the low bits while the high bits are still on their way.
         let Sides([_, receivables]) = graph.copy_to_reverse_arcs(self.machine, &ahead)?;
         let sums = payables.sum(&back) + graph.accounts(Receivable).sum(&receivables);
         let excess = self.state.get(BASE[1 - turn], &graph.firms) + sums;
         let mut parts = vec![RESIDUAL[turn].with(&ahead), RESIDUAL[1 - turn].with(&back)];
         parts.extend([RECEIVABLES_RESIDUAL.with(&receivables), EXCESS.with(&excess)]);
-        self.state.put(self.machine, &parts)?;
-        forest.forget(self.machine)
+        self.state.put(self.machine, &parts)
+    }
+
+    /// The firms that some late sweep could not rid of their excess along its forest.
+    pub fn was_blocked(&mut self) -> Bits {
+        self.state.get(WAS_BLOCKED, &self.graph.firms).bit(0)
     }
 
     /// The firms at which the flow does not balance, between two sweeps.
@@ -175,7 +211,7 @@ impl Sweeps<'_, '_, '_> {
 
     /// Takes the sweeps out of the state.
     pub fn retire(state: &mut SecretState) {
-        let keys = [UNIT, ROOT, FIRST_BELOW, EXCESS, RECEIVABLES_RESIDUAL]
+        let keys = [UNIT, ROOT, WAS_BLOCKED, FIRST_BELOW, EXCESS, RECEIVABLES_RESIDUAL]
             .into_iter()
             .chain(RESIDUAL)
             .chain(BASE)
@@ -198,6 +234,7 @@ fn modulo(residual: &Int) -> Int {
 
 /// The exponent of each firm's flow unit.
 const UNIT: Key<Vector> = Key::new("sweeps: flow units");
+const WAS_BLOCKED: Key<Vector> = Key::new("sweeps: blocked firms");
 const ROOT: Key<Vector> = Key::new("sweeps: roots");
 /// Each account's gain: its sign, and then its size.
 const GAIN: Sides<Key<Vector>> =
