@@ -10,7 +10,7 @@ use gridlock_rules::run::{Outcome, RunStage, Vote};
 use gridlock_rules::state::{Command, Summary};
 use stateright::{Model, Property};
 
-use crate::replica::{Replica, books};
+use crate::replica::{Replica, SNAPSHOT_IS_WHOLE, books};
 use crate::search::{assert_breaks, assert_holds};
 
 const RUN: RunId = RunId::FIRST;
@@ -195,6 +195,7 @@ impl Model for Amend {
                         .all(|run| run.certificate.check(&charter).is_ok())
                 },
             ),
+            Property::always(SNAPSHOT_IS_WHOLE, |_, world: &World| world.replica.survives_a_snapshot()),
             Property::sometimes("the newcomer signs a run that closed before it came", |_, world: &World| {
                 let was_before = world.at_the_close.is_some_and(|(amendments, _)| amendments == 0);
                 was_before && world.fixed_in == Some(1) && world.replica.published().is_some()

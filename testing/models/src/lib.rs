@@ -11,6 +11,8 @@
 //! | `close` | Books and readings of clocks around a cutoff | 2, and one input a run |
 //! | `run` | Committees, checkpoints, aborts, abandonment and release | 4, and one result a run |
 //! | `amendment` | Rival amendments and a replaced operator, at any moment of a run | 1 and 4, across a change |
+//! | `epoch` | Certificates, restarts and snapshots after a replacement, with a third liar | One charter, and one state |
+//! | `refresh` | Books, backlogs, refreshes, a replacement and an abandonment, over several nights | 1, 4 and 5, across a refresh |
 //!
 //! Each model can be given a flaw, and a test shows that the search finds it.
 
@@ -18,7 +20,9 @@
 
 mod amendment;
 mod close;
+mod epoch;
 mod intake;
+mod refresh;
 mod replica;
 mod run;
 mod search;

@@ -6,8 +6,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{Charter, Digest, ServerId, encode};
+use gridlock_protocol::{Charter, Digest, ServerId, decode, encode};
 use gridlock_rules::state::{Command, State, Summary};
+
+pub const SNAPSHOT_IS_WHOLE: &str = "a server that restores a snapshot has the state of those who made it";
 
 /// Two replicas are the same if their snapshots are.
 #[derive(Clone, PartialEq)]
@@ -29,6 +31,10 @@ impl Replica {
     /// Enacts the amendment that is due, if one is.
     pub fn end_block(&mut self, charter: &Charter) {
         Arc::make_mut(&mut self.0).enact(charter, (0, Digest([0; 32])));
+    }
+
+    pub fn survives_a_snapshot(&self) -> bool {
+        decode(&encode(&*self.0)).is_ok_and(|restored: State| restored == *self.0)
     }
 
     pub fn readmit(&mut self, server: ServerId) {

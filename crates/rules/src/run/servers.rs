@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const MEMBERS: usize = gridlock_mpc::Committee::SIZE;
 
 /// Some of the seven.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<ServerId>", into = "Vec<ServerId>")]
 pub struct Servers(u8);
 
