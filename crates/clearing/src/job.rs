@@ -164,3 +164,31 @@ impl Audit {
         Self { total_cents: number(0), upper_bound_cents: number(16), fell_back: bytes[32] != 0 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_needs_distinct_firms_in_order_and_valid_shapes_whose_words_can_be_counted() {
+        let shape = |slots: u32| postcard::from_bytes(&postcard::to_stdvec(&[slots; 4]).unwrap()).unwrap();
+        let is_valid = |tags: &[u64], slots, missed| {
+            let history = History::New { missed: vec![shape(missed)] };
+            let firm = |&tag| Participant {
+                tag: FirmTag(tag),
+                shape: shape(slots),
+                history: history.clone(),
+                is_suspended: false,
+            };
+            let (firms, (coins, matching)) = (tags.iter().map(firm).collect(), Default::default());
+            Job { firms, mode: Mode::Fixed, audited: false, coins, matching }.is_valid()
+        };
+        assert_eq!([[1, 2], [1, 1], [2, 1]].map(|tags| is_valid(&tags, 1, 1)), [true, false, false]);
+        assert_eq!([is_valid(&[1], 0, 1), is_valid(&[1], 1, 0)], [false; 2]);
+        // Each of these firms has 2²⁷ words.
+        assert_eq!(
+            [31, 32].map(|firms| is_valid(&Vec::from_iter(0..firms), 1 << 23, 1 << 23)),
+            [true, false]
+        );
+    }
+}

@@ -6,10 +6,10 @@ use gridlock_book::{Book, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
 use gridlock_client::{Basis, Choices, Draft, Firm, Listed, SealedBook};
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{RunId, encode};
+use gridlock_protocol::{MemberPrefix, RunId, encode};
 use tempfile::TempDir;
 
-use crate::messages::{COOPERATIVE, saved, statement};
+use crate::messages::{COOPERATIVE, notice, saved, statement};
 use crate::{Target, records};
 
 /// The kinds of record. The first three are sealed and certified, as a thief of the key could have had them.
@@ -53,6 +53,7 @@ fn list() -> Vec<Listed> {
 }
 
 fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
+    static ATTESTED: LazyLock<Vec<u8>> = LazyLock::new(|| encode(&Some(notice().attested)));
     let (shape, (member, owner)) = (layout().shape, fixtures::firm(0, 0));
     let mut slots = contents[SLOTS].clone();
     slots.resize(shape.book_bytes(), 0);
@@ -65,6 +66,8 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
         ("receipts/1.json".into(), json(serde_json::json!(saved(&book)))),
         ("invoices.json".into(), json(serde_json::json!(list()))),
+        ("members.bin".into(), encode(&vec![MemberPrefix::of(owner.tag)])),
+        ("attestations/3.bin".into(), ATTESTED.clone()),
         (
             "firm.json".into(),
             json(
@@ -96,8 +99,8 @@ pub const DIRECTORY: Target = Target {
             fs::write(DIR.path().join(name), or_given(place, bytes)).unwrap();
         }
         let Ok(firm) = Firm::open(DIR.path()) else { return };
-        _ = (firm.saved_invoices(), firm.open_invoices());
-        firm.runs().into_iter().flatten().for_each(|run| _ = firm.statement(run));
+        _ = (firm.saved_invoices(), firm.open_invoices(), firm.members());
+        firm.runs().into_iter().flatten().for_each(|run| _ = (firm.statement(run), firm.notice(run, "F1")));
     },
     memory: (8, 400),
 };

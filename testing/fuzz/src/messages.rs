@@ -103,7 +103,7 @@ pub fn statement(run: RunId, book: &SealedBook, mut plain: Vec<u8>) -> Statement
 }
 
 /// A notice whose signatures and shares hold. Its one line is padding.
-fn notice() -> Notice {
+pub fn notice() -> Notice {
     let (book, from) = (book(), fixtures::firm(0, 0).0.id);
     let bundle = statement(RunId::FIRST, &book, vec![0; book.header().shape.statement_bytes()]);
     let Publication { run, cutoff, .. } = bundle.certificate.message;
