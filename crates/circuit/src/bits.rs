@@ -202,8 +202,21 @@ impl Bits {
     }
 
     fn binary(gate: fn(Self, Self) -> State, left: &Self, right: &Self) -> Self {
+        if let (Some((left, starts)), Some((right, right_starts))) = (left.as_spread(), right.as_spread())
+            && starts.is(&right_starts)
+        {
+            return Self::binary(gate, &left, &right).spread(&starts);
+        }
         let public = left.0.public && right.0.public;
         Self::new(left.span(), public, gate(left.clone(), right.clone()))
+    }
+
+    /// What this repeats, if it is a [spread](Self::spread). A gate on two such needs to run only once for each repeat.
+    fn as_spread(&self) -> Option<(Self, Selection)> {
+        match &*self.0.state.borrow() {
+            State::Unary(Unary::Spread(starts), repeated) => Some((repeated.clone(), starts.clone())),
+            _ => None,
+        }
     }
 
     /// The value of a vector that has been evaluated.
@@ -266,9 +279,10 @@ impl Not for &Bits {
     type Output = Bits;
 
     fn not(self) -> Bits {
-        match self.as_constant() {
-            Some(value) => Bits::constant(self.span(), !value),
-            None => Bits::new(self.span(), self.0.public, State::Unary(Unary::Not, self.clone())),
+        match (self.as_constant(), self.as_spread()) {
+            (Some(value), _) => Bits::constant(self.span(), !value),
+            (_, Some((repeated, starts))) => (!repeated).spread(&starts),
+            _ => Bits::new(self.span(), self.0.public, State::Unary(Unary::Not, self.clone())),
         }
     }
 }

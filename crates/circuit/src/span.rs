@@ -105,6 +105,11 @@ impl Selection {
         Mask { words: self.0.mask[lane].words(), ones: self.chosen().pieces()[lane] }
     }
 
+    /// Whether one is a copy of the other.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// The span that it selects from.
     pub fn whole(&self) -> &Span {
         &self.0.whole

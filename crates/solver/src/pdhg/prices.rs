@@ -6,7 +6,7 @@
 use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 
 use super::{LEAST_STEP_BITS, PRICE_FRACTION};
-use crate::epochs::{Epoch, PERIOD, Period};
+use crate::epochs::Period;
 
 /// The bits of a price, sign included.
 const PRICE_BITS: usize = 6 + PRICE_FRACTION;
@@ -18,26 +18,41 @@ pub struct Prices {
     step: Int,
     /// A moving average of the price. Late epochs pull towards it, which damps slow oscillations.
     average: Int,
+    preconditioner: Int,
     /// The bitwise OR of recent preconditioners, so that the step does not leap when accounts hit their
-    /// bounds. It halves once in each period.
+    /// bounds. All but the last two halve in each period.
     memory: Int,
+    /// What follows from those two, once it has been needed.
+    divisor: Option<Divisor>,
 }
 
 impl Prices {
     pub fn new(firms: &Span) -> Self {
         let zero = || Int::constant(firms, 0);
-        Self { price: zero(), step: zero(), average: zero(), memory: zero() }
+        Self {
+            price: zero(),
+            step: zero(),
+            average: zero(),
+            preconditioner: zero(),
+            memory: zero(),
+            divisor: None,
+        }
     }
 
-    pub fn iterate(&mut self, epoch: &Epoch, iteration: usize, imbalance: &Int, preconditioner: &Int) {
-        let memory = match iteration == epoch.iterations.start {
-            true => Int::constant(imbalance.span(), 0),
-            false => &self.memory >> usize::from(iteration % PERIOD == PERIOD - 1),
+    /// Takes a period's preconditioner. The first of an epoch is in a new unit, and so starts the memory afresh.
+    pub fn precondition(&mut self, preconditioner: Int, is_first: bool) {
+        let earlier = |i: usize| match is_first {
+            true => Bits::constant(preconditioner.span(), false),
+            false => self.memory.bit(i + 1) | self.preconditioner.bit(i),
         };
-        self.memory = Int::from_fn(preconditioner.range(), |i| preconditioner.bit(i) | memory.bit(i));
+        self.memory = Int::from_fn(preconditioner.range(), |i| preconditioner.bit(i) | earlier(i));
+        (self.preconditioner, self.divisor) = (preconditioner, None);
+    }
 
-        let extrapolated = self.extrapolate(epoch.period(iteration));
-        self.step = newton(imbalance, preconditioner, &self.memory);
+    pub fn iterate(&mut self, period: Period, imbalance: &Int) {
+        let extrapolated = self.extrapolate(period);
+        let divisor = self.divisor.get_or_insert_with(|| Divisor::new(&self.preconditioner, &self.memory));
+        self.step = divisor.newton_step(imbalance);
         self.price = wrapped(&(extrapolated - &self.step));
     }
 
@@ -61,19 +76,19 @@ impl Prices {
     }
 
     pub fn load(state: &mut SecretState, firms: &Span) -> Self {
-        let [price, step, average, memory] = PARTS.map(|key| state.get(key, firms));
-        Self { price, step, average, memory }
+        let [price, step, average, preconditioner, memory] = PARTS.map(|key| state.get(key, firms));
+        Self { price, step, average, preconditioner, memory, divisor: None }
     }
 
     /// Forgets all but the prices.
     pub fn retire(state: &mut SecretState) {
-        [STEP, AVERAGE, MEMORY].into_iter().for_each(|key| state.remove(key));
+        [STEP, AVERAGE, PRECONDITIONER, MEMORY].into_iter().for_each(|key| state.remove(key));
     }
 
     pub fn parts(&self) -> Vec<Entry<'_>> {
         PARTS
             .into_iter()
-            .zip([&self.price, &self.step, &self.average, &self.memory])
+            .zip([&self.price, &self.step, &self.average, &self.preconditioner, &self.memory])
             .map(|(key, value)| key.with(value))
             .collect()
     }
@@ -82,42 +97,55 @@ impl Prices {
 pub const PRICE: Key<Vector> = Key::new("descent: prices");
 const STEP: Key<Vector> = Key::new("descent: price steps");
 const AVERAGE: Key<Vector> = Key::new("descent: anchors");
+const PRECONDITIONER: Key<Vector> = Key::new("descent: preconditioners");
 const MEMORY: Key<Vector> = Key::new("descent: memories");
-const PARTS: [Key<Vector>; 4] = [PRICE, STEP, AVERAGE, MEMORY];
+const PARTS: [Key<Vector>; 5] = [PRICE, STEP, AVERAGE, PRECONDITIONER, MEMORY];
 
-/// The imbalance over the preconditioner, times about 1.6, and at most 3/4 either way. If the memory has
-/// more bits than the preconditioner, its highest bit stands in for the preconditioner.
-fn newton(imbalance: &Int, preconditioner: &Int, memory: &Int) -> Int {
-    let always = Bits::constant(memory.span(), true);
-    let exponent = (memory >> 1).prompt_thermometer().readings(&always);
-    let scaled = |value: &Int, bits: usize| {
-        let shifted = |(shift, is)| (is, Int::unsigned(&(value >> shift).low_bits(bits)));
-        Int::select(exponent.iter().enumerate().map(shifted))
-    };
-
-    // The quotient is cut off at a half. It has one more fraction bit than a price, to round by.
-    let halves = imbalance >> (LEAST_STEP_BITS - 1);
-    let (too_large, sign) = (scaled(&size(&halves), 1).bit(0), imbalance.is_negative());
-    let fraction = scaled(&(imbalance << (PRICE_FRACTION + 1 - LEAST_STEP_BITS)), PRICE_FRACTION);
-    let quotient =
-        Int::from_fn(-1 << PRICE_FRACTION..=(1 << PRICE_FRACTION) - 1, |i| match i < PRICE_FRACTION {
-            true => too_large.choose(&!&sign, &fraction.bit(i)),
-            false => sign.clone(),
-        });
-
-    // Dividing by a power of two alone would let some firms oscillate while others crawl. So the
-    // preconditioner's next two bits choose a factor of 3/2, 5/4, 1 or 3/4.
-    let leading = scaled(&(preconditioner << 2), 3);
-    let cases = leading.assume_range(0..=3).when(&leading.bit(2)).one_hot(&always);
-    let quarter = &quotient >> 2;
-    let extra = Int::select([(&cases[0], &quotient >> 1), (&cases[3], -&quarter), (&cases[1], quarter)]);
-    &quotient.add_with_carry(&extra, &always) >> 1
+/// A preconditioner in floating point. If the memory has more bits, its highest bit stands in for the preconditioner.
+struct Divisor {
+    /// A thermometer of the exponent, and its reading.
+    below: Int,
+    exponent: Vec<Bits>,
+    /// The two bits after the leading one, one-hot.
+    mantissa: Vec<Bits>,
 }
 
-/// A thermometer of a signed number's magnitude, whose highest bit is the highest that differs from the
-/// next. So it need not wait for the sign.
-fn size(value: &Int) -> Int {
-    Int::from_fn(0..=*value.range().end(), |i| value.bit(i) ^ value.bit(i + 1)).prompt_thermometer()
+impl Divisor {
+    fn new(preconditioner: &Int, memory: &Int) -> Self {
+        let always = Bits::constant(memory.span(), true);
+        let below = (memory >> 1).prompt_thermometer();
+        let exponent = below.readings(&always);
+        let leading = scaled(&exponent, &(preconditioner << 2), 3);
+        Self { below, exponent, mantissa: leading.assume_range(0..=3).when(&leading.bit(2)).one_hot(&always) }
+    }
+
+    /// The imbalance over the preconditioner, times about 1.6, and at most 3/4 either way.
+    fn newton_step(&self, imbalance: &Int) -> Int {
+        // The quotient is cut off at a half. It has one more fraction bit than a price, to round by. A number's
+        // highest bit that differs from the next gives its size, without waiting for its sign.
+        let halves = imbalance >> (LEAST_STEP_BITS - 1);
+        let size = Int::from_fn(0..=*halves.range().end(), |i| halves.bit(i) ^ halves.bit(i + 1));
+        let (too_large, sign) = (self.below.is_below(&size), imbalance.is_negative());
+        let fraction = imbalance << (PRICE_FRACTION + 1 - LEAST_STEP_BITS);
+        let fraction = scaled(&self.exponent, &fraction, PRICE_FRACTION);
+        let quotient =
+            Int::from_fn(-1 << PRICE_FRACTION..=(1 << PRICE_FRACTION) - 1, |i| match i < PRICE_FRACTION {
+                true => too_large.choose(&!&sign, &fraction.bit(i)),
+                false => sign.clone(),
+            });
+
+        // Dividing by a power of two alone would let some firms oscillate while others crawl. So the mantissa
+        // chooses a factor of 3/2, 5/4, 1 or 3/4.
+        let (cases, quarter) = (&self.mantissa, &quotient >> 2);
+        let extra = Int::select([(&cases[0], &quotient >> 1), (&cases[3], -&quarter), (&cases[1], quarter)]);
+        &quotient.add_with_carry(&extra, &Bits::constant(sign.span(), true)) >> 1
+    }
+}
+
+/// The low `bits` of a value over 2 to a power, which is one-hot.
+fn scaled(exponent: &[Bits], value: &Int, bits: usize) -> Int {
+    let shifted = |(shift, is)| (is, Int::unsigned(&(value >> shift).low_bits(bits)));
+    Int::select(exponent.iter().enumerate().map(shifted))
 }
 
 fn wrapped(price: &Int) -> Int {

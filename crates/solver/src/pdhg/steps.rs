@@ -30,9 +30,11 @@ impl Steps {
         epoch: &Epoch,
         last_class: Option<&Int>,
     ) -> Result<Self, Abort> {
-        let size = top.plus(-1).positive_part().shallow_thermometer();
+        // The bits of an empty window's -1 are all set.
+        let strides = &top.plus(-1) >> (LEAST_STEP_BITS + 1 + epoch.stride_bits);
+        let size = strides.shallow_thermometer();
         let highest = Vec::from_iter(
-            (1..=STEP_BITS).map(|class| size.bit(LEAST_STEP_BITS + class + epoch.stride_bits)),
+            (0..STEP_BITS).map(|i| size.bit(i.min(size.bits().len() - 1)) ^ strides.is_negative()),
         );
         let floor = epoch.periods[0].floor.max(epoch.lowered).min(STEP_BITS);
         let above_floor = Vec::from_iter((floor..STEP_BITS).map(|i| match last_class {
@@ -51,7 +53,9 @@ impl Steps {
     /// Each payable's number times its step, in shortest steps.
     pub fn times(&self, value: &Int) -> Int {
         let classes = one_hot(&self.class[Payable]);
-        Int::select(classes.iter().enumerate().map(|(class, is)| (is, value << class)))
+        let product = Int::select(classes.iter().enumerate().map(|(class, is)| (is, value << class)));
+        let sign = product.bits().len() - 1;
+        Int::from_fn(product.range(), |i| if i < sign { product.bit(i) } else { value.is_negative() })
     }
 
     /// Each firm's sum of the steps of its free accounts on one side.

@@ -10,7 +10,7 @@ use gridlock_graph::{Graph, Sides};
 
 use super::steps::Steps;
 use super::{GAIN_FRACTION, LEAST_STEP_BITS, Pdhg, STEP_BITS};
-use crate::epochs::Epoch;
+use crate::epochs::{Epoch, PERIOD};
 
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;
@@ -61,7 +61,7 @@ impl Window {
         state.put(machine, &parts)
     }
 
-    /// Moves every flow along its gain. Returns each firm's preconditioner, in shortest steps.
+    /// Moves every flow along its gain. At the start of a period, returns each firm's preconditioner, in shortest steps.
     pub fn iterate(
         &mut self,
         machine: &mut Machine,
@@ -69,15 +69,17 @@ impl Window {
         gain: &Int,
         epoch: &Epoch,
         iteration: usize,
-    ) -> Result<Int, Abort> {
+    ) -> Result<Option<Int>, Abort> {
         let jump = 1 << (GAIN_FRACTION + JUMP_BITS);
         let small_gain = gain.assume_range(-jump..=jump - 1);
         let is_free = self.nudge(gain, &small_gain);
-        let (positions, is_free) = graph.copy_to_reverse_arcs_with(machine, &self.position, &[is_free])?;
+        let flags = Vec::from_iter(iteration.is_multiple_of(PERIOD).then(|| is_free.clone()));
+        let (positions, flags) = graph.copy_to_reverse_arcs_with(machine, &self.position, &flags)?;
         self.sum = net(graph, &positions);
-        let sum = |side| self.steps.sum(graph, side, &is_free[side][0]);
-        let preconditioner = sum(Payable) + sum(Receivable);
-        self.steps.adapt(machine, graph, &small_gain, &is_free[Payable][0], epoch, iteration)?;
+        let sum = |side| flags[side].first().map(|is_free| self.steps.sum(graph, side, is_free));
+        let preconditioner =
+            sum(Payable).zip(sum(Receivable)).map(|(payables, receivables)| payables + receivables);
+        self.steps.adapt(machine, graph, &small_gain, &is_free, epoch, iteration)?;
         Ok(preconditioner)
     }
 
@@ -90,11 +92,11 @@ impl Window {
         let request = self.steps.times(small_gain);
         let wanted = self.position.plus_rounded(&request, GAIN_FRACTION - LEAST_STEP_BITS);
 
-        let below_top = wanted.is_below(&self.top);
-        let is_free = (&below_top ^ wanted.is_negative()) & !&jumps;
-        let to_top = !jumps.choose(&gain.is_negative(), &below_top);
-        self.position =
-            Int::select([(&is_free, wanted.assume_range(self.top.range())), (&to_top, self.top.clone())]);
+        // No request is longer than the range of a position, so one more bit shows an overflow either way.
+        let (overflows, wanted) = (wanted.bit(WIDTH) | jumps, wanted.assume_range(self.top.range()));
+        let is_free = wanted.is_below(&self.top) & !&overflows;
+        let to_top = !(overflows & gain.is_negative()) ^ &is_free;
+        self.position = Int::select([(&is_free, wanted), (&to_top, self.top.clone())]);
         is_free
     }
 
