@@ -55,17 +55,13 @@ impl Lengths<'_> {
     pub fn measure(
         &self,
         machine: &mut Machine,
-        partition: &Partition,
         residuals: &Sides<Int>,
         gains: &Sides<Int>,
-        excess: &Int,
-        root: &Bits,
+        thin_bits: &Int,
     ) -> Result<Sides<Arcs>, Abort> {
         let Self { graph, sweep, direction } = *self;
         let reaches = Sides::from_fn(|side| residuals[side].thermometer());
-        reaches.0.iter().for_each(|reaches| machine.schedule_early(reaches.bits()));
-        // A root gathers its cell's imbalance, and so says nothing about the others'.
-        let thin_bits = thin_bits(machine, partition, &excess.when(&!root))?;
+        let thin_bits = thin_bits.one_hot(&Bits::constant(&graph.firms, true));
 
         // For each class, the arcs that are in it or in a wider one.
         let within = Sides::from_fn(|side| {
@@ -108,13 +104,12 @@ impl Lengths<'_> {
     }
 }
 
-/// For each firm, the most bits that a thin arc has in its cell, one-hot.
-fn thin_bits(machine: &mut Machine, partition: &Partition, excess: &Int) -> Result<Vec<Bits>, Abort> {
+/// For each firm, the most bits that a thin arc has in its cell.
+pub fn thin_bits(machine: &mut Machine, partition: &Partition, excess: &Int) -> Result<Int, Abort> {
     let size = excess.magnitude().saturate(RESIDUAL_BITS);
     // The magnitude of a negative number lacks one.
     let size = size + Int::from(&excess.is_negative());
     let sums = partition.sums(machine, &[size, Int::from(&excess.is_nonzero())])?;
     let bits = (sums[0].bit_length() - sums[1].bit_length()).plus(1).positive_part();
-    let bits = bits.min(&Int::constant(bits.span(), RESIDUAL_BITS as i128 - 2));
-    Ok(bits.one_hot(&Bits::constant(bits.span(), true)))
+    Ok(bits.min(&Int::constant(bits.span(), RESIDUAL_BITS as i128 - 2)))
 }

@@ -13,11 +13,11 @@ mod push;
 mod spill;
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Key, SecretState, Vector, width_of};
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector, width_of};
 use gridlock_graph::{Forest, Graph, Oblivious, Partition, Sides};
 
 use self::flood::Flood;
-use self::lengths::Lengths;
+use self::lengths::{Lengths, thin_bits};
 use crate::labels::Direction;
 use crate::pdhg::{FLOW_FRACTION, GAIN_FRACTION, Pdhg, gain};
 use crate::schedule::{MAX_WEIGHT, SolveSchedule};
@@ -115,21 +115,41 @@ impl Sweeps<'_, '_, '_> {
     pub fn flood(&mut self, number: usize, first: usize) -> Result<Option<usize>, Abort> {
         let Self { graph, partition, schedule, .. } = *self;
         let sweep = &schedule.sweeps[number];
-        let excess = wrapped(&self.state.get(EXCESS, &graph.firms));
+        let (excess, root) =
+            (wrapped(&self.state.get(EXCESS, &graph.firms)), self.state.get(ROOT, &graph.firms).bit(0));
+        // A root gathers its cell's imbalance, and so says nothing about the others'.
+        let spread_out = excess.when(&!&root);
+        // The mean imbalance leaps in and after a two-way sweep. Later sweeps go by that of the sweep before them, which is
+        // measured in the layers of its flood.
+        let measures_first =
+            number == 0 || schedule.sweeps[number.saturating_sub(2)..=number].iter().any(|it| it.two_way);
         let mut flood = if first == 0 {
+            if measures_first {
+                let thin_bits = thin_bits(self.machine, partition, &spread_out)?;
+                self.state.put(self.machine, &[THIN_BITS.with(&thin_bits)])?;
+            }
+            let thin_bits = self.state.get(THIN_BITS, &graph.firms);
             let residuals = self.accounts(Sides([RESIDUAL[number % 2], RECEIVABLES_RESIDUAL]));
-            let root = self.state.get(ROOT, &graph.firms).bit(0);
             let gains = self.accounts(GAIN);
             let lengths = Lengths { graph, sweep, direction: Direction::of_phase(number) };
-            let arcs = lengths.measure(self.machine, partition, &residuals, &gains, &excess, &root)?;
-            Flood::new(graph, sweep, arcs, &root)
+            Flood::new(graph, sweep, lengths.measure(self.machine, &residuals, &gains, &thin_bits)?, &root)
         } else {
             Flood::load(self.state, graph, sweep)
         };
         let steps = sweep.passes.div_ceil(schedule.sizes.flood_passes);
         let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
-        flood.advance(self.machine, number, first..end, &excess.is_negative())?;
-        flood.store(self.machine, self.state, end)?;
+        let mut advance =
+            |machine: &mut Machine| flood.advance(machine, number, first..end, &excess.is_negative());
+        if first == 0 && !measures_first {
+            self.machine.defer(advance)?;
+            let thin_bits = thin_bits(self.machine, partition, &spread_out)?;
+            self.machine.schedule_early(thin_bits.bits());
+            flood.store(self.machine, self.state, end)?;
+            self.state.put(self.machine, &[THIN_BITS.with(&thin_bits)])?;
+        } else {
+            advance(self.machine)?;
+            flood.store(self.machine, self.state, end)?;
+        }
         Ok((end < sweep.passes).then_some(end))
     }
 
@@ -211,7 +231,7 @@ impl Sweeps<'_, '_, '_> {
 
     /// Takes the sweeps out of the state.
     pub fn retire(state: &mut SecretState) {
-        let keys = [UNIT, ROOT, WAS_BLOCKED, FIRST_BELOW, EXCESS, RECEIVABLES_RESIDUAL]
+        let keys = [UNIT, ROOT, THIN_BITS, WAS_BLOCKED, FIRST_BELOW, EXCESS, RECEIVABLES_RESIDUAL]
             .into_iter()
             .chain(RESIDUAL)
             .chain(BASE)
@@ -236,6 +256,8 @@ fn modulo(residual: &Int) -> Int {
 const UNIT: Key<Vector> = Key::new("sweeps: flow units");
 const WAS_BLOCKED: Key<Vector> = Key::new("sweeps: blocked firms");
 const ROOT: Key<Vector> = Key::new("sweeps: roots");
+/// The last measure of [`thin_bits`].
+const THIN_BITS: Key<Vector> = Key::new("sweeps: bits of thin arcs");
 /// Each account's gain: its sign, and then its size.
 const GAIN: Sides<Key<Vector>> =
     Sides([Key::new("sweeps: payables' gains"), Key::new("sweeps: receivables' gains")]);
