@@ -9,14 +9,20 @@ use crate::{Bits, Int, width_of};
 
 impl Int {
     /// Where it is less than `other`.
+    pub fn is_below(&self, other: &Self) -> Bits {
+        let ((min, max), (other_min, other_max)) = (self.range().into_inner(), other.range().into_inner());
+        match max < other_min || min >= other_max {
+            true => Bits::constant(self.span(), max < other_min),
+            false => self.compare(other).0,
+        }
+    }
+
+    /// Where it is less than `other`, and where they are equal.
     ///
     /// It costs one gate a bit, like a ripple, and is never deeper. If all `n` bits are there at once it takes about
     /// `√(2n)` layers: the carry skips blocks of growing length (Lehman and Burla, 1961), each in one sum of products.
-    pub fn is_below(&self, other: &Self) -> Bits {
+    pub fn compare(&self, other: &Self) -> (Bits, Bits) {
         let ((min, max), (other_min, other_max)) = (self.range().into_inner(), other.range().into_inner());
-        if max < other_min || min >= other_max {
-            return Bits::constant(self.span(), max < other_min);
-        }
         let both = min.min(other_min)..=max.max(other_max);
         let (width, is_signed) = (width_of(&both), *both.start() < 0);
         // Where two bits differ, either tells the outcome. A public one costs no product.
@@ -31,12 +37,16 @@ impl Int {
         let places = Vec::from_iter((0..width).map(place));
 
         let (mut is_below, mut rest) = (Bits::constant(self.span(), false), &places[..]);
+        let mut blocks_differ = Vec::new();
         while !rest.is_empty() {
             let is_in_time = |len: &usize| layers_to_compare(&rest[..*len]) <= is_below.depth();
             let len = (2..=rest.len()).take_while(is_in_time).last().unwrap_or(1);
-            is_below = skip(rest.split_off(..len).expect("a block is no longer than the rest"), &is_below);
+            let are_equal;
+            (is_below, are_equal) =
+                skip(rest.split_off(..len).expect("a block is no longer than the rest"), &is_below);
+            blocks_differ.push(!are_equal);
         }
-        is_below
+        (is_below, !Bits::any(self.span(), &blocks_differ))
     }
 
     /// The sum in a logarithmic number of layers, for about three times the gates (Sklansky, 1960).
@@ -100,8 +110,9 @@ struct Place {
     outcome: Bits,
 }
 
-/// The outcome of a block of places, or `lower` where all are equal. It costs one gate for each.
-fn skip(block: &[Place], lower: &Bits) -> Bits {
+/// The outcome of a block of places, or `lower` where all are equal; and where they are. It costs one gate
+/// for each.
+fn skip(block: &[Place], lower: &Bits) -> (Bits, Bits) {
     let mut outcome = block[block.len() - 1].outcome.clone();
     let mut are_equal = Bits::constant(lower.span(), true);
     for (i, place) in block.iter().enumerate().rev() {
@@ -109,7 +120,7 @@ fn skip(block: &[Place], lower: &Bits) -> Bits {
         are_equal = are_equal & &place.is_equal;
         outcome = outcome ^ (&are_equal & (&place.outcome ^ next));
     }
-    outcome
+    (outcome, are_equal)
 }
 
 /// When [`skip`] knows whether a whole block is equal.

@@ -109,15 +109,13 @@ impl Names {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
         let (reference, counterparty) = (table.split_off(64), table);
 
-        let name = Int::unsigned(&counterparty);
-        let (this, following) = (name.compress(&next.early), name.compress(&next.late));
-        let changes = Bits::differ(this.bits(), following.bits());
-        let number = Int::unsigned(&[&reference[..], &priority].concat());
-        let ascends = changes.choose(
-            &this.is_below(&following),
-            &number.compress(&next.early).is_below(&number.compress(&next.late)),
-        );
-        let ends_account = !(!changes).expand(&next.early);
+        let with_next = |word: &[Bits]| {
+            let word = Int::unsigned(word);
+            word.compress(&next.early).compare(&word.compress(&next.late))
+        };
+        let (rises, stays) = with_next(&counterparty);
+        let ascends = rises ^ (&stays & with_next(&[&reference[..], &priority].concat()).0);
+        let ends_account = !stays.expand(&next.early);
 
         let mut allowed: Vec<i64> =
             layout.sides().map(|(shape, side)| shape.accounts_on(side) as i64).collect();

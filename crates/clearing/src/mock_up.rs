@@ -2,6 +2,7 @@
 //!
 //! The solver's work depends on the job's shape alone, so the books need not be read or joined.
 
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
 use gridlock_graph::{Sides, permutation_span};
 use gridlock_solver::{SolveStage, SolverStage};
@@ -57,10 +58,7 @@ fn joined(machine: &mut Machine, job: &Job) -> Result<SecretState, Error> {
     let reverse_arcs =
         Int::positions(&permutation_span(machine.lanes(), Sides::from_fn(|side| accounts[side].inner())));
     let mut state = SecretState::default();
-    for side in gridlock_book::Side::BOTH {
-        let capacity = Int::public(accounts[side].inner(), 0..=(1 << 48) - 1, |_| 1);
-        state.put(machine, &[CAPACITY[side].with(&capacity)])?;
-    }
-    state.put(machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
+    let capacity = Int::public(accounts[Payable].inner(), 0..=(1 << 48) - 1, |_| 1);
+    state.put(machine, &[CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)])?;
     Ok(state)
 }

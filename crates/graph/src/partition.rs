@@ -1,7 +1,7 @@
 //! A secret partition of the firms into *cells*, and reductions within each cell.
 //!
 //! The firms are sorted by their labels once. After that a reduction opens nothing: it goes along a route
-//! into the sorted order, where each cell is a run, and comes back along another.
+//! into the sorted order, where each cell is a run, and comes back the same way.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -43,8 +43,7 @@ impl PartitionCache {
     /// Frees the routes of the partitions that are no longer in use.
     fn release(&mut self, machine: &mut Machine) -> Result<(), Abort> {
         let unused = self.all.extract_if(.., |cells| Rc::strong_count(cells) == 1);
-        let mut routes = unused.flat_map(|cells| [cells.to_sorted.clone(), cells.to_firms.clone()]);
-        routes.try_for_each(|route| machine.forget(route))
+        unused.map(|cells| cells.to_firms.clone()).try_for_each(|route| machine.forget(route))
     }
 
     pub(crate) fn forget(mut self, machine: &mut Machine) -> Result<(), Abort> {
@@ -72,13 +71,11 @@ impl Partition {
         cache.release(opener)?;
 
         let to_firms = opener.route(&origins, firms, Leak::ShuffledPermutation)?;
-        let places = opener.send(&to_firms, &Int::positions(&span))?;
         let is_first = Int::public(&span, 0..=1, |place| i64::from(place == 0)).bit(0);
         let starts = is_first | Bits::differ(keys.bits(), &opener.regroup(keys.bits(), -1, &span)?);
         let runs = Runs::new(opener, &starts)?;
-        let to_sorted = opener.route(&places, &span, Leak::ShuffledPermutation)?;
 
-        let cells = Rc::new(Cells { to_sorted, to_firms, runs });
+        let cells = Rc::new(Cells { to_sorted: to_firms.inverse(&span), to_firms, runs });
         cache.all.push(cells.clone());
         Ok(Self { label: label.clone(), cells: Some(cells) })
     }

@@ -31,8 +31,8 @@ const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
 /// The accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
 const IS_LINKED: Sides<Key<Vector>> = Sides([Key::new("linked payables"), Key::new("linked receivables")]);
 const LINKS: Key<Vector> = Key::new("links");
-pub const CAPACITY: Sides<Key<Vector>> =
-    Sides([Key::new("payable capacities"), Key::new("receivable capacities")]);
+/// Of the payables.
+pub const CAPACITY: Key<Vector> = Key::new("capacities");
 pub const REVERSE_ARCS: Key<Vector> = Key::new("mates");
 
 /// For each batch, the names and setoffs of its old books.
@@ -156,16 +156,15 @@ impl<'a> StepContext<'a, '_> {
     /// Adds up each account's confirmed invoices, and takes its link from the first of them.
     pub(super) fn merge(&mut self) -> Result<Stage, Abort> {
         let grouping = Sides::from_fn(|side| self.grouping(side));
-        let capacity = Sides::from_fn(|side| grouping[side].sum(&self.confirmed(side)));
+        let capacity = grouping[Payable].sum(&self.confirmed(Payable));
         let Sides([(first, payables), (_, receivables)]) =
             Sides::from_fn(|side| grouping[side].first(&self.is_confirmed(side)));
         let links = grouping[Payable].xor(&self.state.take(MATCHED_ACCOUNT, first.span()).when(&first));
         let is_linked = Sides([Int::from(&payables), Int::from(&receivables)]);
         drop((grouping, first));
 
-        let parts = Side::BOTH
-            .map(|side| [CAPACITY[side].with(&capacity[side]), IS_LINKED[side].with(&is_linked[side])]);
-        self.state.put(self.machine, &[parts.as_flattened(), &[LINKS.with(&links)]].concat())?;
+        let parts = Side::BOTH.map(|side| IS_LINKED[side].with(&is_linked[side]));
+        self.state.put(self.machine, &[parts, [CAPACITY.with(&capacity), LINKS.with(&links)]].concat())?;
         Ok(Stage::Pair)
     }
 
@@ -179,16 +178,18 @@ impl<'a> StepContext<'a, '_> {
         Ok(Stage::Solve(SolverStage::Begin, Verdicts::default()))
     }
 
-    /// Sets up the route between each account and its reverse arc.
+    /// Sets up the route between each account and its reverse arc, and sends the capacities along it.
     pub(super) fn graph(&mut self) -> Result<Graph, Abort> {
-        let capacity =
-            Sides::from_fn(|side| self.state.get(CAPACITY[side], self.layout.fronts(side).chosen()));
-        let span = permutation_span(self.machine.lanes(), Sides::from_fn(|side| capacity[side].span()));
+        let accounts = Sides::from_fn(|side| self.layout.accounts(side));
+        let span = permutation_span(self.machine.lanes(), Sides::from_fn(|side| accounts[side].inner()));
         let reverse_arcs = self.state.get(REVERSE_ARCS, &span);
-        let forth = self.machine.route(&reverse_arcs, &span, Leak::ShuffledPermutation)?;
-        let back = forth.inverse(capacity[Payable].span());
-        let routes = Sides([forth.arriving_on(capacity[Receivable].span()), back]);
-        Ok(Graph::new(Sides::from_fn(|side| self.layout.accounts(side)), capacity, routes))
+        let forth =
+            self.machine.route(&reverse_arcs, accounts[Receivable].inner(), Leak::ShuffledPermutation)?;
+        let back = forth.inverse(accounts[Payable].inner());
+        let capacity = self.state.get(CAPACITY, accounts[Payable].inner());
+        let capacity = Sides([capacity.clone(), self.machine.send(&forth, &capacity)?]);
+        self.machine.evaluate(capacity[Receivable].bits())?;
+        Ok(Graph::new(accounts, capacity, Sides([forth, back])))
     }
 
     pub(super) fn outstanding_amounts(&mut self) -> Int {

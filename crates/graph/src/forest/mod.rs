@@ -114,7 +114,9 @@ impl<'a> Parents<'a> {
         let last_place = 2 * graph.firms.len() as i128 - 1;
         let place = |value: &Int| value.assume_range(0..=last_place);
         let to_child = Sides::from_fn(|side| graph.groups(side).split(&Int::from(&to_child[side])));
-        let in_groups = Sides::from_fn(|side| Int::shallow_sum(&to_child[side]));
+        let in_groups = Sides::from_fn(|side| {
+            to_child[side][1..].iter().fold(to_child[side][0].clone(), |sum, one| sum + one)
+        });
         let groups = |side| graph.groups(side).by_segment();
         let on_payables = groups(Payable).sum(&in_groups[Payable]);
         let children = &on_payables + groups(Receivable).sum(&in_groups[Receivable]);

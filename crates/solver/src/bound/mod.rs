@@ -119,12 +119,21 @@ fn tighten_along_links(machine: &mut Oblivious, graph: &Graph, capacity: &Int) -
 
 /// A scalar: the least of the bounds that the roundings give, and of the sum of all capacities.
 fn evaluate(machine: &mut Oblivious, graph: &Graph, capacity: &Int, price: &Int) -> Result<Int, Abort> {
-    let mut bounds = vec![capacity.clone()];
-    for rounding in 0..ROUNDINGS {
+    let gain = |machine: &mut Oblivious, rounding: i128| {
         let level = &price.plus((rounding << PRICE_FRACTION) / ROUNDINGS) >> PRICE_FRACTION;
-        bounds.push(capacity.times(&(-&graph.difference(machine, &level)?).plus(1).positive_part()));
+        graph.difference(machine, &level).map(|difference| (-&difference).plus(1))
+    };
+    // Two roundings of a price differ by at most a level, and always in the same direction. So the gains of all
+    // exceed this by at most two, and only this needs a long multiplication.
+    let common = gain(machine, 0)?.plus(-1).positive_part();
+    let mut sums = vec![capacity.times(&common), capacity.clone()];
+    for rounding in 0..ROUNDINGS {
+        let rest = (gain(machine, rounding)?.positive_part() - &common).assume_range(0..=2);
+        sums.push(Int::select([(&rest.bit(0), capacity.clone()), (&rest.bit(1), capacity << 1)]));
     }
-    let bounds = machine.totals(&bounds)?;
+    let sums = machine.totals(&sums)?;
+    let bounds =
+        Vec::from_iter(sums[2..].iter().map(|rest| sums[0].shallow_add(rest)).chain([sums[1].clone()]));
     Ok(bounds[1..].iter().fold(bounds[0].clone(), |least, bound| least.min(bound)))
 }
 
