@@ -4,7 +4,7 @@
 //! there are far fewer. Where one account ends and the next begins is secret.
 
 use gridlock_book::Side::{self, Receivable};
-use gridlock_circuit::{Bits, Compaction, Int, Segments, Selection};
+use gridlock_circuit::{Bits, Compaction, Int, Segments, Selection, width_of};
 
 use crate::layout::Layout;
 
@@ -18,6 +18,24 @@ pub fn numbers(layout: &Layout, ends_account: &Bits) -> Int {
     let (range, ends) = (0..=i128::from(count - 1), ends_account.compress(&layout.on_side[Receivable]));
     let first = Int::public(&layout.firms, range.clone(), |firm| firsts[firm]);
     layout.slots_on(Receivable).prefix_sums(&first, &Int::from(&ends)).0.assume_range(range)
+}
+
+/// For each receivable, the lowest bits of its position among all slots. Two of one book are in the order that the
+/// sign of their difference shows.
+pub fn rank(layout: &Layout) -> Int {
+    let positions = Int::positions(layout.slots.inner()).compress(&layout.on_side[Receivable]);
+    Int::unsigned(&positions.low_bits(rank_bits(layout)))
+}
+
+/// The bits of a [`rank`].
+pub fn rank_bits(layout: &Layout) -> usize {
+    1 + width_of(&(0..=layout.slots.longest() as i128))
+}
+
+/// For each account, the last invoice that its flow reaches. All before that one are set off whole.
+pub struct LastInvoice {
+    pub rank: Int,
+    pub setoff: Int,
 }
 
 /// How the slots on one side of all books fall into accounts.
@@ -66,7 +84,7 @@ impl Grouping {
     }
 
     /// Spreads each account's flow over its confirmed invoices, in the order of their slots.
-    pub fn distribute(&self, confirmed: &Int, capacity: &Int, flow: &Int) -> Int {
+    pub fn distribute(&self, confirmed: &Int, rank: &Int, capacity: &Int, flow: &Int) -> (Int, LastInvoice) {
         // A slot is set off as far as the running sum of its side stays below its account's limit.
         let zero = Int::constant(self.slots.outer(), 0);
         let earlier_accounts = self.accounts.prefix_sums(&zero, capacity).0;
@@ -77,8 +95,19 @@ impl Grouping {
         // It is set off whole if the next slot of its account is reached too.
         let is_reached = !depth.is_negative();
         let is_whole = self.slots.shift(1).earlier(&is_reached) & !&self.ends_account;
-        let is_part = is_reached ^ &is_whole;
-        confirmed.when(&is_whole).xor(&depth.assume_range(confirmed.range()).when(&is_part))
+        let is_last = is_reached ^ &is_whole;
+        let part = depth.assume_range(confirmed.range()).when(&is_last);
+        let last = LastInvoice { rank: self.xor(&rank.when(&is_last)), setoff: self.xor(&part) };
+        (confirmed.when(&is_whole).xor(&part), last)
+    }
+
+    /// The setoffs that [`Grouping::distribute`] found in the other firm's book, from each slot's `rank` there.
+    pub fn follow(&self, outstanding: &Int, is_confirmed: &Bits, rank: &Int, last: &LastInvoice) -> Int {
+        let at_slots = |values: &Int| self.compaction.spread(&values.expand(&self.fronts));
+        let last_rank = at_slots(&last.rank);
+        let is_whole = (rank - &last_rank).bit(rank.bits().len() - 1) & is_confirmed;
+        let is_last = !Bits::differ(rank.bits(), last_rank.bits()) & is_confirmed;
+        Int::select([(&is_whole, outstanding.clone()), (&is_last, at_slots(&last.setoff))])
     }
 
     /// For each account, the value at its last slot.

@@ -49,8 +49,8 @@ pub struct Matches {
     pub payload: Vec<Bits>,
     /// Whether the other party has a record with this key that consents. All clear if the records had no such column.
     pub is_told: Bits,
-    /// If it was asked for, the position of the match, or else the record's own. That is a permutation on every input.
-    pub partner: Option<Int>,
+    /// Like the payload, the lowest bits of the match's position.
+    pub position: Vec<Bits>,
 }
 
 /// The public state of a sort-join.
@@ -124,7 +124,7 @@ impl SortJoin {
         opener: &mut Opener,
         state: &mut SecretState,
         span: &Span,
-        with_partners: bool,
+        position_bits: usize,
     ) -> Result<Matches, Abort> {
         // A row is its group, tie-break, party, key, check, payload, consent and position.
         let party = self.group_bits + self.tie_break_bits;
@@ -141,27 +141,23 @@ impl SortJoin {
         let are_equal = |bits: Range<usize>| !Bits::differ(&this[bits.clone()], &next[bits]);
         let is_pair = !&this[party] & &next[party] & are_equal(key);
         let is_match = &is_pair & are_equal(check);
-        let mut for_first = vec![is_match.clone()];
-        if with_partners {
-            let [this, next] = [&this, &next].map(|row| Int::unsigned(&row[position.clone()]));
-            for_first.extend_from_slice(this.xor(&next).when(&is_match).bits());
-        }
+        let mut for_first = vec![is_match];
         let mut for_second = for_first.clone();
         if self.has_consent {
             for_first.push(&is_pair & &next[payload.end]);
             for_second.push(&is_pair & &this[payload.end]);
         }
-        let (position, mut answer) = (Int::unsigned(&this[position]), next[payload].to_vec());
-        drop((this, next));
+        let [position, next_position] = [&this, &next].map(|row| Int::unsigned(&row[position.clone()]));
+        let mut answer = [&next[payload], &next_position.low_bits(position_bits)].concat();
+        drop((this, next, next_position));
         opener.evaluate(&[&for_first[..], &for_second].concat())?;
         let for_second = opener.regroup(&for_second, -1, position.span())?;
         answer.extend(for_first.into_iter().zip(for_second).map(|(first, second)| first ^ second));
 
         let mut payload = opener.scatter(&answer, &position, span, Leak::ShuffledPermutation)?;
         let is_told = payload.pop_if(|_| self.has_consent).unwrap_or_else(|| Bits::constant(span, false));
-        let to_partner = payload.split_off(self.payload_bits + 1);
-        let partner = with_partners.then(|| Int::positions(span).xor(&Int::unsigned(&to_partner)));
-        Ok(Matches { found: payload.remove(self.payload_bits), payload, is_told, partner })
+        let found = payload.remove(self.payload_bits + position_bits);
+        Ok(Matches { found, position: payload.split_off(self.payload_bits), payload, is_told })
     }
 }
 

@@ -104,9 +104,14 @@ impl Graph {
         ))
     }
 
+    /// For each payable, its receivable's number.
+    pub fn of_reverse_arcs(&self, machine: &mut Machine, receivables: &Int) -> Result<Int, Abort> {
+        machine.send(&self.to_reverse[Receivable], receivables)
+    }
+
     /// For each payable, its creditor's number.
     pub fn of_creditors(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
-        machine.send(&self.to_reverse[Receivable], &self.accounts[Receivable].spread(firms))
+        self.of_reverse_arcs(machine, &self.accounts[Receivable].spread(firms))
     }
 
     /// For each payable, its debtor's number less its creditor's.

@@ -1,12 +1,13 @@
 //! The steps from the best flow to the statements.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Key, Leak, Vector};
+use gridlock_circuit::{Abort, Int, Key, Vector};
 use gridlock_graph::{Graph, Sides};
 use gridlock_solver::BoundStage;
 
-use super::joining::{CONFIRMED, IS_TOLD, PARTNERS};
+use super::joining::{CONFIRMED, IS_TOLD, MATCHED_RANK};
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
+use crate::accounts::{self, LastInvoice};
 use crate::result;
 
 const SETOFFS: Sides<Key<Vector>> =
@@ -16,15 +17,23 @@ impl StepContext<'_, '_> {
     pub(super) fn distribute(&mut self, graph: &Graph, ending: Ending) -> Result<Stage, Abort> {
         let best = self.with_solver(graph, |solver| solver.flow());
         let flow = graph.copy_to_reverse_arcs(self.machine, &best)?;
-        let (slots, on_side) = (self.layout.slots.inner(), &self.layout.on_side);
-        let confirmed = self.confirmed(Receivable);
-        let of_creditors =
-            self.grouping(Receivable).distribute(&confirmed, graph.capacity(Receivable), &flow[Receivable]);
+        let (confirmed, rank) = (self.confirmed(Receivable), accounts::rank(self.layout));
+        let (of_creditors, last) = self.grouping(Receivable).distribute(
+            &confirmed,
+            &rank,
+            graph.capacity(Receivable),
+            &flow[Receivable],
+        );
 
-        // Only the creditor's book has the order of the due dates, so each payable is told by its match.
-        let (sent, partners) = (of_creditors.expand(&on_side[Receivable]), self.state.take(PARTNERS, slots));
-        let arrived = self.machine.scatter(sent.bits(), &partners, slots, Leak::ShuffledPermutation)?;
-        let setoffs = Sides([sent.with_bits(&arrived).compress(&on_side[Payable]), of_creditors]);
+        // Only the creditor's book has the order of the due dates, so it tells the debtor's where the flow ended.
+        let mut tell = |values: &Int| graph.of_reverse_arcs(self.machine, values);
+        let last = LastInvoice { rank: tell(&last.rank)?, setoff: tell(&last.setoff)? };
+        let payables = &self.layout.on_side[Payable];
+        let (outstanding, is_confirmed) =
+            (self.outstanding_amounts().compress(payables), self.is_confirmed(Payable));
+        let rank = self.state.take(MATCHED_RANK, payables.chosen());
+        let setoffs =
+            Sides([self.grouping(Payable).follow(&outstanding, &is_confirmed, &rank, &last), of_creditors]);
         self.state.put(self.machine, &Side::BOTH.map(|side| SETOFFS[side].with(&setoffs[side])))?;
         Ok(match self.job.audited && ending.certified != Some(true) {
             true => Stage::Bound(ending, BoundStage::Tighten),

@@ -24,8 +24,8 @@ const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
 pub const CONFIRMED: Key<Vector> = Key::new("confirmed");
 /// For each slot, whether the other firm has a slot of its name that consents.
 pub const IS_TOLD: Key<Vector> = Key::new("told");
-/// For each slot, the position of its match, or else its own.
-pub const PARTNERS: Key<Vector> = Key::new("partners");
+/// For each confirmed payable, the [`accounts::rank`] of its match.
+pub const MATCHED_RANK: Key<Vector> = Key::new("ranks of matches");
 /// For each confirmed payable, the number of its account in the creditor's book.
 const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
 /// The accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
@@ -83,7 +83,7 @@ impl<'a> StepContext<'a, '_> {
             return Ok(Stage::CatchUp { batch, sort_join: Some(sort_join) });
         }
         let catch_up = self.batch(batch);
-        let matches = sort_join.conclude(self.machine, self.state, catch_up.span(), false)?;
+        let matches = sort_join.conclude(self.machine, self.state, catch_up.span(), 0)?;
         let outstanding = self.outstanding_amounts();
         let outstanding = catch_up.subtract(self.machine, self.layout, &matches, outstanding)?;
         self.state.put(self.machine, &[OUTSTANDING.with(&outstanding)])?;
@@ -138,16 +138,21 @@ impl<'a> StepContext<'a, '_> {
             sort_join.advance(self.machine, self.state, self.sizes)?;
             return Ok(Stage::Join(sort_join));
         }
-        let matches = sort_join.conclude(self.machine, self.state, self.layout.slots.inner(), true)?;
-        let partners = matches.partner.expect("they were asked for");
-        let account = Int::unsigned(&matches.payload).compress(&self.layout.on_side[Payable]);
+        let matches = sort_join.conclude(
+            self.machine,
+            self.state,
+            self.layout.slots.inner(),
+            accounts::rank_bits(self.layout),
+        )?;
+        let [account, rank] = [&matches.payload, &matches.position]
+            .map(|bits| Int::unsigned(bits).compress(&self.layout.on_side[Payable]));
         self.state.put(
             self.machine,
             &[
                 CONFIRMED.with(&Int::from(&matches.found)),
                 MATCHED_ACCOUNT.with(&account),
                 IS_TOLD.with(&Int::from(&matches.is_told)),
-                PARTNERS.with(&partners),
+                MATCHED_RANK.with(&rank),
             ],
         )?;
         Ok(Stage::Merge)
@@ -205,7 +210,7 @@ impl<'a> StepContext<'a, '_> {
         self.outstanding_amounts().compress(&self.layout.on_side[side]).when(&self.is_confirmed(side))
     }
 
-    fn is_confirmed(&mut self, side: Side) -> Bits {
+    pub(super) fn is_confirmed(&mut self, side: Side) -> Bits {
         self.state.get(CONFIRMED, self.layout.slots.inner()).bit(0).compress(&self.layout.on_side[side])
     }
 }
