@@ -95,16 +95,19 @@ impl Tour {
 /// name, whether the walk starts there, and its successor's name.
 fn walk(rows: &[u64], width: usize) -> Option<Vec<usize>> {
     let name = |row: u64, from: usize| (row >> from) as usize & ((1 << width) - 1);
-    let mut row_of = vec![None; rows.len()];
-    for (position, &row) in rows.iter().enumerate() {
-        *row_of.get_mut(name(row, 0))? = Some(position);
+    let mut row_of = vec![u32::MAX; rows.len()];
+    for (position, &row) in (0..).zip(rows) {
+        *row_of.get_mut(name(row, 0))? = position;
     }
+    // These look-ups do not wait for each other, and leave the walk a table that fits in the cache.
+    let mut next: Vec<u32> =
+        rows.iter().map(|&row| row_of.get(name(row, width + 1)).copied()).collect::<Option<_>>()?;
     let start = rows.iter().position(|row| row >> width & 1 == 1)?;
     let (mut walk, mut position) = (Vec::with_capacity(rows.len()), start);
     for _ in rows {
         walk.push(position);
-        // A row is taken out when it is reached, so none is reached twice.
-        position = row_of.get_mut(name(rows[position], width + 1))?.take()?;
+        // A link is taken out when it is used, so a row that came twice would lead nowhere.
+        position = std::mem::replace(next.get_mut(position)?, u32::MAX) as usize;
     }
     (position == start).then_some(walk)
 }
