@@ -19,6 +19,8 @@ pub struct Epoch {
     /// Whether residual capacities are rounded up to whole units, so that the smallest accounts take part. In
     /// the early epochs a unit may be far above them, and millions of them would outweigh the large ones.
     pub rounds_up: bool,
+    /// The iterations for which one measure of the preconditioners serves. It divides [`PERIOD`].
+    pub measures_every: usize,
     /// Iterations are numbered across all epochs.
     pub iterations: Range<usize>,
     /// The constants of its iterations.
@@ -123,6 +125,7 @@ fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> 
             stride_bits: stride_bits as usize,
             fall: fall.into(),
             rounds_up: epochs.len() >= rounding_down,
+            measures_every: PERIOD,
             iterations: start..start + PERIOD * length,
             periods: (0..length)
                 .map(|i| period(&periods[(2 * i + 1) * periods.len() / (2 * length)]))

@@ -273,7 +273,11 @@ impl Schedule {
     }
 }
 
-fn attempt(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
+fn attempt(firms: usize, tightenings: usize, mut epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
+    // With few firms, gates take no time, and there is no later attempt to make up for this one.
+    if firms < 64 {
+        epochs.iter_mut().for_each(|epoch| epoch.measures_every = 1);
+    }
     SolveSchedule::new(tightenings, epochs, Sweep::series(sweeps, &WEIGHTS, 2, firms))
 }
 

@@ -10,7 +10,7 @@
 //! We depart from the paper in the step sizes. Each account adapts its own step, as in Rprop (Riedmiller and
 //! Braun, 1993): it doubles while the flow keeps its direction, and else it halves. A firm's is a Newton
 //! step: its imbalance over its diagonal *preconditioner*, the sum of the steps of its accounts that are
-//! free to move, which is measured whenever the steps have changed. So prices converge alike for firms whose amounts are orders of magnitude apart.
+//! free to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
 
 mod prices;
 mod steps;
@@ -133,7 +133,7 @@ impl Pdhg {
             let gain = gain(machine, graph, &prices.price, &reward)?;
             let preconditioner = window.iterate(machine, graph, &gain, epoch, iteration)?;
             if let Some(preconditioner) = preconditioner {
-                prices.precondition(preconditioner, iteration == epoch.iterations.start);
+                prices.precondition(preconditioner, epoch, iteration);
             }
             prices.iterate(epoch.period(iteration), &window.imbalance());
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));

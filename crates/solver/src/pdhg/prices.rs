@@ -6,7 +6,7 @@
 use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 
 use super::{LEAST_STEP_BITS, PRICE_FRACTION};
-use crate::epochs::Period;
+use crate::epochs::{Epoch, PERIOD, Period};
 
 /// The bits of a price, sign included.
 const PRICE_BITS: usize = 6 + PRICE_FRACTION;
@@ -39,11 +39,12 @@ impl Prices {
         }
     }
 
-    /// Takes a period's preconditioner. The first of an epoch is in a new unit, and so starts the memory afresh.
-    pub fn precondition(&mut self, preconditioner: Int, is_first: bool) {
-        let earlier = |i: usize| match is_first {
+    /// Takes a new preconditioner. The first of an epoch is in a new unit, and so starts the memory afresh.
+    pub fn precondition(&mut self, preconditioner: Int, epoch: &Epoch, iteration: usize) {
+        let halvings = usize::from(iteration.is_multiple_of(PERIOD));
+        let earlier = |i: usize| match iteration == epoch.iterations.start {
             true => Bits::constant(preconditioner.span(), false),
-            false => self.memory.bit(i + 1) | self.preconditioner.bit(i),
+            false => self.memory.bit(i + halvings) | self.preconditioner.bit(i),
         };
         self.memory = Int::from_fn(preconditioner.range(), |i| preconditioner.bit(i) | earlier(i));
         (self.preconditioner, self.divisor) = (preconditioner, None);

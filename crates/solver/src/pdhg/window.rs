@@ -10,7 +10,7 @@ use gridlock_graph::{Graph, Sides};
 
 use super::steps::Steps;
 use super::{GAIN_FRACTION, LEAST_STEP_BITS, Pdhg, STEP_BITS};
-use crate::epochs::{Epoch, PERIOD};
+use crate::epochs::Epoch;
 
 /// At a gain or a loss of 2 to this power, a flow jumps to the end of its window.
 const JUMP_BITS: usize = 2;
@@ -61,7 +61,7 @@ impl Window {
         state.put(machine, &parts)
     }
 
-    /// Moves every flow along its gain. At the start of a period, returns each firm's preconditioner, in shortest steps.
+    /// Moves every flow along its gain. If the epoch measures them now, returns the firms' preconditioners, in shortest steps.
     pub fn iterate(
         &mut self,
         machine: &mut Machine,
@@ -73,7 +73,7 @@ impl Window {
         let jump = 1 << (GAIN_FRACTION + JUMP_BITS);
         let small_gain = gain.assume_range(-jump..=jump - 1);
         let is_free = self.nudge(gain, &small_gain);
-        let flags = Vec::from_iter(iteration.is_multiple_of(PERIOD).then(|| is_free.clone()));
+        let flags = Vec::from_iter(iteration.is_multiple_of(epoch.measures_every).then(|| is_free.clone()));
         let (positions, flags) = graph.copy_to_reverse_arcs_with(machine, &self.position, &flags)?;
         self.sum = net(graph, &positions);
         let sum = |side| flags[side].first().map(|is_free| self.steps.sum(graph, side, is_free));
