@@ -41,7 +41,7 @@ begins with its digits instead, so the lowest invoice number goes first. And the
 balance for every slot, but that both sides hold the same figure now follows from the construction and is tested, not checked
 in the circuit.
 
-[Since then](longest-overdue-first.md) the creditor's due dates decide, and the permutation between invoices is set up after all.
+[Since then](longest-overdue-first.md) the creditor's due dates decide, and the debtor is told where each flow ended.
 
 ## Smaller choices
 

@@ -20,4 +20,6 @@ A whole date would cost 900. So the slot has a *priority* of 6 bits instead. Slo
 Beyond, neighbouring stretches share: 640 invoices numbered against their dates are set off in the right groups of ten.
 
 On `market` with 10,000 firms the night went from 108,862 to 109,643 ANDs an invoice and from 81,402 to 81,596 layers, with the same setoffs. We had expected 150: we forgot that
-setting up a route sends 128 bits of tags for each row, which is 550 of the 780. That is about 1% of a night at full size, and by our estimates the rank and partial amount would be no cheaper, since they need the same 6 bits in the sort. We did not build it.
+setting up a route sends 128 bits of tags for each row, which is 550 of the 780. That is about 1% of a night at full size, and by our estimates the rank and partial amount would be no cheaper, since they need the same 6 bits in the sort. 
+
+**That estimate was wrong, and the rank and partial amount are now what runs** ([the figures](fewer-gates.md#the-join-and-the-ending)). The rank is the match's position, which the join has anyway.
