@@ -24,7 +24,7 @@ const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
 pub const CONFIRMED: Key<Vector> = Key::new("confirmed");
 /// For each slot, whether the other firm has a slot of its name that consents.
 pub const IS_TOLD: Key<Vector> = Key::new("told");
-/// For each confirmed payable, the [`accounts::rank`] of its match.
+/// For each payable, the [`accounts::rank`] of its match, or zero.
 pub const MATCHED_RANK: Key<Vector> = Key::new("ranks of matches");
 /// For each confirmed payable, the number of its account in the creditor's book.
 const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
@@ -144,7 +144,7 @@ impl<'a> StepContext<'a, '_> {
             self.layout.slots.inner(),
             accounts::rank_bits(self.layout),
         )?;
-        let [account, rank] = [&matches.payload, &matches.position]
+        let [account, rank, found] = [&matches.payload, &matches.position, &vec![matches.found.clone()]]
             .map(|bits| Int::unsigned(bits).compress(&self.layout.on_side[Payable]));
         self.state.put(
             self.machine,
@@ -152,7 +152,7 @@ impl<'a> StepContext<'a, '_> {
                 CONFIRMED.with(&Int::from(&matches.found)),
                 MATCHED_ACCOUNT.with(&account),
                 IS_TOLD.with(&Int::from(&matches.is_told)),
-                MATCHED_RANK.with(&rank),
+                MATCHED_RANK.with(&rank.when(&found.bit(0))),
             ],
         )?;
         Ok(Stage::Merge)
