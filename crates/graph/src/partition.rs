@@ -120,16 +120,31 @@ impl Partition {
 
     /// Gives each firm the reductions of its cell. Several in one call take the layers of one.
     pub fn reduce(&self, machine: &mut Machine, vectors: &[(Reduction, Int)]) -> Result<Vec<Int>, Abort> {
+        self.reduce_to(machine, vectors, |_, total| total)
+    }
+
+    /// [`Partition::reduce`], but a firm gets only what `extract` takes from the result of each vector, by its number.
+    /// The bits that it leaves cost far less.
+    pub fn reduce_to(
+        &self,
+        machine: &mut Machine,
+        vectors: &[(Reduction, Int)],
+        extract: impl Fn(usize, Int) -> Int,
+    ) -> Result<Vec<Int>, Abort> {
         let values: Vec<Int> = vectors.iter().map(|(_, values)| values.clone()).collect();
         let Some(cells) = &self.cells else {
             let totals = machine.reduce(vectors)?;
-            return Ok(totals.iter().map(|total| total.fill(self.label.span())).collect());
+            return Ok(totals
+                .into_iter()
+                .enumerate()
+                .map(|(i, total)| extract(i, total).fill(self.label.span()))
+                .collect());
         };
         let sorted = send_all(machine, &cells.to_sorted, &values)?;
         let sorted: Vec<_> = vectors.iter().map(|(how, _)| *how).zip(sorted).collect();
         let totals = cells.runs.reduce(machine, &sorted)?;
-        let bounded = |(total, (how, values)): (&Int, &(Reduction, Int))| self.bounded(*how, values, total);
-        send_all(machine, &cells.to_firms, &Vec::from_iter(totals.iter().zip(vectors).map(bounded)))
+        let wanted = |(i, total): (usize, Int)| extract(i, self.bounded(vectors[i].0, &vectors[i].1, &total));
+        send_all(machine, &cells.to_firms, &Vec::from_iter(totals.into_iter().enumerate().map(wanted)))
     }
 
     /// The sum of each firm's cell, for several vectors at the same time.

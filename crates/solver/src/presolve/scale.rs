@@ -5,7 +5,7 @@
 //! accounts for any to be typical, and is not clipped.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction};
 use gridlock_graph::{Graph, Partition};
 
 /// Only so many of a firm's payables count towards the typical size.
@@ -46,27 +46,34 @@ impl Scale {
         let reaches = capacity.thermometer();
         let has_vote = Bits::marking(&payables.select(|place, _| place < VOTES));
         let votes = |bit: &Bits| payables.sum(&Int::from(&(bit & &has_vote))).assume_range(0..=VOTES as i128);
-        let mut counts: Vec<Int> = reaches.bits().iter().map(votes).collect();
-        counts.extend(reaches.bits().iter().map(|bit| Int::from(&payables.any(bit))));
-        counts.push(Int::constant(firms, 1).assume_range(0..=1));
-        let counts = partition.sums(machine, &counts)?;
-        let (accounts, debtors, members) = (&counts[..width], &counts[width..2 * width], &counts[2 * width]);
+        let accounts = Vec::from_iter(reaches.bits().iter().map(votes));
+        let debtors = Vec::from_iter(reaches.bits().iter().map(|bit| payables.any(bit)));
+        let debtor_votes = Vec::from_iter(debtors.iter().map(Int::from));
+
+        // More than a share of the votes reach a size if one sum is negative, and only its sign need reach the firms.
+        let margin = |votes: &[Int], share_bits: usize, size: usize| {
+            (Reduction::Sum, &votes[0] - (&votes[size] << share_bits))
+        };
+        let mut vectors = Vec::from_iter((0..width).map(|size| margin(&accounts, 3, size)));
+        vectors.extend((0..width).map(|size| margin(&debtor_votes, 1, size)));
+        vectors.push((Reduction::Union, Int::unsigned(&debtors)));
+        vectors.push((Reduction::Sum, Int::constant(firms, 1).assume_range(0..=1)));
+        let sign_of_margins =
+            |i, total: Int| if i < 2 * width { Int::from(&total.is_negative()) } else { total };
+        let totals = partition.reduce_to(machine, &vectors, sign_of_margins)?;
+        let (present, members) = (totals[2 * width].bits().to_vec(), &totals[2 * width + 1]);
 
         // These are thermometers.
-        let reached_by_more_than = |counts: &[Int], share_bits: usize, size: usize| {
-            counts[0].is_below(&(&counts[size] << share_bits))
-        };
-        let typical = Vec::from_iter((0..width).map(|size| {
-            reached_by_more_than(accounts, 3, size)
-                & reached_by_more_than(debtors, 1, size.saturating_sub(ABOVE_MEDIAN))
-        }));
+        let typical = Vec::from_iter(
+            (0..width)
+                .map(|size| totals[size].bit(0) & totals[width + size.saturating_sub(ABOVE_MEDIAN)].bit(0)),
+        );
         let is_small =
             members.is_below(&Int::constant(firms, (firms.len() as i128).min((1 << LARGE_BITS) + 1)));
         let limit = Vec::from_iter((0..width).map(|size| match size.checked_sub(clip_bits) {
             Some(size) => &typical[size] | &is_small,
             None => Bits::constant(firms, true),
         }));
-        let present = Vec::from_iter(debtors.iter().map(Int::is_nonzero));
         let (typical, largest) = (Int::reading(&typical), Int::reading(&present));
         let above = &largest - &typical;
         let start = STARTS.iter().rfold(Int::constant(firms, clip_bits as i128), |start, &bits| {
