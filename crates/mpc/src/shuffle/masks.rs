@@ -4,8 +4,8 @@ use gridlock_circuit::Column;
 use gridlock_sharing::{Gf8, Prg, Seed};
 use rayon::prelude::*;
 
-use super::matrix::{CHUNK_WORDS, chunks_of};
-use crate::committee::{PartyIndex, Trio, add_weighted};
+use super::matrix::{CHUNK_ROWS, CHUNK_WORDS, TASK_PLANES};
+use crate::committee::{PartyIndex, Trio, add_weighted, planes_mut};
 use crate::party::Party;
 use crate::{Committee, PLANES};
 
@@ -37,17 +37,18 @@ impl Masks {
     pub fn random_table(&self, width: usize, rows: usize) -> Vec<Column> {
         let random_column = |column| {
             let mut shares = Column::zeros(PLANES, rows);
-            chunks_of(&mut shares).enumerate().for_each(|(chunk, mut planes)| {
-                let bits = &mut [0; CHUNK_WORDS][..planes[0].len()];
+            for (chunk, first) in (0..shares.plane_words()).step_by(CHUNK_WORDS).enumerate() {
+                let bits = &mut [0; CHUNK_WORDS][..CHUNK_WORDS.min(shares.plane_words() - first)];
                 for (seed, weight) in &self.trios {
                     keystream(seed, column, chunk).fill(bits);
-                    add_weighted(&mut planes, 0, *weight, bits);
+                    add_weighted(&mut planes_mut(&mut shares), first, *weight, bits);
                 }
-            });
+            }
             shares.clear_tail();
             shares
         };
-        (0..width).map(random_column).collect()
+        let columns_a_task = TASK_PLANES.div_ceil(rows.div_ceil(CHUNK_ROWS).max(1));
+        (0..width).into_par_iter().with_min_len(columns_a_task).map(random_column).collect()
     }
 }
 

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use gridlock_circuit::Column;
 use rayon::prelude::*;
-
-use crate::{PLANES, committee};
 
 /// Rows in a chunk: the most that a 16-bit index can tell apart, and few enough to stay in cache.
 pub const CHUNK_ROWS: usize = 1 << 16;
 /// Words that one column takes up in a full chunk.
 pub const CHUNK_WORDS: usize = CHUNK_ROWS / 64;
+
+/// So many planes of a chunk take a few milliseconds. Less is done sooner than other cores are woken and waited for.
+pub const TASK_PLANES: usize = 128;
 
 /// One bit-plane for each of a few columns, cut into chunks of rows.
 ///
@@ -23,9 +23,9 @@ pub struct BitMatrix {
 }
 
 impl BitMatrix {
-    /// Calls `fill` on every chunk, in parallel, with its number and its words, which are zero.
+    /// Calls `fill` on every chunk, in parallel if they are many, with its number and its words, which are zero.
     pub fn build(width: usize, rows: usize, fill: impl Fn(usize, &mut [u64]) + Sync) -> Self {
-        let chunks = (0..rows.div_ceil(CHUNK_ROWS)).into_par_iter().map(|chunk| {
+        let chunks = each_chunk(width, rows).map(|chunk| {
             let mut words = vec![0; chunk_words(chunk, width, rows)];
             fill(chunk, &mut words);
             words
@@ -53,6 +53,11 @@ impl BitMatrix {
     }
 }
 
+/// The numbers of a bit matrix's chunks, for as many cores as they are worth.
+pub fn each_chunk(width: usize, rows: usize) -> impl IndexedParallelIterator<Item = usize> {
+    (0..rows.div_ceil(CHUNK_ROWS)).into_par_iter().with_min_len(TASK_PLANES.div_ceil(width))
+}
+
 /// Which of `rows` rows lie in `chunk`.
 pub fn rows_of(chunk: usize, rows: usize) -> Range<usize> {
     chunk * CHUNK_ROWS..rows.min((chunk + 1) * CHUNK_ROWS)
@@ -71,10 +76,4 @@ pub fn planes_mut(chunk: &mut [u64], width: usize) -> Vec<&mut [u64]> {
 /// The words of a whole column's plane that belong to `chunk`.
 pub fn chunk_of(plane: &[u64], chunk: usize) -> &[u64] {
     &plane[chunk * CHUNK_WORDS..plane.len().min((chunk + 1) * CHUNK_WORDS)]
-}
-
-/// The three planes of a share, chunk by chunk.
-pub fn chunks_of(shares: &mut Column) -> impl IndexedParallelIterator<Item = [&mut [u64]; PLANES]> {
-    let [a, b, c] = committee::planes_mut(shares).map(|plane| plane.par_chunks_mut(CHUNK_WORDS));
-    (a, b, c).into_par_iter().map(Into::into)
 }

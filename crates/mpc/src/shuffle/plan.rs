@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gridlock_kernels::benes::{self, Network, Window};
 use rayon::prelude::*;
 
-use super::matrix::{BitMatrix, CHUNK_ROWS, planes_mut, rows_of};
+use super::matrix::{BitMatrix, CHUNK_ROWS, each_chunk, planes_mut, rows_of};
 use super::permutation::next;
 
 /// A permutation, factored so that every random move stays inside one chunk.
@@ -76,7 +76,7 @@ impl Plan {
 
     /// Moves the rows of a bit matrix. `finish` gets each chunk of the result while it is still in cache.
     pub fn apply(&self, input: &BitMatrix, finish: impl Fn(usize, &mut [u64]) + Sync) -> BitMatrix {
-        let chunks = (0..self.sort.len()).into_par_iter();
+        let chunks = each_chunk(input.width, self.rows);
         let sorted: Vec<Vec<u64>> = chunks.map(|chunk| self.sort_chunk(input, chunk)).collect();
         BitMatrix::build(input.width, self.rows, |chunk, words| {
             self.place_chunk(&sorted, chunk, planes_mut(words, input.width));
