@@ -202,7 +202,7 @@ impl<'a, 'b> Solver<'a, 'b> {
 /// The iterations of PDHG that fit in the layers of a step of the clustering. A sort is mostly openings.
 fn iterations_beside(stage: ClusterStage) -> usize {
     match stage {
-        ClusterStage::Merge { .. } => 6,
+        ClusterStage::Merge { .. } => 9,
         ClusterStage::Sort { .. } => 1,
         _ => 3,
     }
