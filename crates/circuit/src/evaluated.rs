@@ -19,7 +19,7 @@ impl Evaluated {
         Self { planes, span: bits.span().clone(), pieces: bits.pieces() }
     }
 
-    /// Vectors end to end.
+    /// Vectors of one length, end to end.
     pub fn concat(table: &[Self]) -> Column {
         Column::concat(table[0].planes, table.iter().flat_map(|evaluated| evaluated.pieces.iter()))
     }

@@ -60,7 +60,7 @@ pub use int::{Int, width_of};
 pub use machine::{Machine, Route};
 pub use opener::{Leak, Opener};
 pub use queue::{BATCH_COLUMNS, ColumnBatch, PendingTable, PermutationQueue, Recipient};
-pub use rows::{PickedPairs, Rows};
+pub use rows::Rows;
 pub use runs::{Reduction, Runs};
 pub use segments::{Segments, Shift};
 pub use span::{Selection, Span};

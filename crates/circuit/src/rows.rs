@@ -1,7 +1,6 @@
 //! Secret tables stored row by row, the form in which public reordering is cheap.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
@@ -76,34 +75,24 @@ impl Rows {
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        known(span, self.pieces(span, width, source))
-    }
-
-    /// [`Rows::pick`] for both rows of some pairs. It is quicker where the second is the same many times running.
-    pub fn pick_pairs(&self, lanes: usize, width: usize, pairs: &[[u32; 2]]) -> PickedPairs {
-        let span = Span::even(lanes, pairs.len());
-        let starts =
-            |lane: Range<usize>| lane.clone().map(move |i| i == lane.start || pairs[i][1] != pairs[i - 1][1]);
-        let of_runs = |lane: Range<usize>| pairs[lane].chunk_by(|a, b| a[1] == b[1]).map(|run| run[0][1]);
-        let seconds: Vec<u32> = span.ranges().into_par_iter().flat_map_iter(of_runs).collect();
-        let starts = Selection::from_lanes(&span, starts);
-        PickedPairs {
-            firsts: self.pieces(&span, width, |i| pairs[i][0] as usize),
-            seconds: self.pieces(starts.chosen(), width, |run| seconds[run] as usize),
-            starts,
-        }
-    }
-
-    fn pieces(
-        &self,
-        span: &Span,
-        width: usize,
-        source: impl Fn(usize) -> usize + Sync,
-    ) -> Vec<Arc<[Column]>> {
         let piece =
             |range: Range<usize>| self.gather(range.len(), width, |i| source(range.start + i)).into_iter();
         let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
-        (0..width).map(|_| pieces.iter_mut().filter_map(Iterator::next).collect()).collect()
+        (0..width)
+            .map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect()))
+            .collect()
+    }
+
+    /// [`Rows::pick`], quicker where `source` gives the same row many times running.
+    pub fn pick_runs(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
+        let source = &source;
+        let starts =
+            |lane: Range<usize>| lane.clone().map(move |i| i == lane.start || source(i) != source(i - 1));
+        let firsts =
+            |lane: Range<usize>| lane.clone().zip(starts(lane)).filter(|run| run.1).map(|run| source(run.0));
+        let rows: Vec<usize> = span.ranges().into_par_iter().flat_map_iter(firsts).collect();
+        let starts = Selection::from_lanes(span, starts);
+        self.pick(starts.chosen(), width, |run| rows[run]).iter().map(|bits| bits.spread(&starts)).collect()
     }
 
     /// [`Rows::pick`] for one lane.
@@ -128,27 +117,4 @@ impl Rows {
         }
         table
     }
-}
-
-/// Two tables of one length. Unlike [`Bits`], they can be made on another thread while gates run.
-pub struct PickedPairs {
-    firsts: Vec<Arc<[Column]>>,
-    /// One row for each run of equal ones.
-    seconds: Vec<Arc<[Column]>>,
-    starts: Selection,
-}
-
-impl PickedPairs {
-    /// The columns of the first rows, and those of the second.
-    pub fn into_bits(self) -> [Vec<Bits>; 2] {
-        let seconds = known(self.starts.chosen(), self.seconds);
-        [
-            known(self.starts.whole(), self.firsts),
-            seconds.iter().map(|bits| bits.spread(&self.starts)).collect(),
-        ]
-    }
-}
-
-fn known(span: &Span, table: Vec<Arc<[Column]>>) -> Vec<Bits> {
-    table.into_iter().map(|pieces| Bits::known(span, false, pieces)).collect()
 }

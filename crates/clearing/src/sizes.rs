@@ -7,10 +7,10 @@ pub struct Sizes {
     pub batch_records: usize,
     /// The sort compares all pairs once that takes about this many comparisons, or half the table's rows.
     pub finishing_pairs: usize,
-    /// A level of the sort makes at most this many comparisons at a time.
-    pub chunk_pairs: usize,
+    /// A level of the sort is narrow up to this many comparisons.
+    pub narrow_pairs: usize,
 }
 
 impl Sizes {
-    pub const USUAL: Self = Self { batch_records: 256, finishing_pairs: 1 << 14, chunk_pairs: 1 << 23 };
+    pub const USUAL: Self = Self { batch_records: 256, finishing_pairs: 1 << 14, narrow_pairs: 1 << 24 };
 }

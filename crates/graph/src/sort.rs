@@ -49,8 +49,9 @@ pub fn sort(opener: &mut Opener, keys: &[Bits], span: &Span) -> Result<Sorted, A
 
 /// Whether the first row of each pair is above the second.
 fn compare(opener: &mut Opener, table: &Rows, width: usize, pairs: &[[u32; 2]]) -> Result<Vec<bool>, Abort> {
-    let [rows, pivots] =
-        table.pick_pairs(opener.lanes(), width, pairs).into_bits().map(|bits| Int::unsigned(&bits));
+    let span = Span::even(opener.lanes(), pairs.len());
+    let rows = Int::unsigned(&table.pick_runs(&span, width, |i| pairs[i][0] as usize));
+    let pivots = Int::unsigned(&table.pick(&span, width, |i| pairs[i][1] as usize));
     let is_above = pivots.is_below(&rows);
     drop((rows, pivots));
     opener.open(&is_above, Leak::OrderOfShuffledKeys)

@@ -14,9 +14,9 @@ const FEWEST_STEPS: (Sizes, StepSizes) = (
     Sizes { batch_records: usize::MAX, ..Sizes::USUAL },
     StepSizes { flood_passes: usize::MAX, ..StepSizes::USUAL },
 );
-/// Several batches, chunks of the sort, single iterations and single passes.
+/// Several batches, wide levels of the sort, single iterations and single passes.
 const MOST_STEPS: (Sizes, StepSizes) = (
-    Sizes { batch_records: 0, finishing_pairs: 0, chunk_pairs: 256 },
+    Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
     StepSizes { step_work: 1, flood_passes: 1 },
 );
 
