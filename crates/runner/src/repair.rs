@@ -2,7 +2,8 @@
 //! seed by its commitment, so one honest holder is enough and a liar can only waste time.
 //!
 //! The links set a run's time, so a peer gets at full speed only what an honest stand-by needs: one copy
-//! of the newest checkpoint or result. All else that it asks for is rate limited.
+//! of the newest checkpoint or result. All else that it asks for is rate limited. A member moreover sends files in
+//! the gaps that the circuit leaves on its link.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use std::{
 use gridlock_custody::{Repair, SeedsRef};
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_protocol::Digest;
-use gridlock_rules::run::{BlobRef, Servers};
+use gridlock_rules::run::{BlobRef, LinkSpeed, Servers};
 use gridlock_sharing::{ServerId, outgoing::ForPeer};
 use parking_lot::Mutex;
 
@@ -36,6 +37,10 @@ const FILES_AT_ONCE_A_PEER: usize = 3;
 /// Bytes for each peer, beyond one copy of the newest files. The rate is a little over what [`PIECE_TIME`]
 /// asks for, and a twentieth of a link. The burst holds two results of 12 million invoices.
 const FILE_BYTES_A_PEER: Rate = Rate { a_second: 5_000_000, burst: 1 << 30 };
+/// A member holds a piece back while it has lately sent more than so many percent of what its link carries. It does
+/// not for so long that the peer would give up.
+const BUSY_LINK_PERCENT: u64 = 85;
+const LONGEST_WAIT_FOR_A_GAP: Duration = Duration::from_millis(25);
 /// A peer that ran out of time goes to the back of the queue for this long.
 const DEMOTION: Duration = Duration::from_secs(60);
 
@@ -51,6 +56,12 @@ struct Allowance {
     /// How much it has had of each of the newest blobs.
     sent: BTreeMap<Digest, u64>,
     bucket: TokenBucket,
+}
+
+/// All that this server sends, against what its link carries.
+struct Uplink {
+    bucket: TokenBucket,
+    bytes_counted: u64,
 }
 
 /// Asks for them.
@@ -86,13 +97,18 @@ impl Source {
                 let newest = newest_blobs(cx);
                 // The peer may have read of a checkpoint in the log before we have. Then it is still pinned.
                 allowance.lock().begin(blob, |name| newest.contains(&name) || cx.store.is_pinned(name));
+                let mut uplink = Uplink::new(*cx.links.lock(), cx.bytes_sent.load(Ordering::Relaxed));
                 loop {
                     let count = file.read(&mut piece)?;
                     if count == 0 || cx.is_stopping() {
                         return Ok(());
                     }
                     let wait = allowance.lock().charge(blob, count as u64, Instant::now());
-                    thread::sleep(wait);
+                    let for_a_gap =
+                        uplink.wait_for_a_gap(cx.bytes_sent.load(Ordering::Relaxed), Instant::now());
+                    let gives_way =
+                        cx.host.state().is_some_and(|state| state.is_in_a_settled_committee(cx.me));
+                    thread::sleep(if gives_way { wait.max(for_a_gap) } else { wait });
                     wire.send_bytes(&piece[..count], deadline())?;
                     cx.bytes_sent.fetch_add(count as u64, Ordering::Relaxed);
                 }
@@ -105,6 +121,21 @@ impl Source {
 fn newest_blobs(cx: &Context) -> BTreeSet<Digest> {
     let newest = cx.host.state().and_then(|state| state.artifacts().into_iter().next());
     newest.and_then(|artifact| artifact.names(&cx.store).ok()).unwrap_or_default()
+}
+
+impl Uplink {
+    fn new(links: LinkSpeed, bytes_sent: u64) -> Self {
+        let a_second = u64::from(links.kilobytes_a_second.max(1)) * 10 * BUSY_LINK_PERCENT;
+        Self {
+            bucket: TokenBucket::new(Rate { a_second, burst: PIECE_BYTES as u64 }),
+            bytes_counted: bytes_sent,
+        }
+    }
+
+    fn wait_for_a_gap(&mut self, bytes_sent: u64, now: Instant) -> Duration {
+        let bytes = bytes_sent - std::mem::replace(&mut self.bytes_counted, bytes_sent);
+        self.bucket.reserve(bytes, now).min(LONGEST_WAIT_FOR_A_GAP)
+    }
 }
 
 impl Default for Allowance {
@@ -234,6 +265,23 @@ mod tests {
             *now += wait;
         }
         *now - began
+    }
+
+    #[test]
+    fn a_file_gets_what_the_circuit_leaves_of_the_link_and_enough_for_the_peer_to_wait() {
+        let megabytes_a_second = |of_the_circuit: u64| {
+            let links = LinkSpeed { kilobytes_a_second: 100_000, round_trip_us: 0 };
+            let (mut uplink, began, mut elapsed, mut sent) =
+                (Uplink::new(links, 0), Instant::now(), Duration::ZERO, 0);
+            while elapsed < Duration::from_secs(10) {
+                elapsed += uplink
+                    .wait_for_a_gap(sent + of_the_circuit * elapsed.as_micros() as u64, began + elapsed);
+                sent += PIECE_BYTES as u64;
+            }
+            (sent as f64 / 1e7).round() as u32
+        };
+        assert_eq!([0, 60, 100].map(megabytes_a_second), [85, 25, 5]);
+        assert!(LONGEST_WAIT_FOR_A_GAP < PIECE_TIME);
     }
 
     #[test]

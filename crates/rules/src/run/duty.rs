@@ -113,6 +113,11 @@ impl RunState {
         self.attempt().is_some_and(|attempt| attempt.members().contains(me))
     }
 
+    /// Whether `me` computes in a committee that nobody is waiting to take over from.
+    pub fn is_in_a_settled_committee(&self, me: ServerId) -> bool {
+        self.is_member(me) && self.attempt().is_some_and(|attempt| attempt.handover_request.is_none())
+    }
+
     fn result(&self, outcome: Outcome) -> Artifact {
         if Some(outcome.publication.run) < self.refreshed() {
             Artifact::Refreshed(outcome)

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Timing, Tolerance};
 
-/// A committee may use up this much of the time that it has gained, and its head start. That evens out unequal steps and short stalls, and takes a
+/// A committee is replaced when it has lost about what a change costs at full scale. Then changing in
+/// vain at most doubles the loss.
+const TOLERATED_LAG_MS: i64 = 15_000;
+/// It may use up this much of the time that it has gained, and its head start. That evens out unequal steps and short stalls, and takes a
 /// night no further than its timetable.
 const LONGEST_LEAD_MS: i64 = 120_000;
 /// A slowdown is averaged over about this much time, since the steps of the circuit differ.
@@ -50,9 +53,8 @@ impl SlowdownMeter {
         self.scheduled_ms += u64::from(scheduled_ms);
         let head_start_ms = i64::from(night_s) * i64::from(tolerance.head_start);
         let lag_ms = self.lag_ms.unwrap_or(-head_start_ms) + i64::from(took_ms) - i64::from(scheduled_ms);
-        let tolerated_ms = tolerance.lag.as_millis() as i64;
-        self.lag_ms = Some(lag_ms.clamp(-LONGEST_LEAD_MS - head_start_ms, 2 * tolerated_ms));
-        self.is_too_late = lag_ms > tolerated_ms;
+        self.lag_ms = Some(lag_ms.clamp(-LONGEST_LEAD_MS - head_start_ms, 2 * TOLERATED_LAG_MS));
+        self.is_too_late = lag_ms > TOLERATED_LAG_MS;
     }
 
     /// Its slowdown, if it has fallen too far behind.

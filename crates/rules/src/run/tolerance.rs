@@ -10,8 +10,6 @@ use super::{ActiveRun, FIRST_TIMEOUT, RunStage, Work, suspicions::Grounds};
 /// What a committee is let off. Each figure is for one whose timeout has not been doubled.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tolerance {
-    /// It hands over when its checkpoints are this far behind.
-    pub lag: Duration,
     /// It begins ahead of the timetable by so many thousandths of the night, since the steps differ and the join's
     /// are the slowest.
     pub head_start: u32,
@@ -22,14 +20,13 @@ pub struct Tolerance {
 }
 
 impl Tolerance {
-    /// The lag is about what a change costs at full scale, so changing in vain at most doubles the loss.
-    pub const USUAL: Self =
-        Self { lag: Duration::from_secs(15), head_start: 30, delay: Duration::from_secs(30), patience: 2.2 };
+    /// Until a committee has been spoilt.
+    pub const USUAL: Self = Self { head_start: 30, delay: Duration::from_secs(30), patience: 2.2 };
     /// A small run may be on anything, and soon reaches a checkpoint.
     pub const SMALL: Self = Self { patience: 3.4, ..Self::USUAL };
     /// That still outlasts the pauses which a run must survive. The patience is what the join's shuffle needs, in which
     /// some members send less than others.
-    pub const STRICT: Self = Self { lag: FIRST_TIMEOUT, head_start: 2, delay: FIRST_TIMEOUT, patience: 1.45 };
+    pub const STRICT: Self = Self { head_start: 3, delay: FIRST_TIMEOUT, patience: 1.45 };
 }
 
 impl ActiveRun {

@@ -13,7 +13,7 @@ use gridlock_runner::Host;
 use gridlock_server::node::Node;
 use parking_lot::Mutex;
 
-use super::{PLOT, honest, worst_line};
+use super::{PLOT, first_in_line, honest, worst_line};
 
 /// How far they stay from a limit that they know, and from one that they guess.
 const CAUTION: Duration = Duration::from_millis(1500);
@@ -29,6 +29,7 @@ static ACCOUNT: Mutex<Account> = Mutex::new(Account {
     waited_since: Duration::ZERO,
     drawn_out_by: Duration::ZERO,
     keeps_this_committee: false,
+    is_spoiling: false,
 });
 
 struct Account {
@@ -42,6 +43,7 @@ struct Account {
     /// How long they draw out the step that they spoil again and again.
     drawn_out_by: Duration,
     keeps_this_committee: bool,
+    is_spoiling: bool,
 }
 
 /// Also gives the progress, in millionths, from which they spoil.
@@ -53,7 +55,14 @@ fn with_account<T>(node: &Node, act: impl FnOnce(&mut Account, &ActiveRun, u32) 
     if account.attempt != attempt {
         let line = worst_line::search(&node.core.charter, &state, honest(node).others());
         let keeps_this_committee = line.is_none_or(|(_, spoilt)| spoilt == 1) || spoils_from_ppm >= 1_000_000;
-        *account = Account { attempt, last_vote: None, lead_ms: None, keeps_this_committee, ..*account };
+        *account = Account {
+            attempt,
+            last_vote: None,
+            lead_ms: None,
+            keeps_this_committee,
+            is_spoiling: false,
+            ..*account
+        };
     }
     Some(act(&mut account, active, spoils_from_ppm))
 }
@@ -61,8 +70,13 @@ fn with_account<T>(node: &Node, act: impl FnOnce(&mut Account, &ActiveRun, u32) 
 /// Waits after a step that `began` then, and has taken the run to `progress`.
 pub fn after_step(node: &Node, began: Instant, progress: f64) {
     let wait = with_account(node, |account, _, spoils_from_ppm| {
+        if account.is_spoiling {
+            return Duration::ZERO;
+        }
         if progress * 1e6 >= f64::from(spoils_from_ppm) && !account.keeps_this_committee {
-            return account.drawn_out_by;
+            account.is_spoiling = true;
+            account.waited_since = std::mem::take(&mut account.drawn_out_by);
+            return account.waited_since;
         }
         let lead = Duration::from_millis(account.lead_ms.unwrap_or(0).max(0) as u64)
             .saturating_sub(account.waited_since);
@@ -78,6 +92,7 @@ pub fn takes_over(node: &'static Node, entry: &RunEntry) -> bool {
     let number = match &entry.vote {
         Vote::Checkpoint { checkpoint, .. } => checkpoint.number,
         Vote::Finish(_) => u32::MAX,
+        Vote::Ready { nonce } => return first_in_line::notes(entry, *nonce),
         _ => return false,
     };
     let verdict = with_account(node, |account, active, spoils_from_ppm| {
@@ -88,9 +103,11 @@ pub fn takes_over(node: &'static Node, entry: &RunEntry) -> bool {
             _ => spoils_from_ppm < 1_000_000,
         };
         let is_first = account.last_vote.replace(number) != Some(number);
-        let (active, entry) = (active.clone(), entry.clone());
+        let (active, entry, waited) = (active.clone(), entry.clone(), account.waited_since);
         if is_first {
-            thread::spawn(move || if spoils { spoil(node, &active) } else { attest(node, &active, entry) });
+            thread::spawn(
+                move || if spoils { spoil(node, &active, waited) } else { attest(node, &active, entry) },
+            );
         }
         is_first || spoils
     });
@@ -134,7 +151,8 @@ fn attest(node: &Node, active: &ActiveRun, mut entry: RunEntry) -> Option<()> {
     Some(())
 }
 
-fn spoil(node: &Node, active: &ActiveRun) -> Option<()> {
+/// They have `waited` so long in the step.
+fn spoil(node: &Node, active: &ActiveRun, waited: Duration) -> Option<()> {
     let (state, began) = (node.state()?, Instant::now());
     let (complaint, spoilt) = worst_line::search(&node.core.charter, &state, honest(node).others())?;
     let timings = honest_timings(node, active)?;
@@ -148,8 +166,7 @@ fn spoil(node: &Node, active: &ActiveRun) -> Option<()> {
     let credit = timings.iter().map(credit).min().unwrap_or_default();
     let delay = timings.first().map_or(Tolerance::STRICT, |timing| active.tolerance(timing.estimate)).delay;
     if delay == Tolerance::STRICT.delay {
-        let mut account = ACCOUNT.lock();
-        account.drawn_out_by = (account.drawn_out_by + credit).saturating_sub(CAUTION_OF_A_GUESS);
+        ACCOUNT.lock().drawn_out_by = (waited + credit).saturating_sub(CAUTION_OF_A_GUESS);
     }
     thread::sleep((credit.max(delay) - CAUTION).saturating_sub(began.elapsed()));
     tracing::warn!(active.attempt_number, %complaint, spoilt, ?credit, "playing for time");

@@ -6,6 +6,7 @@
 
 mod abuse;
 mod firms;
+mod first_in_line;
 mod for_time;
 mod log_lies;
 mod peers;
@@ -188,6 +189,7 @@ impl Middleware for Liar {
             Runner::start_with(config, runs::host(Arc::new(node.clone())), Arc::new(run_port::RunPort))?;
         let runner = RUNNER.get_or_init(|| Arc::new(runner));
         runs::start(node);
+        std::thread::spawn(|| first_in_line::report_ready(node));
         peers::start();
         abuse::start(node, runner);
         Ok(runner.clone())

@@ -16,7 +16,7 @@ use gridlock_runner::{HeldBook, Host};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketType};
 
-use super::{Lie, as_a, flip_a_bit, for_time, honest, slowdown, tapped, victim};
+use super::{Lie, as_a, first_in_line, flip_a_bit, for_time, honest, slowdown, tapped, victim};
 use gridlock_rules::state::Command;
 use gridlock_server::node::Node;
 
@@ -39,7 +39,7 @@ pub fn host(node: Arc<Node>) -> Arc<dyn Host> {
 
 impl Host for LyingHost {
     fn state(&self) -> Option<Arc<RunState>> {
-        self.0.state()
+        self.0.state().map(first_in_line::view)
     }
 
     fn wait_for_change(&self, seen: &Arc<RunState>, limit: Duration) {

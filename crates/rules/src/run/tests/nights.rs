@@ -147,7 +147,7 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
 }
 
 #[test]
-fn once_a_committee_is_spoilt_one_that_has_lost_six_seconds_is_replaced_on_any_night() {
+fn once_a_committee_is_spoilt_the_next_has_little_head_start_on_any_night() {
     for (is_later, fault) in [false, true].into_iter().flat_map(|is_later| {
         [RunFault::CheckFailed, RunFault::Overdue, RunFault::Restarted].map(|fault| (is_later, fault))
     }) {
@@ -158,9 +158,28 @@ fn once_a_committee_is_spoilt_one_that_has_lost_six_seconds_is_replaced_on_any_n
         let committee = log.selection(Servers::ALL).unwrap();
         log.cast(committee, Vote::Complain(fault.by_someone()));
         log.selection(Servers::ALL);
-        log.report(Timing { took_ms: 26_000, scheduled_ms: 20_000, estimate: NIGHT, ..Timing::default() });
+        log.report(Timing {
+            took_ms: 42_000,
+            scheduled_ms: 20_000,
+            night_s: 2000,
+            estimate: NIGHT,
+            ..Timing::default()
+        });
         assert_eq!(log.committee().is_none(), fault != RunFault::Restarted);
     }
+}
+
+/// These are the join's shuffle and the sort after it, while the stand-bys copied each checkpoint, far apart.
+#[test]
+fn the_honest_five_are_not_replaced_for_taking_over_at_the_slowest_step() {
+    let mut log = Log::new();
+    let committee = log.selection(Servers::ALL).unwrap();
+    log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+    log.selection(Servers::ALL);
+    for (took_ms, scheduled_ms) in [(61_900, 54_100), (10_200, 8100), (12_700, 11_200)] {
+        log.report(Timing { took_ms, scheduled_ms, night_s: 2400, estimate: NIGHT, ..Timing::default() });
+    }
+    assert_eq!(log.active().setbacks.handovers, 0);
 }
 
 #[test]
