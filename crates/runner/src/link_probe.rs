@@ -10,12 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridlock_rules::run::{ActiveRun, LinkSpeed, RunStage, Servers, Vote};
+use gridlock_net::{Rate, TokenBucket};
+use gridlock_rules::run::{ActiveRun, RunStage, Servers, Vote};
 use gridlock_sharing::ServerId;
 
 use crate::{
     context::Context,
-    links::{Hello, LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES},
+    links::{Hello, LONGEST_PROBE_BYTES, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
 };
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
@@ -58,6 +59,9 @@ struct Probe<'a> {
     round_trips_at: Option<Instant>,
     /// When rates were last measured, and with how many bytes.
     rates: Option<(Instant, usize)>,
+    is_rate_due: bool,
+    /// What the peers allow between runs, which leaves enough for the measurement as one begins.
+    allowance: TokenBucket,
     were_books_arriving: bool,
     /// The open run's slots, and since when it has had that many.
     open_run: (u64, Instant),
@@ -65,7 +69,17 @@ struct Probe<'a> {
 
 pub(crate) fn run(cx: &Context) {
     let open_run = (0, Instant::now());
-    let mut probe = Probe { cx, round_trips_at: None, rates: None, were_books_arriving: false, open_run };
+    let burst = PROBE_BYTES_A_PEER.burst - 2 * u64::from(LONGEST_PROBE_BYTES);
+    let allowance = TokenBucket::new(Rate { burst, ..PROBE_BYTES_A_PEER });
+    let mut probe = Probe {
+        cx,
+        round_trips_at: None,
+        rates: None,
+        is_rate_due: false,
+        allowance,
+        were_books_arriving: false,
+        open_run,
+    };
     let mut probed = None;
     for state in cx.states() {
         match state.active() {
@@ -87,7 +101,13 @@ impl Probe<'_> {
             self.cx.host.submit(active.entry(Vote::Far(far)));
         }
         let slots = self.cx.host.roster(active.run).map_or(0, |roster| roster.job.slots());
-        self.measure_rates(probe_bytes(slots as u64));
+        let bytes = probe_bytes(slots as u64);
+        if bytes >= SHORTEST_PROBE_BYTES {
+            // An earlier rate may no longer be true, and one that is too high would have healthy committees aborted.
+            let rate = self.measure_rate(bytes).or_else(|| self.measure_rate(bytes));
+            let kilobytes_a_second = &mut self.cx.links.lock().kilobytes_a_second;
+            *kilobytes_a_second = rate.unwrap_or(*kilobytes_a_second / 2);
+        }
         tracing::info!(?far, links = ?*self.cx.links.lock(), "measured the links");
         Some(())
     }
@@ -106,8 +126,13 @@ impl Probe<'_> {
         let is_stale =
             |(at, earlier): (Instant, usize)| bytes >= GROWTH * earlier || at.elapsed() > RATES_EVERY;
         let is_lull = self.open_run.1.elapsed() > LULL;
-        if have_moved || self.rates.is_none_or(is_stale) || self.were_books_arriving && is_lull {
-            self.measure_rates(bytes);
+        self.is_rate_due |=
+            have_moved || self.rates.is_none_or(is_stale) || self.were_books_arriving && is_lull;
+        if self.is_rate_due && self.allowance.try_take(bytes as u64, Instant::now()) {
+            if let Some(rate) = self.measure_rate(bytes) {
+                self.cx.links.lock().kilobytes_a_second = rate;
+            }
+            self.is_rate_due = false;
             self.were_books_arriving = !is_lull;
         }
     }
@@ -125,11 +150,10 @@ impl Probe<'_> {
         Some(far)
     }
 
-    fn measure_rates(&mut self, bytes: usize) {
-        let rate = bytes_a_second(&arrivals(self.cx, bytes)).map(|rate| rate / 1e3);
-        let mut links = self.cx.links.lock();
-        *links = rate.map_or(*links, |rate| LinkSpeed { kilobytes_a_second: rate as u32, ..*links });
+    /// In kilobytes a second.
+    fn measure_rate(&mut self, bytes: usize) -> Option<u32> {
         self.rates = Some((Instant::now(), bytes));
+        bytes_a_second(&arrivals(self.cx, bytes)).map(|rate| (rate / 1e3) as u32)
     }
 }
 

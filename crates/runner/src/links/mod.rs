@@ -35,7 +35,7 @@ pub(crate) use self::{
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
     multiplexer::Connections,
-    port::{LONGEST_PROBE_BYTES, PROBE_PIECE_BYTES, Port},
+    port::{LONGEST_PROBE_BYTES, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES, Port},
     tls_network::TlsNetwork,
     transport::TlsTransport,
 };

@@ -18,7 +18,7 @@ use super::network::{Connection, Hello, Network, Wanted};
 pub(crate) const LONGEST_PROBE_BYTES: u32 = 48 << 20;
 pub(crate) const PROBE_PIECE_BYTES: usize = 64 << 10;
 /// A peer measures once in a run, a few times as the next one's books arrive, and once an hour.
-const PROBE_BYTES_A_PEER: Rate = Rate { a_second: 500_000, burst: 4 * LONGEST_PROBE_BYTES as u64 };
+pub(crate) const PROBE_BYTES_A_PEER: Rate = Rate { a_second: 500_000, burst: 6 * LONGEST_PROBE_BYTES as u64 };
 const PROBE_TIME: Duration = Duration::from_secs(3);
 /// How many links one peer may leave waiting to be claimed. It is more than one attempt has.
 const MAX_UNCLAIMED: usize = 128;

@@ -128,6 +128,11 @@ impl Process {
 }
 
 impl Middleware for Process {
+    /// Computing takes no simulated time.
+    fn processor_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(job, start)))
     }
