@@ -96,7 +96,12 @@ fn a_member_that_restarts_keeps_what_it_has_attested_to() {
             world.only_lie.get_or_init(|| Lie::AttestLate);
             start_with_books(world).await;
             clients::close(world, RunId::FIRST).await;
-            let member = within_limit(world, "a vote", find_a_member(world, true)).await;
+            // If no liar sits, all five votes may share a block. Committees take turns, so one will in a later run.
+            let member = tokio::select! {
+                biased;
+                member = within_limit(world, "a vote", find_a_member(world, true)) => member,
+                () = close_run_after_run(world) => unreachable!(),
+            };
             world.crash(member);
             world.rng.pause(20..100).await;
             world.start(member);
