@@ -19,7 +19,7 @@ const LEAST_MARGIN: f64 = 0.1;
 /// A short night would get many times its length. It gets what a first night does, or else this part of it more.
 const MARGIN_OF_A_SHORT_NIGHT: f64 = 0.5;
 /// Where no earlier night tells, work may take this many times its nominal time.
-const PACE: f64 = 1.2;
+const PACE: f64 = 1.3;
 /// On a first night, links count as no better than these.
 const FIRST_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 4000 };
 /// A [small](Work::is_small) run may be on machines that have other work, and is short anyway.

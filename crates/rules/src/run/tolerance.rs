@@ -21,12 +21,12 @@ pub struct Tolerance {
 
 impl Tolerance {
     /// Until a committee has been spoilt.
-    pub const USUAL: Self = Self { head_start: 30, delay: Duration::from_secs(30), patience: 2.2 };
+    pub const USUAL: Self = Self { head_start: 30, delay: Duration::from_secs(30), patience: 2.0 };
     /// A small run may be on anything, and soon reaches a checkpoint.
     pub const SMALL: Self = Self { patience: 3.4, ..Self::USUAL };
     /// That still outlasts the pauses which a run must survive. The patience is what the join's shuffle needs, in which
     /// some members send less than others.
-    pub const STRICT: Self = Self { head_start: 3, delay: FIRST_TIMEOUT, patience: 1.45 };
+    pub const STRICT: Self = Self { head_start: 3, delay: FIRST_TIMEOUT, patience: 1.25 };
 }
 
 impl ActiveRun {
