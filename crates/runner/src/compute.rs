@@ -40,6 +40,8 @@ struct Evaluator<'a> {
     sealed: BTreeSet<PartId>,
     /// How many checkpoints this attempt has sealed.
     sealings: u32,
+    /// How long that has taken in all.
+    sealing_time: Duration,
 }
 
 /// Computes from `start` to the result, and hands what it seals to the checkpoint writer.
@@ -60,7 +62,7 @@ pub(crate) fn compute(
     let mut member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     member.count_layers_in(context.meter.layers.clone());
-    let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0 };
+    let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0, sealing_time: Duration::ZERO };
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
@@ -109,8 +111,9 @@ impl Evaluator<'_> {
     fn interval(&self) -> Duration {
         let MemberContext { cx, active, books, selected_at, .. } = self.context;
         let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
+        let sealing = self.sealing_time / self.sealings.max(1);
         cx.interval
-            .unwrap_or_else(|| intervals::length(slots, active.attempt_number, aborts, selected_at.elapsed()))
+            .unwrap_or_else(|| intervals::length(slots, sealing, active.attempt_number, aborts, selected_at.elapsed()))
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
@@ -146,6 +149,7 @@ impl Evaluator<'_> {
             .map_err(|fault| complaint_of(&fault))?;
         let kept = parts.intersection(&self.sealed).cloned().collect();
         self.sealed = parts;
+        self.sealing_time += began.elapsed();
         let bytes: usize = fresh.iter().map(|(.., blob)| blob.len()).sum();
         tracing::info!(phase = run.phase(), progress = run.progress(), bytes, took = ?began.elapsed(), "sealed a checkpoint");
         Ok(checkpoint::Sealed {
