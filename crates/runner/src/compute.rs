@@ -62,7 +62,8 @@ pub(crate) fn compute(
     let mut member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     member.count_layers_in(context.meter.layers.clone());
-    let mut evaluator = Evaluator { context, control, member, sealed, sealings: 0, sealing_time: Duration::ZERO };
+    let mut evaluator =
+        Evaluator { context, control, member, sealed, sealings: 0, sealing_time: Duration::ZERO };
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
@@ -112,8 +113,9 @@ impl Evaluator<'_> {
         let MemberContext { cx, active, books, selected_at, .. } = self.context;
         let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
         let sealing = self.sealing_time / self.sealings.max(1);
-        cx.interval
-            .unwrap_or_else(|| intervals::length(slots, sealing, active.attempt_number, aborts, selected_at.elapsed()))
+        cx.interval.unwrap_or_else(|| {
+            intervals::length(slots, sealing, active.attempt_number, aborts, selected_at.elapsed())
+        })
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.

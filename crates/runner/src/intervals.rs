@@ -29,7 +29,8 @@ pub(crate) fn length(
     attempt_age: Duration,
 ) -> Duration {
     let seconds = ((slots as f64).sqrt() / 250.0).min(20.0) * if attempt_number == 0 { 2.0 } else { 1.0 };
-    let usual = Duration::from_secs_f64(seconds.max(0.5)).max((sealing * INTERVAL_OVER_SEALING).min(MAX_FOR_SEALING));
+    let usual =
+        Duration::from_secs_f64(seconds.max(0.5)).max((sealing * INTERVAL_OVER_SEALING).min(MAX_FOR_SEALING));
     if aborts == 0 { usual } else { usual.min(attempt_age / AGE_OVER_INTERVAL) }
 }
 
@@ -71,6 +72,9 @@ mod tests {
                 saved = attempt_age;
             }
         }
-        assert_eq!(length(FULL_SCALE, STEP, 1, 1, attempt_age), length(FULL_SCALE, STEP, 1, 0, Duration::ZERO));
+        assert_eq!(
+            length(FULL_SCALE, STEP, 1, 1, attempt_age),
+            length(FULL_SCALE, STEP, 1, 0, Duration::ZERO)
+        );
     }
 }

@@ -12,8 +12,11 @@ const SHORT_WAIT: Duration = Duration::from_millis(250);
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 /// The log is idle after so many empty blocks. With fewer, the second of two lying leaders could wait longer.
 const IDLE_AFTER_BLOCKS: usize = 2;
-const BLOCKS_REMEMBERED: usize = 8;
-/// The longest that a leader lets entries gather.
+/// It is busy after so many blocks with entries.
+const BUSY_AFTER_BLOCKS: usize = 8;
+/// Entries wait for no others once they have this much payload, as those of some 80 books do.
+pub const FULL_BYTES: usize = 32 << 10;
+/// The longest that they gather, unless the log is busy. Then they do for the leader's whole wait.
 const MAX_BATCHING: Duration = Duration::from_millis(150);
 
 /// What this server has seen of the latest blocks that five have voted for.
@@ -39,7 +42,7 @@ impl Pace {
             self.voting = now.duration_since(then).unwrap_or_default();
         }
         self.blocks.insert(view, is_empty);
-        if self.blocks.len() > BLOCKS_REMEMBERED {
+        if self.blocks.len() > BUSY_AFTER_BLOCKS {
             self.blocks.pop_first();
         }
     }
@@ -56,7 +59,12 @@ impl Pace {
         if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { Duration::ZERO }
     }
 
-    /// How long it then waits for more: as long as a vote takes. One book brings seven entries, and one that
+    /// Whether one block with entries has followed another for a while.
+    pub fn is_busy(&self) -> bool {
+        self.blocks.values().filter(|&&is_empty| !is_empty).count() == BUSY_AFTER_BLOCKS
+    }
+
+    /// How long a leader waits for more entries after the first: as long as a vote takes. One book brings seven entries, and one that
     /// misses the block would wait about as long for the next.
     pub fn batching(&self) -> Duration {
         self.voting.min(MAX_BATCHING)
@@ -78,6 +86,16 @@ mod tests {
             pace.note_block(view, is_empty, at(0));
         }
         assert_eq!(Vec::from_iter((0..10).filter(|&view| pace.wait(view) > SHORT_WAIT)), [5, 6]);
+    }
+
+    #[test]
+    fn one_empty_block_ends_a_busy_spell() {
+        let mut pace = Pace::default();
+        let is_busy_after = |&view: &u64| {
+            pace.note_block(view, view == 10, at(0));
+            pace.is_busy()
+        };
+        assert_eq!(Vec::from_iter((1..20).filter(is_busy_after)), [8, 9, 18, 19]);
     }
 
     #[test]

@@ -2,18 +2,19 @@
 //!
 //! Both are rate limited, so that no author and no leader can make the log grow faster than it is applied.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_net::Rate;
-use gridlock_protocol::{Digest, SERVERS, ServerId};
+use gridlock_protocol::{Digest, QUORUM, SERVERS, ServerId};
 use parking_lot::Mutex;
 
 use super::blocks::{Block, BlockId, BlockStore, MAX_BLOCK_COST};
 use super::entry::{Cursors, Entry};
 use super::env::Env;
-use super::mempool::Mempool;
-use super::pace::Pace;
+use super::mempool::{Mempool, Pending};
+use super::pace::{FULL_BYTES, Pace};
 use super::progress::{Finality, Progress};
 use super::{Gossip, simplex};
 use crate::allowance::Allowances;
@@ -95,15 +96,23 @@ impl Proposals {
 
     /// Waits for an entry that follows `cursors`, and then a moment for more. Says whether any has come in time.
     async fn wait_for_entries(&self, view: u64, cursors: &Cursors) -> bool {
+        let waiting =
+            |pending: &Pending| pending.select(*cursors, self.env.me, [usize::MAX; SERVERS], MAX_BLOCK_COST);
+        let is_full = |pending: &Pending| {
+            waiting(pending).iter().map(|it| it.payload.len()).sum::<usize>() >= FULL_BYTES
+        };
+        // Five authors show that firms overlap. One that sends book after book is not held up.
+        let authors: BTreeSet<_> = waiting(&self.mempool.pending.read()).iter().map(|it| it.author).collect();
+        let is_busy = self.pace.lock().is_busy() && authors.len() >= QUORUM;
         let (wait, mut has_entries) = (self.pace.lock().wait(view), false);
-        let waiting = async {
+        let gathering = async {
             self.caught_up().await;
             self.mempool.pending.when(|pending| pending.has_next(cursors)).await;
             has_entries = true;
-            let batching = self.pace.lock().batching();
-            self.env.platform.sleep(batching).await;
+            let batching = if is_busy { wait } else { self.pace.lock().batching() };
+            self.env.platform.within(batching, self.mempool.pending.when(is_full)).await;
         };
-        self.env.platform.within(wait, waiting).await;
+        self.env.platform.within(wait, gathering).await;
         has_entries
     }
 
