@@ -185,7 +185,8 @@ impl Schedule {
         let firms = census.firms;
         let cut = ClusterSchedule::for_firms(firms);
         let (attempts, clusterings) = match firms {
-            0..=16 => (vec![attempt(firms, 4, standard(7), 6)], vec![cut]),
+            0..=8 => (vec![attempt(firms, 4, standard(3), 6)], vec![cut]),
+            9..=16 => (vec![attempt(firms, 4, standard(7), 6)], vec![cut]),
             17..=63 => (vec![attempt(firms, 8, standard(7), 10)], vec![cut]),
             64..=SMALL => {
                 let first = attempt(firms, 16, long(), 14);
