@@ -9,7 +9,10 @@ use crate::{Committee, Fault, LinkError, Step};
 
 /// How many layers a non-receiver may be ahead. Two cover the trip to it and back, and the others let it use
 /// a link that would be idle.
-const LEAD_LAYERS: usize = 8;
+const LEAD_LAYERS: usize = 7;
+/// It is told of one layer in so many, and so may be up to three further ahead. A word for each layer would be
+/// a fifth of a narrow layer's messages.
+const REPORT_EVERY_LAYERS: usize = 4;
 
 /// A lane's trios, one term after another.
 ///
@@ -18,14 +21,14 @@ const LEAD_LAYERS: usize = 8;
 pub(crate) struct ReceiverSchedule {
     lane: usize,
     term_layers: usize,
-    /// How many layers I have begun, and how many I know that the trio has.
+    /// How many layers I have begun, and up to which I have read the trio's reports.
     begun: usize,
-    trio_has_begun: usize,
+    heard_through: usize,
 }
 
 impl ReceiverSchedule {
     pub fn new(lane: usize, term_layers: usize) -> Self {
-        Self { lane, term_layers, begun: 0, trio_has_begun: 0 }
+        Self { lane, term_layers, begun: 0, heard_through: 0 }
     }
 
     /// For the latest layer.
@@ -39,7 +42,9 @@ impl ReceiverSchedule {
             self.wait_for_trio(wire)?;
         }
         self.begun += 1;
-        if let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me()) {
+        if self.begun.is_multiple_of(REPORT_EVERY_LAYERS)
+            && let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me())
+        {
             wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
         }
         self.wait_until_begun(wire, self.begun.saturating_sub(LEAD_LAYERS))
@@ -52,7 +57,8 @@ impl ReceiverSchedule {
 
     fn wait_until_begun(&mut self, wire: &mut Wire, layers: usize) -> Result<(), Fault> {
         if let Some(proxy) = self.roles().proxy_of(wire.lagrange().me()) {
-            for layer in self.trio_has_begun + 1..=layers {
+            for layer in (self.heard_through + 1..=layers).filter(|it| it.is_multiple_of(REPORT_EVERY_LAYERS))
+            {
                 let (mut told, tag) = ([0], Step::AndProgress.into());
                 wire.recv(proxy, tag, &mut told)?;
                 if told != [layer as u64] {
@@ -61,7 +67,7 @@ impl ReceiverSchedule {
                 }
             }
         }
-        self.trio_has_begun = self.trio_has_begun.max(layers);
+        self.heard_through = self.heard_through.max(layers);
         Ok(())
     }
 }
