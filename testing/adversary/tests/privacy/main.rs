@@ -176,8 +176,9 @@ fn any_three_can() {
     assert!(clues.iter().any(|(exhibit, &score)| exhibit.starts_with("part") && score > PROOF));
 }
 
+/// Its name sorts first, so that even with two threads it plays beside the [`WORLDS`] and not after them.
 #[test]
-fn careless_repairs_and_a_mask_that_is_used_again_are_found() {
+fn a_careless_repair_and_a_mask_that_is_used_again_are_found() {
     let mut world = world_of(Nights::found(Economy::Circles, true).until_the_rebuild());
     // As if a second attempt had sealed a part under the first one's seeds. `tools/planted-mistakes` has
     // the servers really do so.
