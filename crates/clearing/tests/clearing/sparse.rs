@@ -34,7 +34,7 @@ fn loss(economy: &Economy) -> f64 {
 
 #[test]
 fn small_sparse_economies_come_within_a_thousandth() {
-    for (sizes, seeds) in [(17..=63, 1..=4), (64..=512, 1..=4)] {
+    for (sizes, seeds) in [(3..=8, 1..=8), (17..=63, 1..=4), (64..=512, 1..=4)] {
         for seed in seeds {
             let loss = loss(&sparse(&sizes, seed));
             assert!(loss < 1e-3, "{sizes:?} firms, seed {seed}: {loss}");
@@ -45,7 +45,7 @@ fn small_sparse_economies_come_within_a_thousandth() {
 #[test]
 #[ignore = "prints the table in docs/clearing.md, which takes minutes"]
 fn sweep() {
-    for (sizes, graphs) in [(3..=16, 200), (17..=63, 200), (64..=512, 200), (513..=8192, 60)] {
+    for (sizes, graphs) in [(3..=8, 1500), (9..=16, 200), (17..=63, 200), (64..=512, 200), (513..=8192, 60)] {
         let losses: Vec<f64> = (1..=graphs).into_par_iter().map(|seed| loss(&sparse(&sizes, seed))).collect();
         let over =
             [0.0, 1e-4, 1e-3, 1e-2, 0.5].map(|limit| losses.iter().filter(|&&loss| loss > limit).count());
