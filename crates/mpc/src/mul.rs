@@ -88,7 +88,7 @@ impl Lane {
             batch: Batch::new(tuning.batch_words, party.lagrange().product_form()),
             tile_buffers: BTreeMap::new(),
             party,
-            receivers: ReceiverSchedule::new(number, tuning.term_layers),
+            receivers: ReceiverSchedule::new(number, tuning),
             scratch: Default::default(),
         }
     }

@@ -5,14 +5,14 @@
 
 use super::Wire;
 use crate::committee::{PartyIndex, Trio};
-use crate::{Committee, Fault, LinkError, Step};
+use crate::{Committee, Fault, LinkError, Step, Tuning};
 
 /// How many layers a non-receiver may be ahead. Two cover the trip to it and back, and the others let it use
 /// a link that would be idle.
-const LEAD_LAYERS: usize = 7;
-/// It is told of one layer in so many, and so may be up to three further ahead. A word for each layer would be
-/// a fifth of a narrow layer's messages.
-const REPORT_EVERY_LAYERS: usize = 4;
+const LEAD_LAYERS: usize = 8;
+/// A lone lane's layers are narrow, and a report of each would be a fifth of their messages. So only one in so
+/// many is reported, which shortens the lead by up to three.
+const LONE_LANE_REPORTS_EVERY: usize = 4;
 
 /// A lane's trios, one term after another.
 ///
@@ -21,14 +21,16 @@ const REPORT_EVERY_LAYERS: usize = 4;
 pub(crate) struct ReceiverSchedule {
     lane: usize,
     term_layers: usize,
+    reports_every: usize,
     /// How many layers I have begun, and up to which I have read the trio's reports.
     begun: usize,
     heard_through: usize,
 }
 
 impl ReceiverSchedule {
-    pub fn new(lane: usize, term_layers: usize) -> Self {
-        Self { lane, term_layers, begun: 0, heard_through: 0 }
+    pub fn new(lane: usize, tuning: Tuning) -> Self {
+        let reports_every = if tuning.lanes == 1 { LONE_LANE_REPORTS_EVERY } else { 1 };
+        Self { lane, term_layers: tuning.term_layers, reports_every, begun: 0, heard_through: 0 }
     }
 
     /// For the latest layer.
@@ -42,12 +44,17 @@ impl ReceiverSchedule {
             self.wait_for_trio(wire)?;
         }
         self.begun += 1;
-        if self.begun.is_multiple_of(REPORT_EVERY_LAYERS)
+        if self.is_reported(self.begun)
             && let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me())
         {
             wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
         }
-        self.wait_until_begun(wire, self.begun.saturating_sub(LEAD_LAYERS))
+        self.wait_until_begun(wire, (self.begun + self.reports_every - 1).saturating_sub(LEAD_LAYERS))
+    }
+
+    /// Layers count from 1.
+    fn is_reported(&self, layer: usize) -> bool {
+        (layer - 1).is_multiple_of(self.reports_every)
     }
 
     /// Afterwards no word of progress is unread.
@@ -57,8 +64,7 @@ impl ReceiverSchedule {
 
     fn wait_until_begun(&mut self, wire: &mut Wire, layers: usize) -> Result<(), Fault> {
         if let Some(proxy) = self.roles().proxy_of(wire.lagrange().me()) {
-            for layer in (self.heard_through + 1..=layers).filter(|it| it.is_multiple_of(REPORT_EVERY_LAYERS))
-            {
+            for layer in (self.heard_through + 1..=layers).filter(|&layer| self.is_reported(layer)) {
                 let (mut told, tag) = ([0], Step::AndProgress.into());
                 wire.recv(proxy, tag, &mut told)?;
                 if told != [layer as u64] {
