@@ -10,22 +10,19 @@ use std::io::{self, ErrorKind};
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_custody::{SealingSeeds, SeedsRef};
-use gridlock_protocol::encode;
 use gridlock_rules::run::BlobRef;
 use gridlock_sharing::Label;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sealing::seal;
+use self::sealing::{TASK_BYTES, label};
 use crate::{
     circuit::Start,
     links::Wanted,
     shares,
     store::{Pin, RunStore},
 };
-
-/// Work is divided among threads in pieces of this size.
-const TASK_BYTES: usize = 1 << 20;
 
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
@@ -58,10 +55,6 @@ pub(crate) struct Sealed {
     pub kept: Vec<PartId>,
     /// The others, each with its length in bits and its blob.
     pub fresh: Vec<(PartId, usize, Vec<u8>)>,
-}
-
-fn label(id: &PartId, sealing: u32) -> Label {
-    Label::new("part of a checkpoint", &[&encode(id), &sealing.to_le_bytes()])
 }
 
 fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + Sync) -> Column {

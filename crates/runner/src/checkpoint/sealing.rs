@@ -8,14 +8,20 @@ use std::{ops::Range, panic::resume_unwind, sync::mpsc::sync_channel, thread};
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_mpc::{Fault, Member};
+use gridlock_protocol::encode;
 use gridlock_sharing::{HeldSeeds, Label};
 use rayon::prelude::*;
 
-use super::{TASK_BYTES, label};
 use crate::shares;
 
 /// The most that one opening makes public. Preparing it takes six times as much memory.
 const OPENING_WORDS: usize = 8 << 20;
+/// Work is divided among threads in pieces of this size.
+pub(super) const TASK_BYTES: usize = 1 << 20;
+
+pub(super) fn label(id: &PartId, sealing: u32) -> Label {
+    Label::new("part of a checkpoint", &[&encode(id), &sealing.to_le_bytes()])
+}
 
 /// Some words of one part.
 struct Task<'a> {
