@@ -1,6 +1,7 @@
 //! What every part of the log needs of the server around it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlock_protocol::{Charter, SecretKey, ServerId};
 
@@ -8,6 +9,8 @@ use crate::halt::Halt;
 use crate::peers::Peers;
 use crate::platform::Platform;
 use crate::store::{Batch, Store};
+
+const SLOW_SYNC: Duration = Duration::from_secs(10);
 
 /// This server's identity, and its way to clock, disk and network. It holds no state of the log.
 pub struct Env {
@@ -27,6 +30,16 @@ pub struct Env {
 impl Env {
     /// Returns once `batch` is on the disk. If the write fails, the server stops and this never returns.
     pub(super) async fn sync(&self, batch: Batch) {
-        self.halt.unless(self.store.write(batch).await).await;
+        let mut write = self.store.write(batch);
+        let written = match self.platform.within(SLOW_SYNC, &mut write).await {
+            Some(written) => written,
+            None => {
+                tracing::warn!(
+                    "the log's disk has not synced for {SLOW_SYNC:?}, and no vote can leave until it does"
+                );
+                write.await
+            }
+        };
+        self.halt.unless(written).await;
     }
 }
