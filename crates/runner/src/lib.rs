@@ -24,7 +24,7 @@
 //! | `input`, `checkpoint`, `results`, `shares`, `dealing` | What is unsealed and sealed, and under which seeds |
 //! | `reseal`, `refresh` | Sealing all that is kept under new seeds, and reading it from there |
 //! | `archive` | The statements that outlive their runs |
-//! | `store`, `artifact`, `file_sync`, `repair` | Files, and making them match the log |
+//! | `store`, `artifact`, `file_sync`, `repair`, `scrub` | Files, and making them match the log |
 //! | `host`, `context`, `status`, `forecast` | What it gets from the server, what all its threads share, and what it tells operators |
 //! | `circuit`, `middleware` | What a committee evaluates, and the layers that a caller may wrap |
 //! | `standalone` | A committee without a log, for benchmarks |
@@ -55,6 +55,7 @@ mod reseal;
 mod results;
 #[cfg(test)]
 mod scale;
+mod scrub;
 #[cfg(test)]
 mod seed_requests;
 mod shares;
@@ -166,6 +167,7 @@ impl Runner {
         runner.spawn("run-worker", worker::run)?;
         runner.spawn("run-sync-newest", file_sync::follow_newest)?;
         runner.spawn("run-sync-older", file_sync::follow_older)?;
+        runner.spawn("run-scrub", scrub::run)?;
         runner.spawn("run-probe", link_probe::run)?;
         runner.spawn("run-port", |cx| {
             let source = Source::default();

@@ -89,7 +89,20 @@ impl RunStore {
     /// Reads a blob and checks its hash.
     pub fn read_blob(&self, blob: BlobRef) -> io::Result<Vec<u8>> {
         let bytes = fs::read(self.path(blob.digest))?;
-        if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob)) }
+        if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob.digest)) }
+    }
+
+    /// The same without keeping it in memory.
+    pub(crate) fn check_blob(&self, name: Digest) -> io::Result<()> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(File::open(self.path(name))?)?;
+        if hasher.finalize() == name.0 { Ok(()) } else { Err(self.discard_blob(name)) }
+    }
+
+    /// The names of all blobs on the disk.
+    pub(crate) fn blobs(&self) -> io::Result<Vec<Digest>> {
+        let name = |file: fs::DirEntry| file.file_name().to_str()?.parse().ok();
+        fs::read_dir(self.dir.join(BLOBS))?.filter_map(|file| file.map(name).transpose()).collect()
     }
 
     /// Reads a blob and decodes it.
@@ -98,8 +111,8 @@ impl RunStore {
     }
 
     /// Removes a blob that turned out to be damaged, and returns the error to pass on.
-    fn discard_blob(&self, blob: BlobRef) -> io::Error {
-        let path = self.path(blob.digest);
+    fn discard_blob(&self, name: Digest) -> io::Error {
+        let path = self.path(name);
         tracing::warn!(path = %path.display(), "a file of a run is damaged, and will be fetched again");
         let damaged = || io::Error::new(ErrorKind::InvalidData, format!("{} was damaged", path.display()));
         fs::remove_file(&path).err().unwrap_or_else(damaged)
@@ -140,14 +153,8 @@ impl RunStore {
         };
         let is_needed = |name| needed.contains(&name) || pinned.contains_key(&name);
         self.seeds.retain(is_needed)?;
-        for file in fs::read_dir(self.dir.join(BLOBS))? {
-            let path = file?.path();
-            let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-            if name.is_some_and(|name| !is_needed(name)) {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
+        let stale = self.blobs()?.into_iter().filter(|&name| !is_needed(name));
+        stale.map(|name| self.path(name)).try_for_each(fs::remove_file)
     }
 
     fn path(&self, name: Digest) -> PathBuf {
@@ -175,7 +182,7 @@ impl OpenBlob<'_> {
 
     /// For when a piece has failed its check. Returns the error to pass on.
     pub fn discard(&self) -> io::Error {
-        self.store.discard_blob(self.blob)
+        self.store.discard_blob(self.blob.digest)
     }
 }
 
