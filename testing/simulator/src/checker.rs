@@ -130,6 +130,13 @@ impl Checker {
         assert!(*record.statements.entry((run, firm)).or_insert(statement.clone()) == statement);
     }
 
+    /// The statements of published runs that nobody has fetched yet.
+    pub fn unseen_statements(&self) -> Vec<(RunId, FirmTag)> {
+        let record = self.0.lock();
+        let of_run = |&run| record.rosters[&run].job.firms.iter().map(move |firm| (run, firm.tag));
+        record.results.keys().flat_map(of_run).filter(|key| !record.statements.contains_key(key)).collect()
+    }
+
     pub fn saw_audit(&self, run: RunId, audit: Vec<u8>) {
         assert!(*self.0.lock().audits.entry(run).or_insert(audit.clone()) == audit);
     }
@@ -144,6 +151,7 @@ impl Checker {
 
     /// Every statement and audit is what the circuit makes in the clear of the books that firms sent.
     pub fn check_results(&self) {
+        assert_eq!(self.unseen_statements(), []);
         let (record, mut expected) = (self.0.lock(), BTreeMap::<_, (BookId, Vec<u8>)>::new());
         let slots = |book| record.sent[&book].unseal().slots;
         for (&run, publication) in &record.results {

@@ -1,13 +1,14 @@
 //! Deterministic simulation testing, as in FoundationDB (Zhou et al., 2021).
 //!
-//! The real log, replicated state, intake, repair and API of seven servers, in one thread and in simulated time,
-//! under faults drawn from a seed. A failure names its seed, and replays from it:
+//! The real log, replicated state, intake, repair, API and runner of seven servers, in one thread and in simulated
+//! time, under faults drawn from a seed. A failure names its seed, and replays from it:
 //!
 //! ```text
-//! SEEDS=17..18 GRIDLOCK_LOG=info cargo test -p gridlock-simulator campaign -- --ignored --nocapture
+//! SEEDS=17..18 GRIDLOCK_LOG=info cargo test -p gridlock-simulator nights::campaign -- --ignored --nocapture
 //! ```
 //!
-//! Sockets, fjall and the secure computation are not in it; tests on real processes cover those.
+//! Sockets, TLS, fjall and the clearing's circuit are not in it; tests on real processes cover those.
+//! It stands in for parts of the C library, so it has tests only for glibc on x86-64 Linux.
 
 #![cfg(all(test, target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
@@ -89,6 +90,7 @@ fn simulate_on(
             loop {
                 let running = world.honest().filter_map(|server| world.api(server));
                 running.for_each(|api| world.checker.saw_state(&api.node));
+                results::fetch_new(&world).await;
                 world.rng.pause(100..200).await;
             }
         };
@@ -173,6 +175,7 @@ async fn settle(world: &Arc<World>) {
         |node: &Node| world.runner(node.core.me).is_some_and(|it| it.has_the_right_files());
     until(world, "the right files", || is_true_of_all(&has_the_right_files)).await;
     world.checker.check_rosters(LIMITS.book_expiry_runs);
+    results::fetch_new(world).await;
     world.checker.check_results();
     let (books, runs) = world.checker.tally();
     let seconds = (world.rng.0.since(SystemTime::UNIX_EPOCH) - START).as_secs();

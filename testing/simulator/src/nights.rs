@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use commonware_runtime::deterministic::Config;
 use futures::future::{join, join_all};
-use gridlock_protocol::{Limits, RunId};
+use gridlock_protocol::{Limits, RunId, ServerId};
 
 use super::amendments::{SEAT, change_terms, replace};
 use super::faults::{Faults, find_a_member, heal};
 use super::runner::Lie;
 use super::scenarios::{failures, run_campaign, serving, start_with_books};
 use super::world::World;
-use super::{LIMITS, charter, clients, settle, simulate, simulate_on, within_limit};
+use super::{LIMITS, charter, clients, settle, simulate, simulate_on, until, within_limit};
 
 const FAULTS: usize = 6;
 /// The hostile one, two that send often, and the one that stays away.
@@ -109,6 +109,29 @@ fn a_member_that_restarts_keeps_what_it_has_attested_to() {
             world.rng.pause(500..501).await;
         });
     }
+}
+
+#[test]
+fn a_run_is_published_although_twins_vote_in_every_attempt() {
+    simulate(2, 1, async |world| {
+        world.only_lie.get_or_init(|| Lie::Twins);
+        start_with_books(world).await;
+        settle(world).await;
+    });
+}
+
+/// Else the copies would go one by one, unnoticed.
+#[test]
+fn damage_to_a_file_that_nobody_reads_is_found() {
+    simulate(3, 0, async |world| {
+        let server = ServerId::ALL[0];
+        start_with_books(world).await;
+        settle(world).await;
+        world.crash(server);
+        world.disks(server)[2].lock().records.values_mut().for_each(|bytes| *bytes = world.rng.garble(bytes));
+        world.start(server);
+        until(world, "the repairs", || world.runner(server).is_some_and(|it| it.has_the_right_files())).await;
+    });
 }
 
 #[test]

@@ -23,6 +23,18 @@ pub async fn fetch_one(world: Arc<World>, (firm, generation): (u8, u8), run: Run
     }
 }
 
+/// Fetches what is new from whichever honest server has it, so that no run goes unchecked.
+pub async fn fetch_new(world: &World) {
+    for (run, firm) in world.checker.unseen_statements() {
+        for api in world.honest().filter_map(|server| world.api(server)) {
+            if let Ok(bundle) = api.runs.statement(run, firm).await {
+                world.checker.saw_statement(&world.newest_charter(), (run, firm), &bundle);
+                break;
+            }
+        }
+    }
+}
+
 /// With the faults over, each honest server alone must give every statement that is kept. Any three must give every
 /// audit, and the escrow of every book that a refresh has covered.
 pub async fn fetch_all(world: &Arc<World>) {

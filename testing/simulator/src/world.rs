@@ -69,6 +69,8 @@ struct Machine {
     skew_s: Arc<AtomicI64>,
     disks: [Disk; 3],
     incarnations: u32,
+    /// How often its power has been cut. The runtime takes a moment to end a process's tasks, which must do nothing meanwhile.
+    power_cuts: u32,
     process: Option<Handle<()>>,
     api: Option<Api>,
     runner: Option<Arc<Process>>,
@@ -134,6 +136,7 @@ impl World {
                 skew_s,
                 disks,
                 incarnations: 0,
+                power_cuts: 0,
                 process: None,
                 api: None,
                 runner: None,
@@ -280,16 +283,24 @@ impl World {
 
     /// What the real process does: it stores each amended charter, and starts again when the seats change.
     async fn follow_amendments(self: Arc<Self>, place: usize, node: Node) {
+        let power_cuts = self.machines[place].lock().power_cuts;
         let mut charter = node.core.charter.clone();
         while charter.has_the_seats_of(&node.core.charter) {
             charter = node.amendments.after(&charter).await;
             self.rng.pause(1..200).await;
-            self.machines[place].lock().amended = Some(charter.clone());
+            let mut machine = self.machines[place].lock();
+            if machine.power_cuts != power_cuts {
+                return;
+            }
+            machine.amended = Some(charter.clone());
         }
+        Self::cut_power(&self.machines[place]);
         drop(self.rng.0.clone().spawn(async move {
-            Self::cut_power(&self.machines[place]);
             self.rng.pause(20..500).await;
-            self.boot(place);
+            // Else somebody has switched it off, and may be at work on its disks.
+            if self.machines[place].lock().power_cuts == power_cuts + 1 {
+                self.boot(place);
+            }
         }));
     }
 
@@ -305,6 +316,7 @@ impl World {
     fn cut_power(machine: &Mutex<Machine>) {
         let mut machine = machine.lock();
         machine.api = None;
+        machine.power_cuts += 1;
         machine.runner.take().inspect(|runner| runner.cut_power());
         machine.process.take().inspect(|process| process.abort());
     }

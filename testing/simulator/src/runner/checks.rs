@@ -1,21 +1,34 @@
 //! What must hold of an honest runner's files.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use gridlock_protocol::decode;
-use gridlock_rules::run::{BlobRef, Outcome, RunStage, RunState, Vote};
+use gridlock_rules::run::{BlobRef, Outcome, Roster, RunStage, RunState, Vote};
+use gridlock_rules::state::State;
 use gridlock_runner::{CheckpointManifest, ResultManifest, Wanted};
 
 use super::Process;
+use crate::disk::DiskState;
 
 impl Process {
-    /// A server at rest has every file that the log refers to, and no other.
+    /// A server at rest has every file that the log refers to, whole and synced, and no other. A removal need not
+    /// be synced, but the overwriting of seeds must be.
     pub fn has_the_right_files(&self) -> bool {
         let (Some(runner), state) = (self.runner(), self.node.core.replica.runs.read().clone()) else {
             return false;
         };
         let manifests = state.artifacts().into_iter().map(|artifact| Wanted::Blob(artifact.manifest()));
+        let due: BTreeMap<_, _> =
+            manifests.chain(runner.files(&state)).map(|file| (name_of(&file), file)).collect();
+        let disk = self.disk.lock().clone();
+        let is_stale_seed = |(name, bytes): (&Vec<u8>, &Bytes)| {
+            name.starts_with(b"keys/") && !due.contains_key(str::from_utf8(name).unwrap()) && !is_zero(bytes)
+        };
         runner.holds_all()
-            && self.files.names() == manifests.chain(runner.files(&state)).map(name_of).collect()
+            && self.files.names().iter().eq(due.keys())
+            && due.values().all(|file| is_whole(&disk, file))
+            && !disk.records.iter().any(is_stale_seed)
     }
 
     /// A vote says that files would survive a power cut. Notes which, for [`Self::check_attested_files`].
@@ -26,23 +39,15 @@ impl Process {
         if disk.has_rotted || disk.attested.contains_key(&manifest.digest) {
             return;
         }
-        let read = |file| disk.records.get(name_of(file).as_bytes()).cloned();
-        let bytes = read(Wanted::Blob(manifest)).expect("a manifest is synced before the vote");
+        let bytes = disk.records.get(name_of(&Wanted::Blob(manifest)).as_bytes());
+        let bytes = bytes.expect("a manifest is synced before the vote");
         let files = match vote {
-            Vote::Finish(outcome) => files_of(outcome, &decode(&bytes).unwrap()),
-            _ => decode::<CheckpointManifest>(&bytes).unwrap().files(),
+            Vote::Finish(outcome) => files_of(outcome, &decode(bytes).unwrap()),
+            _ => decode::<CheckpointManifest>(bytes).unwrap().files(),
         };
-        for file in &files {
-            let is_whole = |bytes: Bytes| match file {
-                Wanted::Blob(blob) => BlobRef::of(&bytes) == *blob,
-                Wanted::Seeds(_) => bytes.iter().any(|&byte| byte != 0),
-            };
-            assert!(read(file.clone()).is_some_and(is_whole), "server {} voted before it synced", self.me);
-        }
-        disk.attested.insert(
-            manifest.digest,
-            files.into_iter().chain([Wanted::Blob(manifest)]).map(name_of).collect(),
-        );
+        assert!(files.iter().all(|file| is_whole(&disk, file)), "server {} voted before it synced", self.me);
+        disk.attested
+            .insert(manifest.digest, files.iter().chain([&Wanted::Blob(manifest)]).map(name_of).collect());
     }
 
     /// A server keeps what it has attested to for as long as the log counts that vote, or still may.
@@ -66,6 +71,35 @@ impl Process {
     }
 }
 
+/// The state keeps all that a run is made from, under seeds that are not erased.
+pub fn check_sources(state: &State, roster: &Roster) {
+    let check_book = |firm, id| {
+        let book = state.firm(firm).unwrap().book(id).expect("a book was erased too early");
+        assert!(!state.is_refreshed(book) || roster.reads_the_last_refresh);
+    };
+    roster.to_refresh.iter().flatten().for_each(|book| check_book(book.key.0, book.key.1));
+    for (firm, sources) in roster.job.firms.iter().zip(&roster.sources) {
+        check_book(firm.tag, sources.book);
+        for &run in &sources.earlier {
+            assert!(Some(run) >= state.runs().refreshed(), "a statement is needed whose seeds are erased");
+            assert!(state.runs().published().contains_key(&run), "a run was erased too early");
+            let book = state.firm(firm.tag).unwrap().book_in(run).expect("a book was erased too early");
+            check_book(firm.tag, book.summary.id);
+        }
+    }
+}
+
+fn is_whole(disk: &DiskState, file: &Wanted) -> bool {
+    disk.records.get(name_of(file).as_bytes()).is_some_and(|bytes| match file {
+        Wanted::Blob(blob) => BlobRef::of(bytes) == *blob,
+        Wanted::Seeds(public) => decode(bytes).is_ok_and(|seeds| public.admits_all(&seeds)),
+    })
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
 /// The manifest that a vote attests to.
 fn attested_by(vote: &Vote) -> Option<BlobRef> {
     match vote {
@@ -81,7 +115,7 @@ fn files_of(outcome: &Outcome, manifest: &ResultManifest) -> Vec<Wanted> {
     manifest.files(outcome.publication.run).into_iter().chain([release]).chain(lists).collect()
 }
 
-fn name_of(file: Wanted) -> String {
+fn name_of(file: &Wanted) -> String {
     match file {
         Wanted::Blob(blob) => format!("blobs/{}", blob.digest),
         Wanted::Seeds(seeds) => format!("keys/{}", seeds.name()),

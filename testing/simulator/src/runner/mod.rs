@@ -83,6 +83,7 @@ impl Process {
             }
             thread::sleep(Duration::from_millis(50));
         }
+        self.backlog.clear();
     }
 
     fn start_runner(self: &Arc<Self>) -> io::Result<Arc<Runner>> {
@@ -136,6 +137,10 @@ impl Middleware for Process {
     fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(job, start)))
     }
+
+    fn processor_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The node, as its runner sees it.
@@ -144,11 +149,15 @@ struct Log(Arc<Process>);
 impl Host for Log {
     fn state(&self) -> Option<Arc<RunState>> {
         let state = self.0.node.state().filter(|_| self.0.is_alive())?;
-        if os::one_in(16) && !self.0.is_a_liar() {
+        if os::one_in(4) && !self.0.is_a_liar() {
             self.0.check_attested_files(&state);
         }
         os::maybe_stall();
         Some(state)
+    }
+
+    fn wait_for_change(&self, seen: &Arc<RunState>, limit: Duration) {
+        self.0.node.wait_for_change(seen, limit);
     }
 
     fn submit(&self, entry: RunEntry) {
@@ -168,7 +177,10 @@ impl Host for Log {
     }
 
     fn roster(&self, run: RunId) -> io::Result<Roster> {
-        self.0.node.roster(run).inspect(|roster| self.0.world.checker.saw_roster(run, roster))
+        let roster = self.0.node.roster(run)?;
+        self.0.world.checker.saw_roster(run, &roster);
+        checks::check_sources(&self.0.node.core.replica.state.read(), &roster);
+        Ok(roster)
     }
 
     fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook> {

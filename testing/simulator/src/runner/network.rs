@@ -111,8 +111,14 @@ impl Network for Port {
                 }
                 changed.wait_for(&mut calls, Duration::from_secs(1));
             }
-            calls.clear();
         });
+    }
+}
+
+impl Backlog {
+    pub fn clear(&self) {
+        let calls = std::mem::take(&mut *self.calls.lock());
+        drop(calls);
     }
 }
 
