@@ -1,12 +1,12 @@
 //! Stands in for the clearing, whose smallest instance has thousands of layers.
 //!
-//! Each step adds every word of a firm's input to its statement, rotated by its place and the step. That is linear,
-//! so it takes no message and is the same function on shares as in the clear. A statement thus comes out right only
-//! if every book, earlier statement and checkpoint was unsealed rightly, and no step was left out or done twice.
+//! Each step adds every word of a firm's input to its statement, rotated by its place and the step. So a statement
+//! comes out right only if every book, earlier statement and checkpoint was unsealed rightly, and no step was left out or
+//! done twice. That is linear and takes no message. A third of the steps also have a layer of gates and a shuffle.
 
 use std::thread;
 
-use gridlock_circuit::{Backend, Column, Tally};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Opener, Rows, Span, Tally};
 use gridlock_clearing::{Audit, Cost, Error, Job, Output, PartId};
 use gridlock_runner::{Circuit, Start};
 
@@ -27,7 +27,7 @@ pub struct Mixer {
 pub fn in_the_clear(job: &Job, input: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let mut mixer = Box::new(Mixer::new(job, Start::Input(Column::from_bytes(input))));
     while !mixer.is_done() {
-        mixer.mix();
+        mixer.mix(&mut Clear::new(1)).unwrap();
     }
     let Output { statements, audit, .. } = mixer.finish();
     (statements.to_bytes(), audit.to_bytes())
@@ -52,7 +52,31 @@ impl Mixer {
         1 + u32::from(self.job.coins.seed[0] % 4)
     }
 
-    fn mix(&mut self) {
+    fn mix(&mut self, backend: &mut dyn Backend) -> Result<(), Abort> {
+        self.add_the_input();
+        if (u32::from(self.job.coins.seed[1]) + self.step) % 3 == 0 && !self.statements.is_empty() {
+            self.multiply_and_shuffle(&mut Opener::new(backend)?)?;
+        }
+        self.step += 1;
+        self.cost = cost_of(self.step);
+        Ok(())
+    }
+
+    /// The sum of the shuffled words goes into the first, since their order is not to be known.
+    fn multiply_and_shuffle(&mut self, machine: &mut Opener<'_>) -> Result<(), Abort> {
+        let span = Span::even(machine.lanes(), self.statements.plane_words());
+        let mut bits = Rows::new(self.statements.clone(), 1).pick(&span, 64, |word| word);
+        bits[0] = &bits[0] ^ (&bits[1] & &bits[2]);
+        self.statements = machine.pack(&bits)?.column().clone();
+        let shuffled = machine.shuffle(bits[..4].into())?;
+        for plane in 0..self.statements.planes() {
+            self.statements.plane_mut(plane)[0] ^=
+                shuffled.column().plane(plane).iter().fold(0, |sum, word| sum ^ word);
+        }
+        Ok(())
+    }
+
+    fn add_the_input(&mut self) {
         for plane in 0..self.input.planes() {
             let (mut input, mut statements) = (self.input.plane(plane), self.statements.plane_mut(plane));
             for firm in &self.job.firms {
@@ -64,8 +88,6 @@ impl Mixer {
                 }
             }
         }
-        self.step += 1;
-        self.cost = cost_of(self.step);
     }
 }
 
@@ -79,10 +101,9 @@ fn cost_of(steps: u32) -> Cost {
 }
 
 impl Circuit for Mixer {
-    fn step(&mut self, _: &mut dyn Backend) -> Result<(), Error> {
+    fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         thread::sleep(os::millis(10..300));
-        self.mix();
-        Ok(())
+        Ok(self.mix(backend)?)
     }
 
     fn is_done(&self) -> bool {

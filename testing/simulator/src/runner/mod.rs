@@ -138,10 +138,6 @@ impl Middleware for Process {
         Ok(Box::new(Mixer::new(job, start)))
     }
 
-    fn processor_time(&self) -> Duration {
-        Duration::ZERO
-    }
-}
 
 /// The node, as its runner sees it.
 struct Log(Arc<Process>);
