@@ -131,6 +131,7 @@ impl Faults {
     async fn stop(&mut self, world: &World, servers: &[ServerId]) {
         servers.iter().for_each(|&server| world.crash(server));
         world.rng.pause(20..500).await;
+        world.keep_off(servers).await;
         for &server in servers {
             self.backups.insert(server, world.back_up(server).await);
         }

@@ -173,7 +173,7 @@ impl World {
     pub async fn hand_over(&self, server: ServerId, key: &SecretKey, charter: Arc<Charter>) {
         for (place, machine) in self.machines.iter().enumerate().filter(|(_, it)| it.lock().server == server)
         {
-            Self::cut_power(machine);
+            self.switch_off(machine).await;
             let disks: [Disk; 3] = Default::default();
             {
                 let mut machine = machine.lock();
@@ -307,6 +307,26 @@ impl World {
     /// Cuts a server's power.
     pub fn crash(&self, server: ServerId) {
         Self::cut_power(&self.machines[server.index()]);
+    }
+
+    /// Returns once none of `servers` runs, although others may be starting them, so that their disks can be changed.
+    pub async fn keep_off(&self, servers: &[ServerId]) {
+        let machines = || servers.iter().map(|server| &self.machines[server.index()]);
+        while let Some(machine) = machines().find(|machine| machine.lock().process.is_some()) {
+            self.switch_off(machine).await;
+        }
+    }
+
+    /// Cuts the power, and waits until the process's tasks have ended.
+    async fn switch_off(&self, machine: &Mutex<Machine>) {
+        loop {
+            Self::cut_power(machine);
+            let incarnations = machine.lock().incarnations;
+            self.rng.pause(20..21).await;
+            if machine.lock().incarnations == incarnations {
+                return;
+            }
+        }
     }
 
     pub fn shut_down(&self) {

@@ -137,7 +137,7 @@ impl Middleware for Process {
     fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(job, start)))
     }
-
+}
 
 /// The node, as its runner sees it.
 struct Log(Arc<Process>);
