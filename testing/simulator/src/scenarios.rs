@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use commonware_runtime::deterministic::Config;
 use futures::future::BoxFuture;
 use gridlock_protocol::{
-    BookBody, Health, Invalid, Question, Refusal, Request, Response, RunId, ServerId, Session, SignedHeader,
-    SignedQuestion, decode, encode,
+    BookBody, Health, Invalid, Question, Refusal, Request, Response, RunId, Schedule, ServerId, Session,
+    SignedHeader, SignedQuestion, decode, encode,
 };
 use gridlock_server::books;
 
@@ -89,7 +90,9 @@ fn all_seven_disks_are_replaced_two_at_a_time() {
 
 #[test]
 fn older_books_are_not_indexed_and_are_mended_and_erased_unasked() {
-    simulate(16, 0, async |world| {
+    // Three runs may last until midnight, and a nightly cutoff would make the third book late.
+    let charter = fixtures::charter(Schedule::on_request(), LIMITS);
+    simulate_on(Config::new(), charter, 16, 0, async |world| {
         start_with_books(world).await;
         let (me, owner) = (ServerId::ALL[0], fixtures::firm(0, 0).1);
         let mut keys = Vec::new();
@@ -98,6 +101,7 @@ fn older_books_are_not_indexed_and_are_mended_and_erased_unasked() {
             let book = fixtures::book(&world.charter, &owner, 1 + night, last, 4);
             clients::save(world, &ServerId::ALL, &book).await.unwrap();
             keys.push((owner.tag, book.id()));
+            assert_eq!(world.checker.first_run_of(book.id()), RunId(night));
             settle(world).await;
             until(world, "the run", || clients::runs(world).1 == Some(RunId(night))).await;
         }
@@ -317,7 +321,7 @@ fn a_full_disk_gives_no_receipt() {
 /// The library panics then, and a real server's runtime catches that.
 #[test]
 fn a_server_stops_when_only_its_journal_of_votes_cannot_be_written() {
-    let config = commonware_runtime::deterministic::Config::new().with_catch_panics(true);
+    let config = Config::new().with_catch_panics(true);
     simulate_on(config, charter(LIMITS), 16, 0, async |world| {
         start_with_books(world).await;
         serving(world, &ServerId::ALL).await;
