@@ -54,7 +54,7 @@ impl Mixer {
 
     fn mix(&mut self, backend: &mut dyn Backend) -> Result<(), Abort> {
         self.add_the_input();
-        if (u32::from(self.job.coins.seed[1]) + self.step) % 3 == 0 && !self.statements.is_empty() {
+        if (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3) && !self.statements.is_empty() {
             self.multiply_and_shuffle(&mut Opener::new(backend)?)?;
         }
         self.step += 1;
