@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_mpc::{Fault, PLANES, Step};
+use gridlock_mpc::{Fault, MAX_UNREAD_BYTES, PLANES, Step};
 use gridlock_mpc_harness::{Fate, Harness, Message};
 
 const BLOCK_ROWS: usize = 1 << 16;
@@ -102,4 +102,14 @@ fn the_same_error_in_both_halves_of_the_probe_is_caught() {
             *sent += 1;
         }
     })));
+}
+
+/// A public value is its own sharing.
+#[test]
+fn an_opening_may_be_longer_than_a_channel_holds() {
+    let words = MAX_UNREAD_BYTES / 8 + 1;
+    let mut column = Column::zeros(PLANES, 64 * words);
+    column.words_mut()[words - 1] = 7;
+    let outcomes = Harness::new(1).run(|_, member| Ok(member.open(&column)? == column.plane(0)));
+    assert!(outcomes.iter().all(|outcome| *outcome == Ok(true)));
 }
