@@ -99,6 +99,13 @@ fn destinations_must_be_a_permutation() {
         assert!(outcomes.iter().all(Result::is_err));
         assert!(outcomes.contains(&Err(Fault::NotAPermutation)));
     }
+    let wide = Table::new(40, &[2, 0, 1]);
+    assert!(
+        Harness::new(1)
+            .run(|me, member| member.route(wide.share(me), Ways::Forward))
+            .iter()
+            .all(Result::is_ok)
+    );
 }
 
 /// Long tables go in narrower batches, and their bit matrices are larger than a sender may send unasked.
