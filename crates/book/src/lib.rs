@@ -368,5 +368,10 @@ mod tests {
         let last = read_statement(shape, &words).unwrap().pop().unwrap();
         assert_eq!((last.open_cents, last.setoff_cents), (14, 15));
         assert!(read_statement(shape, &words[1..]).is_err());
+        for (bits, told) in [(1, Told::Matched), (2, Told::AmountDiffers)] {
+            let words = (5u64 | bits << AMOUNT_BITS).to_le_bytes().repeat(16);
+            let line = read_statement(shape, &words).unwrap()[0];
+            assert_eq!((line.open_cents, line.told), (5, told));
+        }
     }
 }

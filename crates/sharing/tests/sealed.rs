@@ -76,11 +76,11 @@ fn commitments_bind_seed_owner_object_and_pair() {
     assert_ne!(seed.commit(b"", b"", pairs[0]), seed.commit(b"", b"", pairs[1]));
 }
 
-/// Stored blobs must stay readable, so the derivation may never change by accident.
 #[test]
 fn fresh_seeds_differ_and_never_pass_for_erased() {
     let ([first, second], server) = ([Seeds::deal(), Seeds::deal()], ServerId::ALL[0]);
     assert!(Pair::all().all(|pair| first.expose(pair) != second.expose(pair)));
+    assert_ne!(gridlock_sharing::random_bytes(), gridlock_sharing::random_bytes());
     assert!(HeldSeeds::erased(server).is_erased() && !first.held_by(server).is_erased());
 }
 
@@ -94,6 +94,7 @@ fn a_peer_is_offered_the_ten_seeds_that_it_holds_too_and_the_log_all_fifteen() {
     assert!(seeds.held_by(me).for_release().into_iter().eq(all));
 }
 
+/// Stored blobs must stay readable, so the derivation may never change by accident.
 #[test]
 fn the_encoding_is_pinned() {
     // AES-128 of the zero block under the zero key, from the GCM specification.

@@ -156,6 +156,18 @@ async fn no_book_is_sent_until_five_confirm_the_charter() {
 }
 
 #[tokio::test]
+async fn a_confirmation_of_the_charter_serves_for_the_next_book_too() {
+    let stage = Stage::new().await;
+    let client = stage.play(|_, request| match request {
+        Request::Enactments(_) => Some(Response::Enactments(Vec::new())),
+        _ => Some(Refusal::UnknownFirm.into()),
+    });
+    assert!(matches!(client.save(&stage.book()).await, Err(Error::Refused(Refusal::UnknownFirm))));
+    stage.play(|_, request| matches!(request, Request::Save(_)).then(|| Refusal::TooManyBooks.into()));
+    assert!(matches!(client.save(&stage.book()).await, Err(Error::Refused(Refusal::TooManyBooks))));
+}
+
+#[tokio::test]
 async fn amendments_are_followed_to_the_last_and_an_account_counts_only_under_that() {
     let stage = Stage::new().await;
     let count = Enactment::MAX_AN_ANSWER as u32 + 1;

@@ -97,6 +97,9 @@ fn a_line_needs_a_setoff_counts_once_and_has_one_slot_from_five_servers() {
     let mut mixed = notice(&[], &[1, 2]);
     mixed.lines[0].1[4] = mixed.lines.pop().unwrap().1[4].clone();
     assert!(mixed.verify(&charter()).is_err());
+    let mut unsigned = notice(&[], &[1, 2]);
+    unsigned.lines[1].1[0].leaf.salt[0] ^= 1;
+    assert!(unsigned.verify(&charter()).is_err());
     let mut repeated = notice(&[], &[1]);
     repeated.attested.signatures[4] = repeated.attested.signatures[3];
     repeated.lines[0].1[4] = repeated.lines[0].1[3].clone();
