@@ -126,6 +126,8 @@ mod tests {
             assert_eq!(decode_up_to::<New>(version - 1, &bytes), Err(DecodeError::Version(version)));
             assert_eq!(decode_up_to(3, &bytes), Ok(new));
         }
+        let skips_a_version = (Since::<2, u8>(None), Since::<3, u8>(Some(1)));
+        assert_eq!(decode_up_to(3, &encode(&skips_a_version)), Ok(skips_a_version));
         assert_eq!(decode_up_to::<New>(3, &[2, 7, 0, 1, 8]), Err(DecodeError::Malformed));
         assert_eq!(decode::<Old>(&[0, 7, 1, 8]), Err(DecodeError::Malformed));
     }

@@ -113,6 +113,20 @@ async fn an_operator_believes_five_servers_and_not_four() {
 }
 
 #[tokio::test]
+async fn servers_whose_lists_of_members_differ_are_asked_again() {
+    let (stage, asked) = (Stage::new().await, Mutex::new([false; SERVERS]));
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let client = stage.play(move |server, _| {
+        let is_up_to_date = std::mem::replace(&mut asked.lock().unwrap()[server], true);
+        Some(Response::Members(vec![
+            MemberPrefix::of(owner.tag);
+            if is_up_to_date { SERVERS } else { server }
+        ]))
+    });
+    assert_eq!(client.members_after(&owner, 0).await.unwrap().len(), SERVERS);
+}
+
+#[tokio::test]
 async fn a_wish_with_too_few_signatures_is_not_sent() {
     let (stage, run) = (Stage::new().await, RunId(1));
     let client = stage.split(0, Response::Closed, None);
