@@ -206,12 +206,14 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let Self { graph, partition, schedule, .. } = *self;
         let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
         let inside = capacity.when(&is_inside.bit(0));
+        let residual = (&capacity - &start).assume_range(capacity.range());
+        self.machine.schedule_early(residual.bits());
         let scale = Scale::of(self.machine, graph, partition, &inside, schedule.clip_bits)?;
         // PDHG would drain the start's flow through a toll, and that too may take it a long way.
         let reward = self.state.take(REWARD, &graph.firms);
         let may_fall = is_inside.bit(0) & !is_tolled(graph, &reward);
         let (below, _) = scale.clip(graph, &start.when(&may_fall));
-        let (above, is_clipped) = scale.clip(graph, &(&capacity - &start).assume_range(capacity.range()));
+        let (above, is_clipped) = scale.clip(graph, &residual);
 
         // A capacity that is all ones stands for any larger one.
         let zeros = Vec::from_iter(inside.low_bits(CAPACITY_BITS).iter().map(|bit| !bit));

@@ -91,11 +91,7 @@ impl Scale {
     /// Each payable's amount up to its cell's limit, and whether it was more.
     pub fn clip(&self, graph: &Graph, amount: &Int) -> (Int, Bits) {
         let limit = Vec::from_iter(self.limit.iter().map(|bit| graph.accounts(Payable).spread_bits(bit)));
-        // At most one size is the first beyond the limit.
-        let reaches = amount.thermometer();
-        let beyond = limit.windows(2).zip(&reaches.bits()[1..]);
-        let is_over =
-            Bits::parity_of(amount.span(), beyond.map(|(pair, reaches)| (&pair[0] ^ &pair[1]) & reaches));
+        let is_over = Int::unsigned(&limit).is_below(amount);
         (Int::from_fn(amount.range(), |i| is_over.choose(&limit[i], &amount.bit(i))), is_over)
     }
 }
