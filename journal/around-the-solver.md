@@ -51,7 +51,7 @@ A merging network within each book would need no shuffle and no opening, at abou
 |---|---|
 | Compare fewer key bits at the sort's first levels, where pivots are few | Saves 470, but makes a tie, the one event that leaks, 1.7 times as likely |
 | Skip the top bits, which a small bucket's keys share | Needs keys that are truly uniform. Ours are only pairwise independent, so failure would depend on the input. |
-| Comparisons by sums of products | Two bits cost three gates, where the ripple costs two. One-hot digits halve the gates for seven times the products. |
+| Comparisons by sums of products | Two bits cost three gates, where the ripple costs two. One-hot digits halve the gates for seven times the products. ([There is a better way](fewer-gates.md#comparing-in-fewer-layers-for-no-more-gates) to save layers.) |
 | Sort by pair and then by reference, and solve in sorted order | No compaction and no early way back, but keys of about 126 bits |
 | Cut the names off from the shuffle, as a step | A checkpoint between them would have to seal all the books. The shuffle itself cannot be cut, as its keys die with the committee. |
 

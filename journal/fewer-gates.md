@@ -1,13 +1,25 @@
 # The same night for fewer gates and layers
 
 **The problem.** Far apart, a night took 42 minutes against a limit of 40. A thousand ANDs an invoice cost a third of a minute, and so did a thousand layers. We aimed to take a quarter off both
-without touching the schedule. **We missed that:** TOTALS
+without touching the schedule. **We missed that:** the night has about a tenth fewer of each. We found no one large saving, and think that the rest must come from the schedule.
 
 ## Where it went
 
-We counted every step of `market` with 100,000 firms, which gets the schedule of the main job. No part is over a third, and each had been worked on before.
+We counted every step of `market` with 400,000 firms, seed 301. No part is over a third, and each had been worked on before.
+In the same hours the cells got [tolls](clustering.md) and the join got [priorities](longest-overdue-first.md), so the totals are not of these changes alone.
 
-TABLE
+| | ANDs an invoice, before (`ff41dfa`) | After | Layers, before | After |
+|---|---|---|---|---|
+| An iteration of the first attempt | 104 | 90 | 82 | 81 |
+| A sweep of the first attempt | 537 | 498 | 780 | 689 |
+| A sweep in the last attempt | 464 | 425 | 673 | 604 |
+| Finding a cell's scale | 587 | 379 | 215 | 185 |
+| Pairs and rings | 3,132 | 3,058 | 2,517 | 2,152 |
+| Join and distribution; priorities had added 780 | 9,685 + 780 | 9,733 | 3,478 | 2,895 |
+| **The night** | **72,912** | **NIGHTG** | **57,430** | **NIGHTL** |
+| The auditor's bound, on top | 11,375 | 10,024 | 6,272 | 5,634 |
+
+The largest saving of layers took one digit: a level of the clustering has room for nine iterations beside it, not six. That is 1,500 layers.
 
 One exchange rate settled many questions. At full size a layer is worth 12 million gates: 30 for each firm, but only two for each account. So fast adders pay on the firms' numbers, and at best break even on the accounts'.
 
@@ -38,8 +50,12 @@ The table has the first attempt alone, with the large schedule's 147 iterations:
 **The chosen row does lose a little more,** up to two millionths on the ordinary economies. We had guessed that the early epochs need no precision. They do: small accounts that vanish there cost `wild-payments` a thousand times the loss.
 Narrower words are no better a bargain than fewer iterations, so the window stays.
 
-On 500 random graphs of 3 to 63 firms, one measure a period did as well as three: 13 lost over 1e-6 either way, and one over 1e-4. But one of the tests' own hard graphs then lost 2e-4.
-Below 64 firms gates take no time and there is no second attempt, so those keep three.
+**We first used it everywhere, and that was too much.** Over six draws of the coins, on the large schedule, a line of 10,000 firms lost 1.2% where it had lost 0.9%, and the cause was the short PDHG of the attempts in cells.
+A river lost 10.4% against 9.6%, and a plane the same either way. So those attempts measure in every iteration again, at 800 ANDs an invoice. So do cooperatives of under 64 firms, whose gates take no time.
+(On 500 random graphs of that size, 13 lost over 1e-6 either way, and one over 1e-4. But one of the tests' own hard graphs lost 2e-4.)
+
+Where the first attempt only just balances, any change tips it one way or the other. With the large schedule forced on 10,000 firms, `deep` cleared nothing before and 98% after, and `uniform` with amounts of any size 98% before and 1% after.
+Neither gets that schedule at that size. We did not measure how often this happens at full size.
 
 The rest is exact. The Newton step's divisor is decoded once for each measure. One bit of the sum shows an overflow of the window either way. And a gate on two values that a firm has spread over its accounts now runs once for the firm, which the recorder sees by itself.
 
@@ -74,7 +90,18 @@ A pass also costs more than its count says. It is one exchange of one bit, but t
 - The scale of a cell needs only the signs of 88 sums, so only those go back to the firms.
 - The auditor's four roundings differ from one common gain by at most two, so one long multiplication serves for all.
 
-JOIN
+**Overlapping the sort's picking with its gates failed** (`4b6fa8b`). A level takes 4 s far apart, of which its bytes need 2.6. We cut it into chunks, and picked the rows of one while the last was compared.
+Five members at full size, far apart, took these seconds for full levels, in turn:
+
+| | Layers | |
+|---|---|---|
+| **One piece, by a ripple** | 93 | 4.7, 4.1, 4.0, 4.0 |
+| Two chunks, by ripples | 172 | 6.1, 5.8, 5.3, 5.4 |
+| Four chunks, in `√(2n)` layers each | 66 | 4.7, 4.4, 4.1, 4.1 |
+| Seven such chunks | 105 | 5.3, 4.5, 4.5, 4.6 |
+
+A full level's layers are so wide that the links hide their trips, and each chunk lets the links run dry once more. Smaller levels do gain from the shallow comparison: 2.7 s against 3.1 and 3.3, for 16 million pairs. So it is used up to there.
+Adding up the accounts now takes 16 s, and took 25. The shuffle before the sort (42 s) and the way back (36 s) are as long as ever.
 
 We looked again for a join without a sort, and again found none. Either side's keys could be opened under a pseudo-random function, since they are distinct. But whoever sees both learns how many match, and any two servers may collude.
 

@@ -10,14 +10,14 @@ use crate::{Job, Mode};
 
 // These are fitted to counted runs of 12 to 400,000 firms, with up to an account for each slot.
 /// The join and the ending work on slots.
-const GATES_A_SLOT: u64 = 4500;
+const GATES_A_SLOT: u64 = 4650;
 /// The solver works on accounts, and a firm costs it as much as so many.
 const ACCOUNTS_A_FIRM: u64 = 6;
 /// The gates for each account, and the layers at a million slots.
-const AN_ITERATION: Estimate = Estimate { and_gates: 118, layers: 89 };
-const A_SWEEP: Estimate = Estimate { and_gates: 480, layers: 740 };
-const A_LEVEL_OF_CLUSTERING: Estimate = Estimate { and_gates: 1100, layers: 460 };
-const THE_REST: Estimate = Estimate { and_gates: 2500, layers: 5000 };
+const AN_ITERATION: Estimate = Estimate { and_gates: 108, layers: 87 };
+const A_SWEEP: Estimate = Estimate { and_gates: 450, layers: 640 };
+const A_LEVEL_OF_CLUSTERING: Estimate = Estimate { and_gates: 950, layers: 400 };
+const THE_REST: Estimate = Estimate { and_gates: 3000, layers: 5000 };
 
 /// The sums over a run's books that decide its cost. Unlike a [`Job`], it can be kept up to date as books arrive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

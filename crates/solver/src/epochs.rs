@@ -125,7 +125,7 @@ fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> 
             stride_bits: stride_bits as usize,
             fall: fall.into(),
             rounds_up: epochs.len() >= rounding_down,
-            measures_every: PERIOD,
+            measures_every: 1,
             iterations: start..start + PERIOD * length,
             periods: (0..length)
                 .map(|i| period(&periods[(2 * i + 1) * periods.len() / (2 * length)]))

@@ -1,7 +1,7 @@
 //! How long each stage runs. It depends on the books' public shapes and on nothing else.
 
 use crate::clustering::ClusterSchedule;
-use crate::epochs::{Epoch, long, short, standard};
+use crate::epochs::{Epoch, PERIOD, long, short, standard};
 
 /// The sizes at which the solver cuts its work into steps differently. No result depends on them, so a
 /// test lowers them to send a small economy the way of a large one.
@@ -105,6 +105,12 @@ impl SolveSchedule {
             .iter_mut()
             .enumerate()
             .for_each(|(number, sweep)| sweep.spills = SPILLS.contains(&number));
+        self
+    }
+
+    /// The same for a tenth fewer gates an iteration. A short PDHG would lose value by it.
+    pub fn measuring_once_a_period(mut self) -> Self {
+        self.epochs.iter_mut().for_each(|epoch| epoch.measures_every = PERIOD);
         self
     }
 
@@ -274,11 +280,7 @@ impl Schedule {
     }
 }
 
-fn attempt(firms: usize, tightenings: usize, mut epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
-    // With few firms, gates take no time, and there is no later attempt to make up for this one.
-    if firms < 64 {
-        epochs.iter_mut().for_each(|epoch| epoch.measures_every = 1);
-    }
+fn attempt(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
     SolveSchedule::new(tightenings, epochs, Sweep::series(sweeps, &WEIGHTS, 2, firms))
 }
 
@@ -286,7 +288,7 @@ fn lean_first_attempt(census: Census) -> SolveSchedule {
     let is_dense = census.accounts > MANY_ACCOUNTS.max(24 * census.firms);
     let first = attempt(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
     // It has no epoch to spare. The attempts in cells wait instead.
-    SolveSchedule { clip_bits: FIRST_CLIP_BITS, most_delay_bits: 0, ..first }
+    SolveSchedule { clip_bits: FIRST_CLIP_BITS, most_delay_bits: 0, ..first }.measuring_once_a_period()
 }
 
 /// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.
@@ -307,7 +309,8 @@ fn in_cells(
 /// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.
 fn series(first: SolveSchedule, epoch: usize, later: SolveSchedule) -> Vec<SolveSchedule> {
     vec![
-        SolveSchedule { clusters_in_epoch: Some(epoch), clip_bits: FIRST_CLIP_BITS, ..first },
+        SolveSchedule { clusters_in_epoch: Some(epoch), clip_bits: FIRST_CLIP_BITS, ..first }
+            .measuring_once_a_period(),
         SolveSchedule { clusters_in_epoch: Some(0), ..later.clone() },
         later,
     ]

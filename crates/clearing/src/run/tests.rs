@@ -149,6 +149,15 @@ fn nor_when_the_sweeps_have_much_to_do() {
     });
 }
 
+/// Only larger economies have such a schedule.
+#[test]
+fn nor_when_a_preconditioner_serves_for_several_steps() {
+    assert_no_secret_depends_on_the_steps(|schedule| {
+        schedule.attempts[0] = schedule.attempts[0].clone().measuring_once_a_period();
+        schedule.attempts[0].epochs.truncate(2);
+    });
+}
+
 /// Sealing a part takes three times its size, and the input of such a night is larger than all else.
 #[test]
 fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
