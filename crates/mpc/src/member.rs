@@ -16,6 +16,9 @@ use crate::shuffle::Exchanges;
 use crate::verified::Verified;
 use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
 
+/// Beyond this many rows, the trips of a check are nothing beside a shuffle.
+const LONG_ROWS: usize = 1 << 23;
+
 /// The [`Backend`] of one member of a committee. Its columns are degree-2 Shamir shares.
 ///
 /// Every [`Abort`] that it returns holds a [`Fault`]. It closes its transport at the first one,
@@ -126,6 +129,7 @@ impl Member {
 
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
     pub fn open_route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
+        self.make_room_for(&destination)?;
         let (half, shuffled) = self.exchanges.start_route(destination, ways)?;
         let opened = self.open(&shuffled)?;
         Ok((self.exchanges.finish_route(half, &opened)?, opened))
@@ -134,6 +138,15 @@ impl Member {
     #[cfg(test)]
     pub(crate) fn exchanges(&mut self) -> &mut Exchanges {
         &mut self.exchanges
+    }
+
+    /// Shuffling a long table is the peak of a run's memory, and needs no gates. So their logs are checked and freed.
+    fn make_room_for(&mut self, table: &[Column]) -> Result<(), Fault> {
+        if table.first().is_some_and(|column| column.len() > LONG_ROWS) {
+            self.check()?;
+            self.lanes.iter_mut().for_each(Lane::free_buffers);
+        }
+        Ok(())
     }
 
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
@@ -158,6 +171,7 @@ impl Backend for Member {
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        self.make_room_for(&table)?;
         Ok(self.exchanges.shuffle(table)?)
     }
 

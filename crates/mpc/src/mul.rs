@@ -93,6 +93,14 @@ impl Lane {
         }
     }
 
+    /// Only after a check, when no gate is left in them.
+    pub fn free_buffers(&mut self) {
+        assert!(self.batch.is_empty());
+        self.batch = self.batch.empty_twin();
+        self.scratch = Default::default();
+        self.checker.keep_at_most(0);
+    }
+
     fn evaluate(
         &mut self,
         gates: &[&[Product]],

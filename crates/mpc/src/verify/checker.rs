@@ -70,9 +70,13 @@ impl Checker {
     /// What the batches since the last call come down to, if there were any.
     pub fn claim(&mut self) -> Result<Option<BlindClaim>, Fault> {
         let claim = self.claims.recv().expect("the checker reports its end")?;
-        // All have come back. One is kept, and the memory of the others is free for what comes next.
-        self.unchecked -= self.checked.try_iter().take(self.unchecked.saturating_sub(1)).count();
+        self.keep_at_most(1);
         Ok(claim)
+    }
+
+    /// Frees empty batches. After [`Checker::claim`], all have come back.
+    pub fn keep_at_most(&mut self, batches: usize) {
+        self.unchecked -= self.checked.try_iter().take(self.unchecked.saturating_sub(batches)).count();
     }
 }
 

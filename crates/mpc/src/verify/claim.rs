@@ -91,7 +91,7 @@ impl Claim {
 
         let v = mapped(inverse(form), &self.v);
         let blind = BlindClaim([first(slices(&self.u)), first(slices(&v)), self.product]);
-        self.u.iter_mut().chain(&mut self.v).for_each(Vec::clear);
+        (self.u, self.v) = Default::default();
         Ok(blind)
     }
 
