@@ -55,6 +55,7 @@ pub(crate) fn serve(
         attempt: attempt.id,
         members: attempt.members(),
         channels: compute::tuning(&books.roster.job).channels(),
+        least_rate: compute::least_rate(cx),
         timeout: active.timeout() * CONNECT_TIMEOUTS,
         is_wanted: &|| computing(cx, active).is_some(),
     };

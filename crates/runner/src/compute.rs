@@ -12,12 +12,13 @@ use gridlock_custody::{Purpose, SealingSeeds, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
 use gridlock_protocol::WITNESSES;
-use gridlock_rules::run::{Complaint, RunFault, Servers};
+use gridlock_rules::run::{Complaint, LinkSpeed, RunFault, Servers};
 
 use crate::{
     checkpoint,
     checkpoint_writer::Work,
     circuit::{Circuit, Start},
+    context::Context,
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
@@ -28,8 +29,18 @@ use crate::{
 /// From this round trip on, a committee sends more to wait less.
 const FAR_APART: Duration = Duration::from_millis(8);
 
+/// A measurement of the link may be a third too high.
+const SURE_SHARE: f64 = 0.75;
+
 pub(crate) fn tuning(job: &Job) -> Tuning {
     Tuning::for_lanes(lanes_for(job))
+}
+
+/// Where the pacer starts. Nearby, or if the run is too small for the link to have been measured, there is none.
+pub(crate) fn least_rate(cx: &Context) -> Option<f64> {
+    let rate = cx.links.lock().kilobytes_a_second;
+    let is_measured = rate != LinkSpeed::default().kilobytes_a_second && rate > 0;
+    (is_measured && *cx.round_trip.lock() >= FAR_APART).then(|| SURE_SHARE * 1e3 * f64::from(rate))
 }
 
 struct Evaluator<'a> {

@@ -36,6 +36,9 @@ pub struct MemberArgs {
     /// the demo, and otherwise all.
     #[arg(long)]
     threads: Option<usize>,
+    /// Pace the link, as members do that are far apart, beginning at so many MB/s.
+    #[arg(long)]
+    pace_from: Option<f64>,
 }
 
 impl MemberArgs {
@@ -76,6 +79,7 @@ impl MemberArgs {
             listener,
             ServerId::ALL[..MEMBERS].to_vec().into(),
             tuning,
+            self.pace_from.map(|megabytes| 1e6 * megabytes),
             work,
         )?
     }

@@ -1,6 +1,7 @@
 //! The connections among a committee: mutual TLS, with all channels to a peer on one connection.
 //!
 //! A [`channel`] puts its messages, each a [`frame`], in the peer's [`outbox`], and the most urgent leaves first.
+//! Far apart, the [`pacer`] extends that order across all four peers.
 //! At the other end the [`multiplexer`] sorts them into each channel's [`inbox`]. `journal/one-send-queue.md` has
 //! the measurements.
 
@@ -12,6 +13,7 @@ mod meter;
 mod multiplexer;
 mod network;
 mod outbox;
+mod pacer;
 mod port;
 #[cfg(test)]
 mod tests;
@@ -30,6 +32,7 @@ use gridlock_protocol::Digest;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
+use self::pacer::Pacer;
 pub(crate) use self::{
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
@@ -85,6 +88,8 @@ pub(crate) struct Plan<'a> {
     pub members: Servers,
     /// How many channels the circuit has.
     pub channels: usize,
+    /// If the link is to be paced, the bytes a second that it is known to carry.
+    pub least_rate: Option<f64>,
     /// How long a member may take over its connections.
     pub timeout: Duration,
     /// Whether the attempt still stands.
@@ -119,8 +124,10 @@ impl Links {
                 _ => incoming.push((peer, wire)),
             }
         }
-        let connections = Connections::start(outgoing, incoming, holds, 1 + plan.channels, meter.clone())
-            .map_err(|_| local_fault)?;
+        let pacer = plan.least_rate.map(|rate| Arc::new(Pacer::new(rate, Instant::now())));
+        let connections =
+            Connections::start(outgoing, incoming, holds, 1 + plan.channels, pacer, meter.clone())
+                .map_err(|_| local_fault)?;
         let channel = |index: usize| TlsChannel::new(connections.multiplexer().clone(), index as u16);
         Ok(Self {
             heartbeats: Heartbeats::new(heartbeats),

@@ -21,6 +21,7 @@ use super::{
     meter::{HALT_LATENCY, Meter},
     network::{Connection, Event, Hold, READ_BYTES},
     outbox::Outbox,
+    pacer::Pacer,
 };
 
 /// How long the last messages of an attempt that went well may take to leave.
@@ -34,6 +35,7 @@ pub(super) struct Multiplexer {
     /// By channel.
     pub inboxes: Vec<Inbox>,
     pub meter: Arc<Meter>,
+    pacer: Option<Arc<Pacer>>,
     is_stopped: AtomicBool,
 }
 
@@ -51,17 +53,19 @@ impl Connections {
         incoming: Vec<(ServerId, Connection)>,
         holds: Vec<Hold>,
         channels: usize,
+        pacer: Option<Arc<Pacer>>,
         meter: Arc<Meter>,
     ) -> io::Result<Self> {
         let mut outboxes = [const { None }; ServerId::COUNT];
         for (peer, wire) in outgoing {
-            outboxes[peer.index()] = Some(Outbox::new(wire, channels));
+            outboxes[peer.index()] = Some(Outbox::new(peer, wire, channels, pacer.clone()));
         }
         let multiplexer = Arc::new(Multiplexer {
             peers: incoming.iter().map(|&(peer, _)| peer).collect(),
             outboxes,
             inboxes: (0..channels).map(|_| Inbox::default()).collect(),
             meter,
+            pacer,
             is_stopped: AtomicBool::new(false),
         });
         let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), holds };
@@ -156,6 +160,7 @@ impl Multiplexer {
                 Header::Message { channel, step, length } => {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
+                    self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), Instant::now()));
                     if !inbox(channel)?.update(peer, |stream| stream.put(step, message)) {
                         return Err(malformed);
                     }

@@ -8,16 +8,19 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     io::{self, IoSlice},
+    sync::Arc,
     time::Instant,
 };
 
 use gridlock_circuit::Urgency;
+use gridlock_sharing::ServerId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{
     frame::{Header, charge},
     meter::HALT_LATENCY,
     network::{Connection, Event},
+    pacer::Pacer,
 };
 
 /// A message up to this long costs the link next to nothing, and passes all longer ones.
@@ -28,6 +31,8 @@ const WRITE_BYTES: usize = 64 << 10;
 pub(super) struct Outbox {
     state: Mutex<State>,
     has_work: Condvar,
+    peer: ServerId,
+    pacer: Option<Arc<Pacer>>,
 }
 
 struct State {
@@ -64,11 +69,11 @@ struct Rank {
 }
 
 impl Outbox {
-    pub fn new(wire: Connection, channels: usize) -> Self {
+    pub fn new(peer: ServerId, wire: Connection, channels: usize, pacer: Option<Arc<Pacer>>) -> Self {
         wire.stream.keep_send_queue_short();
         let queue = Queue::new(channels);
         let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
-        Self { state: state.into(), has_work: Condvar::new() }
+        Self { state: state.into(), has_work: Condvar::new(), peer, pacer }
     }
 
     /// Queues a whole frame, and never waits for the peer. False if the connection has failed.
@@ -101,7 +106,10 @@ impl Outbox {
         let mut state = self.state.lock();
         while !state.is_broken && state.closing_at.is_none_or(|deadline| Instant::now() < deadline) {
             match (state.wire.is_some(), state.has_work()) {
-                (true, true) => state = self.write(state),
+                (true, true) => match self.not_before(&state) {
+                    Some(turn) => drop(self.has_work.wait_until(&mut state, turn)),
+                    None => state = self.write(state),
+                },
                 (true, false) if state.closing_at.is_some() => break,
                 _ => self.has_work.wait(&mut state),
             }
@@ -116,20 +124,33 @@ impl Outbox {
             return false;
         }
         let is_idle = state.wire.is_some() && !state.has_work();
+        let first = state.queue.first();
         add(&mut state.queue);
-        if is_idle {
+        if is_idle && self.not_before(&state).is_none() {
             state = self.write(state);
-            if state.has_work() || state.is_broken || state.closing_at.is_some() {
-                self.has_work.notify_one();
-            }
+        }
+        // The pacer may let a new first message go sooner than the one that it has passed.
+        let has_news = is_idle || state.queue.first() != first;
+        if has_news && (state.has_work() || state.is_broken || state.closing_at.is_some()) {
+            self.has_work.notify_one();
         }
         !state.is_broken
+    }
+
+    /// Until when the pacer holds back the next write, if it does.
+    fn not_before(&self, state: &State) -> Option<Instant> {
+        let pacer = self.pacer.as_ref().filter(|_| !state.is_full)?;
+        let rank = state.queue.first().filter(|rank| !rank.is_short)?;
+        pacer.not_before(self.peer, rank.urgency, Instant::now())
     }
 
     /// Makes one write, or waits a moment for room to finish the last. Others may queue meanwhile.
     fn write<'a>(&self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         let mut wire = state.wire.take().expect("nobody else is writing");
         let frames = (!state.is_full).then(|| state.queue.take());
+        if let Some((pacer, frames)) = self.pacer.as_ref().zip(frames.as_ref()) {
+            pacer.count_departure(frames.iter().map(Vec::len).sum(), Instant::now());
+        }
         let flushed: io::Result<bool> = MutexGuard::unlocked(&mut state, || {
             match frames {
                 Some(frames) => {
@@ -168,11 +189,17 @@ impl Queue {
         }
     }
 
-    /// The frames of the next write.
+    fn first(&self) -> Option<Rank> {
+        self.heads.peek().map(|&(rank, _)| rank)
+    }
+
+    /// The frames of the next write. Long messages do not slip past the pacer behind a short one.
     fn take(&mut self) -> Vec<Vec<u8>> {
         let credit = |(channel, taken)| Header::Credit { channel, taken }.encode().to_vec();
         let (mut frames, mut bytes) = (Vec::from_iter(self.credits.drain(..).map(credit)), 0);
+        let is_short = self.first().is_some_and(|rank| rank.is_short);
         while bytes < WRITE_BYTES
+            && self.first().is_some_and(|rank| rank.is_short || !is_short)
             && let Some((_, channel)) = self.heads.pop()
         {
             let messages = &mut self.channels[usize::from(channel)];
@@ -204,6 +231,7 @@ mod tests {
         ] {
             queue.push(channel, Urgency::of_hand_overs(urgency, 0), vec![place; length]);
         }
-        assert_eq!(Vec::from_iter(queue.take().iter().map(|frame| frame[0])), [0, 1, 2, 3, 4, 5]);
+        let frames = [queue.take(), queue.take()].concat();
+        assert_eq!(Vec::from_iter(frames.iter().map(|frame| frame[0])), [0, 1, 2, 3, 4, 5]);
     }
 }

@@ -47,7 +47,7 @@ fn committee_with<T: Send>(
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = crate::standalone::connect(port, members, channels, &meter).unwrap();
+        let mut links = crate::standalone::connect(port, members, channels, Some(1e8), &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
