@@ -56,6 +56,10 @@ pub trait Lane: Send {
 
     /// Says how urgent the next layer is. It is only a hint.
     fn set_urgency(&mut self, _urgency: Urgency) {}
+
+    /// Says whether the next layers have the links to themselves, with no batch on its way. At first they do not.
+    /// Every member must be told the same.
+    fn set_alone(&mut self, _is_alone: bool) {}
 }
 
 /// Names a secret permutation inside the backend that made it.

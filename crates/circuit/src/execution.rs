@@ -39,6 +39,7 @@ impl Iterator for Execution<'_> {
                 Instruction::Linear(register) => self.registers.run_linear(register).err(),
                 Instruction::Layer(ref layer) => {
                     self.engine.set_urgency(urgency);
+                    self.engine.set_alone(self.registers.has_waited_for_every_batch());
                     self.registers.run_layer(layer, self.engine).err()
                 }
             };
@@ -84,6 +85,11 @@ struct Expected {
 }
 
 impl Registers<'_> {
+    /// This follows from the program's order, and not from when a batch really came.
+    fn has_waited_for_every_batch(&self) -> bool {
+        self.batches.values().all(|batch| batch.arrived.is_some())
+    }
+
     fn run_layer(&mut self, layer: &[usize], engine: &mut dyn Lane) -> Result<(), Abort> {
         let sums: Vec<_> = layer.iter().map(|&register| self.products(register)).collect();
         let sums = engine.multiply(&sums.iter().map(Vec::as_slice).collect::<Vec<_>>())?;

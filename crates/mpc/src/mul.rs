@@ -76,6 +76,10 @@ impl gridlock_circuit::Lane for Lane {
         Ok(gates.iter().zip(sums).map(column).collect())
     }
 
+    fn set_alone(&mut self, is_alone: bool) {
+        self.party.is_alone = is_alone;
+    }
+
     fn set_urgency(&mut self, urgency: Urgency) {
         self.party.wire.set_urgency(urgency);
     }

@@ -15,7 +15,9 @@ pub struct Tuning {
     pub batch_words: usize,
     /// A layer of up to this many words skips the king: half a round trip, for a third more traffic.
     pub one_trip_words: usize,
-    /// The same for what all five are told, at two and a half times the traffic.
+    /// That limit is so many times higher while no exchange shares the links.
+    pub factor_when_alone: usize,
+    /// The limit for what all five are told, at two and a half times the traffic.
     pub direct_words: usize,
     /// A lane keeps its trio for this many layers. With `usize::MAX` it does for good, and its rows of an exchange
     /// are returned to that trio.
@@ -33,6 +35,7 @@ impl Tuning {
             workers: (2 * lanes).clamp(4, 12),
             batch_words: 1 << 18,
             one_trip_words: 4096,
+            factor_when_alone: 1,
             direct_words: 2048,
             term_layers: if lanes.is_multiple_of(Committee::SIZE) { usize::MAX } else { 64 },
             chunk_words: 8192,
@@ -41,7 +44,7 @@ impl Tuning {
 
     /// The same for members who are some 20 ms apart, where a trip is worth more traffic.
     pub fn far_apart(self) -> Self {
-        Self { one_trip_words: 8192, ..self }
+        Self { one_trip_words: 8192, factor_when_alone: 2, ..self }
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
@@ -60,10 +63,27 @@ impl Tuning {
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {
-        let Self { lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words } =
-            self;
-        [lanes, workers, batch_words, one_trip_words, direct_words, term_layers, chunk_words]
-            .map(|size| (size as u64).to_le_bytes())
-            .concat()
+        let Self {
+            lanes,
+            workers,
+            batch_words,
+            one_trip_words,
+            factor_when_alone,
+            direct_words,
+            term_layers,
+            chunk_words,
+        } = self;
+        [
+            lanes,
+            workers,
+            batch_words,
+            one_trip_words,
+            factor_when_alone,
+            direct_words,
+            term_layers,
+            chunk_words,
+        ]
+        .map(|size| (size as u64).to_le_bytes())
+        .concat()
     }
 }

@@ -24,6 +24,8 @@ const STRIDE_WORDS: usize = 512;
 pub(crate) struct Party {
     pub wire: Wire,
     pub tuning: Tuning,
+    /// Whether no exchange shares the links with its sums.
+    pub is_alone: bool,
     trio_pads: [Option<Prg>; Trio::COUNT],
     pair_pads: [Option<Prg>; Committee::SIZE],
     quartet_pads: [Option<Prg>; Committee::SIZE],
@@ -44,6 +46,7 @@ impl Party {
         Self {
             wire,
             tuning,
+            is_alone: false,
             trio_pads: std::array::from_fn(|_| Some(keys.trio(trios.next()?)?.prg(&label))),
             pair_pads: PartyIndex::ALL.map(|peer| Some(keys.pair(peer)?.prg(&label))),
             quartet_pads: PartyIndex::ALL.map(|non_receiver| Some(keys.quartet(non_receiver)?.prg(&label))),

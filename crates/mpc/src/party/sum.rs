@@ -76,8 +76,9 @@ impl Party {
     /// Adds up an XOR sharing. If I am in the audience, `words` then holds the sum.
     pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         self.owes_comparison |= audience == Audience::Everyone;
+        let factor = if self.is_alone { self.tuning.factor_when_alone } else { 1 };
         match audience {
-            Audience::Trio(roles) if words.len() <= self.tuning.one_trip_words => {
+            Audience::Trio(roles) if words.len() <= factor * self.tuning.one_trip_words => {
                 self.sum_within_trio(step, roles, words)?;
             }
             Audience::Everyone if words.len() <= self.tuning.direct_words => {
