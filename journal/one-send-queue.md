@@ -90,6 +90,6 @@ Lossy links took 0.99 times as long as clean ones over the first 51 minutes of a
 
 In a trace of PDHG the link is full during the exchanges and the wide layers. Then comes a second of narrow layers, in which it is under half used, out of 3.2 s.
 A pass of a flood takes 260 ms: about 110 for its ten or eleven trips, 75 for bytes and 60 for permuting, one after the other. No order of messages hides those, since nothing else is ready to be sent.
-The old solver's push-relabel was all of that kind, and gained nothing (15.7 to 17.1 s against 15.7 to 16.2). What would help is a circuit with two independent things to do.
+The old solver's push-relabel was all of that kind, and gained nothing (15.7 to 17.1 s against 15.7 to 16.2). What would help is a circuit with two independent things to do. [A closer trace](idle-links.md) found one.
 
 We did not build work by day (the model gains 16%, for 30 GB a server and shapes fixed hours early), nor lanes on all seven servers (20%, on healthy nights alone, and not proved private).

@@ -22,7 +22,7 @@ One core of a Sapphire Rapids machine, 24 million rows, in ns a row, transposes 
 - **Passes have eight columns.** Sixteen would save a quarter of the permuting, but a table of 10 to 40 columns
   would then be too few passes to fill the links, and the links are the first limit.
 - **A Beneš network** would need no transposes and no gathers. We did not build it: working out its switches takes
-  N log N dependent steps, and routes are rebuilt at every change of committee.
+  N log N dependent steps, and routes are rebuilt at every change of committee. [Later we did](idle-links.md#beneš-networks-after-all), and it replaced the gathers (`96cb378` is the last commit with them).
 - **Fusing the hops that one member makes in a row** would halve the work. But both the pads and the check need the
   share as it is *between* those hops.
 
