@@ -6,7 +6,8 @@
 //!
 //! Nobody states the link's rate. Members receive as much as they send, so the pacer takes the most that has ever
 //! *arrived* in a while. It sends a little faster than that, and so finds out if the link could carry more.
-//! A liar can only make the estimate too high, and then TCP sets the pace again.
+//! A liar can make the estimate too high, and then TCP sets the pace again. By flooding the probe it can also make
+//! it start low, though not under [`LEAST_RATE`].
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 
 /// Arrivals are averaged over this long, since after a lost packet much is delivered at once.
 const SAMPLE: Duration = Duration::from_millis(500);
+/// In bytes a second. Slower links are left to TCP.
+const LEAST_RATE: f64 = 20e6;
 /// How much faster than its estimate it sends.
 const GAIN: f64 = 1.02;
 /// How long the queue in front of the link may be. It covers a sender that wakes late.
@@ -38,7 +41,7 @@ impl Pacer {
     /// The link is known to carry at least so many bytes a second.
     pub fn new(least_rate: f64, now: Instant) -> Self {
         let waiting = Default::default();
-        Self(State { rate: least_rate, sample: (now, 0), idle_at: now, waiting }.into())
+        Self(State { rate: least_rate.max(LEAST_RATE), sample: (now, 0), idle_at: now, waiting }.into())
     }
 
     pub fn count_arrival(&self, bytes: usize, now: Instant) {
@@ -80,9 +83,9 @@ mod tests {
     #[test]
     fn the_most_urgent_outbox_goes_first_but_holds_up_no_other_for_long() {
         let (start, [first, second, ..]) = (Instant::now(), ServerId::ALL);
-        let pacer = Pacer::new(1e6, start);
+        let pacer = Pacer::new(1e8, start);
         assert_eq!(pacer.not_before(second, Urgency::default(), start), None);
-        pacer.count_departure(20_000, start);
+        pacer.count_departure(2_000_000, start);
         let sooner = pacer.not_before(first, Urgency::HIGHEST, start).unwrap();
         let later = pacer.not_before(second, Urgency::default(), start).unwrap();
         assert!(start + 15 * MILLISECOND < sooner && sooner < later && later < start + 20 * MILLISECOND);
@@ -93,8 +96,8 @@ mod tests {
     #[test]
     fn the_rate_rises_to_what_arrives_and_never_falls() {
         let start = Instant::now();
-        let pacer = Pacer::new(1e6, start);
-        for (samples, bytes, rate) in [(1, 1000, 1e6), (2, 4_000_000, 8e6), (3, 0, 8e6)] {
+        let pacer = Pacer::new(1e8, start);
+        for (samples, bytes, rate) in [(1, 1000, 1e8), (2, 400_000_000, 8e8), (3, 0, 8e8)] {
             pacer.count_arrival(bytes, start + samples * SAMPLE);
             assert_eq!(pacer.0.lock().rate, rate);
         }
