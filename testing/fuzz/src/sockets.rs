@@ -142,7 +142,7 @@ pub const COMMITTEE: Target = Target {
             let (charter, members): (Arc<Charter>, Servers) =
                 (COOPERATIVE.clone().into(), members.iter().copied().collect());
             let (port, tuning) = (PORT.try_clone().unwrap(), Tuning::for_lanes(1));
-            standalone::with_member(charter, &operator_key(VICTIM), port, members, tuning, |_, _| {})
+            standalone::with_member(charter, &operator_key(VICTIM), port, members, tuning, None, |_, _| {})
         });
         let links =
             members[..VICTIM.index()].iter().flat_map(|&peer| (0..3u8).map(move |index| (peer, index)));
