@@ -103,7 +103,7 @@ def recruits(ledger):
 
 
 def comb(count):
-    """A band that the clustering's three walks take for a part of the market.
+    """A band that walks along the capacities take for a part of the market.
 
     Its members owe honest firms, and are owed by a hub that is itself owed little. So each looks well tied
     both ways, but hardly any debt can enter the band, and a shortfall must travel its whole length.
@@ -178,28 +178,52 @@ def heavy_recruits(ledger):
 
 
 def ballast(ledger):
-    """A million debts of one cent, which move a small economy onto the schedule of a large one."""
+    """A million debts of one cent, which once moved a small economy onto the schedule of a large one."""
     firms = ledger.newcomers(1010)
     ledger.owe(firms.repeat(len(firms)), np.tile(firms, len(firms)), 0)
 
 
 def drawn(ledger):
-    """A band of a random shape and size, tied in a random way, and about as thickly as the walk requires."""
-    draw, spread = ledger.random.choice, lambda low, high: np.exp(ledger.random.uniform(np.log(low), np.log(high)))
+    """A band of a random shape and scale, which is tied about as thickly as the walks require.
+
+    On each side its ties go straight to honest firms, or through a hub that also has a giant debt.
+    """
+    draw = ledger.random.choice
+
+    def between(low, high):
+        return np.exp(ledger.random.uniform(np.log(low), np.log(high)))
+
+    def be_owed(creditors, debtors, times_ordinary):
+        ledger.owe(debtors, creditors, times_ordinary)
+
     hubs, chain, band = np.split(ledger.newcomers(), [4, 304])
-    links, tie = draw([1, 2, 3, 6]), spread(0.0005, 2)
+    links, tie = draw([1, 2, 3, 6]), between(0.0005, 2)
     reach, tied = links * draw([1, 2, 8]), band[:: draw([1, 1, 4, 16])]
-    ledger.forward(band, links, reach, tie * spread(2, 100) * len(tied) / len(band) * 2 / links / (1 + reach / links) ** 0.5)
-    for owes, hub, partner in ((True, *hubs[:2]), (False, *hubs[2:])):
-        owe = ledger.owe if owes else lambda creditors, debtors, size: ledger.owe(debtors, creditors, size)
-        role = "debtor" if owes else "creditor"
+    debts = tie * between(2, 100) * len(tied) / len(band) * 2 / links / (1 + reach / links) ** 0.5
+    ledger.forward(band, links, reach, debts)
+    sides = ((ledger.owe, "debtor", chain[0], *hubs[:2]), (be_owed, "creditor", chain[-1], *hubs[2:]))
+    for owe, role, end, hub, partner in sides:
         if draw([True, False]):
             owe(tied, ledger.busy(role, len(tied)), tie)
             continue
         owe(tied, hub, tie)
-        owe(hub, ledger.busy(role, int(np.clip(len(tied) * tie * spread(0.05, 2), 1, 2000))), 2)
-        owe([hub], partner, tie * spread(1, 1e5))
-        owe([partner], draw([hub, chain[0 if owes else -1]]), tie * spread(1, 1e5))
+        owe(hub, ledger.busy(role, int(np.clip(len(tied) * tie * between(0.05, 2), 1, 2000))), 2)
+        owe([hub], partner, tie * between(1, 1e5))
+        owe([partner], draw([hub, end]), tie * between(1, 1e5))
+    ledger.chain(chain)
+
+
+def mutual_giants(ledger):
+    """Paths of well-tied firms whose neighbours owe each other giant sums, the larger one way and the other in turn.
+
+    Pair netting leaves them nothing to gain, so the walks do not see them, yet their flows are free to swing.
+    """
+    chain, firms = np.split(ledger.newcomers(), [300])
+    for path in np.array_split(firms, 4):
+        cents = ORDINARY_CENTS * 10_000 * (1 + np.arange(len(path) - 1) % 2)
+        for debtors, creditors, amounts in ((path[:-1], path[1:], cents), (path[1:], path[:-1], 3 * cents[0] - cents)):
+            ledger.added.append(pd.DataFrame({"debtor": debtors, "creditor": creditors, "amount_cents": amounts}))
+    ledger.tie(firms, 0.7)
     ledger.chain(chain)
 
 
@@ -222,6 +246,7 @@ ATTACKS = {
     "heavy-recruits": heavy_recruits,
     "ballast": ballast,
     "drawn": drawn,
+    "mutual-giants": mutual_giants,
 }
 
 

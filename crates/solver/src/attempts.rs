@@ -9,7 +9,7 @@ use gridlock_graph::Partition;
 
 use crate::clustering::{self, ClusterStage, Clustering, Guide, RISE, WAS_STUCK};
 use crate::pdhg::FULL_REWARD;
-use crate::solve::{self, CAPACITY_BITS, Problem, Solve, SolveStage, Solved};
+use crate::solve::{self, CAPACITY_BITS, FULL_REACH, Problem, Solve, SolveStage, Solved};
 use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
 use crate::{pair_netting, rings};
 
@@ -34,8 +34,9 @@ impl<'a, 'b> Solver<'a, 'b> {
         let (capacity, flow) = (self.graph.capacity(Payable).saturate(CAPACITY_BITS), self.flow());
         let flow = rings::clear(self.machine, self.graph, &capacity, &flow, rings::FIRST_PORTS)?;
         let is_inside = Bits::constant(capacity.span(), true);
-        let reward = Int::constant(&self.graph.firms, FULL_REWARD);
-        let stage = Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward })?;
+        let [reward, reach] = [FULL_REWARD, FULL_REACH].map(|value| Int::constant(&self.graph.firms, value));
+        let stage =
+            Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward, reach })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })
     }
 
@@ -45,8 +46,9 @@ impl<'a, 'b> Solver<'a, 'b> {
         cells.store(self.machine, self.state, CELLS)?;
         Partition::remove(self.machine, self.state, clustering::CELLS);
         let [flow, capacity, is_inside] = [BEST, TIGHT, clustering::IS_INSIDE].map(|key| self.payables(key));
-        let reward = self.state.take(clustering::REWARD, &self.graph.firms);
-        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward };
+        let [reward, reach] =
+            [clustering::REWARD, clustering::REACH].map(|key| self.state.take(key, &self.graph.firms));
+        let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward, reach };
         Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
     }
 
@@ -124,7 +126,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         };
         let guide = Guide { flow, capacity, was_cut };
         let (stage, beside) =
-            self.with_iterations(attempt, beside, 3, |clustering| clustering.begin(&guide))?;
+            self.with_iterations(attempt, beside, 1, |clustering| clustering.begin(&guide))?;
         Ok(SolverStage::Cluster { attempt, stage, beside })
     }
 
@@ -202,8 +204,7 @@ impl<'a, 'b> Solver<'a, 'b> {
 /// The iterations of PDHG that fit in the layers of a step of the clustering. A sort is mostly openings.
 fn iterations_beside(stage: ClusterStage) -> usize {
     match stage {
-        ClusterStage::Merge { .. } => 9,
-        ClusterStage::Sort { .. } => 1,
-        _ => 3,
+        ClusterStage::Merge { .. } => 11,
+        _ => 1,
     }
 }

@@ -203,16 +203,17 @@ impl Schedule {
                 for sweep in &mut first.sweeps[WEIGHTS.len()..] {
                     (sweep.passes, sweep.looks) = (80, 3);
                 }
-                (series(first, 5, in_cells(4, short(6), 12, 44, 6)), vec![cut])
+                (series(first, 5, in_cells(4, short(6), 12, 44, 6).with_spills()), vec![cut])
             }
             // Here every gate counts. The last attempt only wins back the borders, in cells that are very small.
             _ => {
-                let mut attempts = series(lean_first_attempt(census), 3, in_cells(1, short(4), 13, 36, 5));
-                attempts[2] = in_cells(1, short(2), 4, 20, 3);
+                let mut attempts =
+                    series(lean_first_attempt(census), 3, in_cells(1, short(4), 13, 36, 5).with_spills());
+                attempts[2] = in_cells(0, short(2), 6, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
                 (
                     attempts,
-                    vec![first_cut, ClusterSchedule { levels: 4, retention: 17, passes: 0, rounds: 0 }],
+                    vec![first_cut, ClusterSchedule { levels: 4, retention: 25, passes: 0, rounds: 0 }],
                 )
             }
         };
@@ -303,7 +304,7 @@ fn in_cells(
         let (weight, head_start) = if number == 0 { (4, 4 * wait) } else { (0, 0) };
         Sweep { two_way: number == 0, weight, passes, head_start, wait, looks: 3, spills: false }
     };
-    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect()).with_spills()
+    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect())
 }
 
 /// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.

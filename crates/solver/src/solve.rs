@@ -11,13 +11,15 @@ use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
 use crate::pdhg::{FLOW_FRACTION, FULL_REWARD, Iterated, PRICE, Pdhg};
-use crate::presolve::scale::Scale;
+use crate::presolve::scale::{Scale, within_reach};
 use crate::presolve::tighten_bounds::tighten;
 use crate::schedule::SolveSchedule;
 use crate::sweeps::Sweeps;
 
 /// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
 pub const CAPACITY_BITS: usize = 44;
+/// The [`Problem::reach`] of a firm that has no limit.
+pub const FULL_REACH: i128 = CAPACITY_BITS as i128;
 /// A cell that loses more than 2 to this power of its coarsest flow units, or about a typical account, has failed.
 const TOLERANCE_BITS: usize = 12;
 /// Passes of bound tightening in one step.
@@ -27,6 +29,7 @@ const CAPACITY: Key<Vector> = Key::new("attempt: capacities");
 const START: Key<Vector> = Key::new("attempt: starting flows");
 const IS_INSIDE: Key<Vector> = Key::new("attempt: accounts inside cells");
 const REWARD: Key<Vector> = Key::new("attempt: rewards");
+const REACH: Key<Vector> = Key::new("attempt: reaches");
 /// By how much each flow may fall.
 const BELOW: Key<Vector> = Key::new("attempt: residual capacities below");
 const COARSEST_UNIT: Key<Vector> = Key::new("attempt: coarsest flow units");
@@ -49,6 +52,8 @@ pub struct Problem {
     pub is_inside: Bits,
     /// For each firm, what a cent on one of its payables is worth to PDHG: [`FULL_REWARD`] or less.
     pub reward: Int,
+    /// For each firm, the most bits by which the flow on one of its accounts may change.
+    pub reach: Int,
 }
 
 /// The next step of an attempt.
@@ -141,12 +146,11 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         state: &mut SecretState,
         problem: Problem,
     ) -> Result<SolveStage, Abort> {
-        let Problem { flow, capacity, is_inside, reward } = problem;
+        let Problem { flow, capacity, is_inside, reward, reach } = problem;
         let capacity = Int::choose(&is_inside, &capacity, &flow);
         let is_inside = Int::from(&is_inside);
-        let parts =
-            [CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside), REWARD.with(&reward)];
-        state.put(machine, &parts)?;
+        let of_payables = [CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)];
+        state.put(machine, &[&of_payables[..], &[REWARD.with(&reward), REACH.with(&reach)]].concat())?;
         Ok(SolveStage::Tighten { pass: 0 })
     }
 
@@ -206,18 +210,18 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let Self { graph, partition, schedule, .. } = *self;
         let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
         let inside = capacity.when(&is_inside.bit(0));
-        let residual = (&capacity - &start).assume_range(capacity.range());
-        self.machine.schedule_early(residual.bits());
-        let scale = Scale::of(self.machine, graph, partition, &inside, schedule.clip_bits)?;
         // PDHG would drain the start's flow through a toll, and that too may take it a long way.
-        let reward = self.state.take(REWARD, &graph.firms);
-        let may_fall = is_inside.bit(0) & !is_tolled(graph, &reward);
-        let (below, _) = scale.clip(graph, &start.when(&may_fall));
-        let (above, is_clipped) = scale.clip(graph, &residual);
+        let [reward, reach] = [REWARD, REACH].map(|key| self.state.take(key, &graph.firms));
+        let below = start.when(&(is_inside.bit(0) & !is_tolled(graph, &reward)));
+        let above = (&capacity - &start).assume_range(capacity.range());
+        let ([below, above], is_beyond) = within_reach(self.machine, graph, &reach, [below, above])?;
+        let range = (&below + &above).assume_range(capacity.range());
+        let scale = Scale::of(self.machine, graph, partition, &range, schedule.clip_bits)?;
+        let ((below, _), (above, is_clipped)) = (scale.clip(graph, &below), scale.clip(graph, &above));
 
         // A capacity that is all ones stands for any larger one.
         let zeros = Vec::from_iter(inside.low_bits(CAPACITY_BITS).iter().map(|bit| !bit));
-        let is_clipped = Int::from(&(is_clipped | !Bits::any(inside.span(), &zeros)));
+        let is_clipped = Int::from(&(is_clipped | is_beyond | !Bits::any(inside.span(), &zeros)));
         let parts =
             [BELOW.with(&below), IS_CLIPPED.with(&is_clipped), COARSEST_UNIT.with(&scale.coarsest_unit)];
         parts.iter().for_each(|part| self.machine.schedule_early(part.bits()));

@@ -21,7 +21,7 @@ pub const SOURCES: usize = 6;
 const SOURCE_BITS: i128 = 3;
 /// A firm holds no heat if its heaviest account has over this many bits fewer than the median firm's. A short PDHG is
 /// too coarse for such firms, and they have little to lose.
-const LIGHT_BITS: i128 = 6;
+const LIGHT_BITS: i128 = 5;
 
 /// For each of the `scores`, marks the firms that have the same `label` as the `eligible` firm with the highest.
 pub fn with_highest(

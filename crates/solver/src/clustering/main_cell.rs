@@ -4,6 +4,9 @@
 //! market and back to it, and PDHG is rewarded for flow through it. Those ways may lead through firms that are warm in
 //! one walk only, so these are in the main cell too: to cut them off would strand the others. But flow through them
 //! pays a *toll*. So PDHG uses them as far as others need it, and leaves a long structure of them empty.
+//!
+//! The walks vouch only for the flow that they followed. So a member's flows may not change by much more than that,
+//! however large its debts are.
 
 use gridlock_book::Side;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
@@ -12,61 +15,65 @@ use gridlock_graph::Sides;
 use super::median::median;
 use super::weights::{OCTAVE, logarithm};
 use crate::pdhg::FULL_REWARD;
+use crate::solve::FULL_REACH;
 
 /// A median heat under 16 is mostly rounding error. The main cell is then the largest cell, without tolls.
 const MEASURABLE: i128 = 5 * OCTAVE;
-/// A warm firm lags behind the median by no more than a factor of 1.4…
-const LEAST_FENCE: i128 = OCTAVE / 2;
-/// …and 2 to this power median deviations…
-const DEVIATIONS_BITS: usize = 2;
-/// …or by a factor of 5.7, if that is less.
-const MOST_FENCE: i128 = 5 * OCTAVE / 2;
-/// A walk has *mixed* if its median deviation is at most a factor of 1.4. If not, as in an economy of towns, warmth
-/// says less than merging did, and brings in no firm from outside the largest cell.
+/// A walk has *mixed* if its median deviation is at most a factor of 1.4.
 const MIXED: i128 = OCTAVE / 2;
+/// A warm firm then lags behind the median by no more than that deviation and a factor of 1.4.
+const FENCE: i128 = OCTAVE / 2;
+/// Otherwise it may lag by a factor of 5.7. In an economy of towns, warmth says less than merging did, and so it brings
+/// in no firm from outside the largest cell.
+const FENCE_IF_UNMIXED: i128 = 5 * OCTAVE / 2;
 /// The bits of a deviation that matter.
 const DEVIATION_BITS: usize = 4;
 /// A toll is the full reward, and as much again for each halving of the heat beyond the fence, up to two.
 const TOLL_BITS: usize = 6;
+/// A member's reach is so many bits more than its heaviest weight.
+const SPARE_BITS: i128 = 1;
 
-/// The firms of the main cell, and each firm's reward.
+/// The firms of the main cell, and what each firm's [`Problem`](crate::solve::Problem) is to say.
 pub struct MainCell {
     pub is_member: Bits,
     pub reward: Int,
+    pub reach: Int,
 }
 
 impl MainCell {
-    /// These firms, without tolls.
-    pub fn untolled(is_member: Bits) -> Self {
-        Self { reward: Int::constant(is_member.span(), FULL_REWARD), is_member }
+    /// These firms, without tolls or limits.
+    pub fn unrestricted(is_member: Bits) -> Self {
+        let [reward, reach] = [FULL_REWARD, FULL_REACH].map(|value| Int::constant(is_member.span(), value));
+        Self { is_member, reward, reach }
     }
 
-    /// Medians are over the `is_counted`.
+    /// `heaviest` is the bit length of each firm's heaviest weight.
     pub fn find(
         machine: &mut Machine,
         is_in_largest: &Bits,
-        is_counted: &Bits,
+        heaviest: &Int,
         heats: &Sides<Int>,
     ) -> Result<Self, Abort> {
-        let firms = is_in_largest.span();
+        let (firms, is_counted) = (is_in_largest.span(), &(is_in_largest & heaviest.is_nonzero()));
         let (mut is_member, mut worst) = (Bits::constant(firms, false), Int::constant(firms, 0));
         for side in Side::BOTH {
             let heat = logarithm(&heats[side]);
             let middle = median(machine, &heat, is_counted)?;
             let lag = &middle - &heat;
             let deviation = median(machine, &lag.abs().saturate(DEVIATION_BITS), is_counted)?;
-            let fence =
-                (&deviation << DEVIATIONS_BITS).plus(LEAST_FENCE).min(&Int::constant(firms, MOST_FENCE));
-
             let is_measurable = !middle.plus(-MEASURABLE).is_negative();
+            let has_mixed = &is_measurable & deviation.plus(-MIXED - 1).is_negative();
+
+            let fence =
+                Int::choose(&has_mixed, &deviation.plus(FENCE), &Int::constant(firms, FENCE_IF_UNMIXED));
             let beyond = (lag - fence).positive_part().when(&is_measurable);
-            let has_mixed = is_measurable & deviation.plus(-MIXED - 1).is_negative();
             is_member = is_member | (!beyond.is_nonzero() & (has_mixed | is_in_largest));
             worst = worst.max(&beyond);
         }
         let per_step = (FULL_REWARD / OCTAVE).ilog2() as usize;
         let toll = (&worst << per_step).saturate(TOLL_BITS).plus(FULL_REWARD);
         let reward = Int::constant(firms, FULL_REWARD) - toll.when(&(&is_member & worst.is_nonzero()));
-        Ok(Self { is_member, reward })
+        let reach = Int::choose(&is_member, &heaviest.plus(SPARE_BITS), &Int::constant(firms, FULL_REACH));
+        Ok(Self { is_member, reward, reach })
     }
 }

@@ -40,6 +40,8 @@ pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
 pub const IS_MAIN: Key<Vector> = Key::new("main cell");
 /// The result: each firm's reward for a cent on its payables.
 pub const REWARD: Key<Vector> = Key::new("rewards");
+/// The result: for each firm, the most bits by which the flow on one of its accounts may change.
+pub const REACH: Key<Vector> = Key::new("reaches");
 
 const LABEL: Key<Vector> = Key::new("clustering: labels");
 /// The logarithm of each payable's [`Measure::Blend`].
@@ -174,7 +176,7 @@ impl Clustering<'_, '_, '_> {
         Ok(ClusterStage::Merge { level: 0 })
     }
 
-    /// Does one stage and returns the next. After the last, the state holds [`CELLS`], [`IS_INSIDE`] and [`REWARD`].
+    /// Does one stage and returns the next. After the last, the state holds [`CELLS`], [`IS_INSIDE`] and the other results.
     pub fn step(&mut self, stage: ClusterStage) -> Result<Option<ClusterStage>, Abort> {
         Ok(Some(match stage {
             ClusterStage::Merge { level } => self.merge(level)?,
@@ -219,7 +221,7 @@ impl Clustering<'_, '_, '_> {
         let is_in_largest =
             diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
         if schedule.passes == 0 {
-            return self.set_main(MainCell::untolled(is_in_largest));
+            return self.set_main(MainCell::unrestricted(is_in_largest));
         }
         let ([rise, capacity], was_stuck) = (
             [RISE, CAPACITY].map(|key| self.state.get(key, graph.accounts(Payable).inner())),
@@ -268,14 +270,14 @@ impl Clustering<'_, '_, '_> {
     fn find_main(&mut self) -> Result<ClusterStage, Abort> {
         let (heats, is_in_largest) = (self.take_heats(), self.firms(IS_MAIN).bit(0));
         let weights = Weights::load(self.state, self.graph, Measure::Walk);
-        let is_counted = &is_in_largest & weights.exponent.is_nonzero();
-        let main = MainCell::find(self.machine, &is_in_largest, &is_counted, &heats)?;
+        let main = MainCell::find(self.machine, &is_in_largest, &weights.exponent, &heats)?;
         self.set_main(main)
     }
 
-    fn set_main(&mut self, MainCell { is_member, reward }: MainCell) -> Result<ClusterStage, Abort> {
+    fn set_main(&mut self, MainCell { is_member, reward, reach }: MainCell) -> Result<ClusterStage, Abort> {
         let (label, is_main) = (with_main(&self.firms(LABEL), &is_member), Int::from(&is_member));
-        self.state.put(self.machine, &[IS_MAIN.with(&is_main), REWARD.with(&reward), LABEL.with(&label)])?;
+        let parts = [IS_MAIN.with(&is_main), REWARD.with(&reward), REACH.with(&reach), LABEL.with(&label)];
+        self.state.put(self.machine, &parts)?;
         Ok(self.before_round(0))
     }
 

@@ -54,7 +54,7 @@ fn cut(firms: usize, mut accounts: Vec<Account>, stuck: &[usize], seed: u8) -> C
     let label = read(opener, &state.take(CELLS, &graph.firms));
     let is_inside = read(opener, &state.take(IS_INSIDE, &span));
     let reward = read(opener, &state.take(REWARD, &graph.firms));
-    [RISE, WAS_STUCK, IS_MAIN].into_iter().for_each(|key| state.remove(key));
+    [RISE, WAS_STUCK, IS_MAIN, REACH].into_iter().for_each(|key| state.remove(key));
     assert_eq!(state.ids(), [], "nothing else is left in the state");
 
     let inside = (0..accounts.len()).filter(|&i| is_inside[place(i)] == 1);

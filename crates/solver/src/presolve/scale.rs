@@ -19,7 +19,8 @@ const LARGE_BITS: usize = 8;
 const UNIT_BELOW_TYPICAL: i128 = 12;
 /// Where several flows are equally good, PDHG's choice shows the scale at which it began. So in a large cell it begins
 /// at the first of these numbers of bits above the typical size that no account exceeds, or else at the clip.
-const STARTS: [usize; 3] = [8, 11, 14];
+/// Each bit too many costs precision, so they lie close where economies of 400,000 firms do.
+const STARTS: [usize; 4] = [9, 11, 12, 14];
 
 /// Sizes are bit lengths, and each firm has those of its cell.
 pub struct Scale {
@@ -91,7 +92,32 @@ impl Scale {
     /// Each payable's amount up to its cell's limit, and whether it was more.
     pub fn clip(&self, graph: &Graph, amount: &Int) -> (Int, Bits) {
         let limit = Vec::from_iter(self.limit.iter().map(|bit| graph.accounts(Payable).spread_bits(bit)));
-        let is_over = Int::unsigned(&limit).is_below(amount);
-        (Int::from_fn(amount.range(), |i| is_over.choose(&limit[i], &amount.bit(i))), is_over)
+        clip(amount, &limit)
     }
+}
+
+/// Clips by how much each payable's flow may fall and rise, to the lesser `reach` of its two firms. Also returns where
+/// that held the rise back. This is free if it is public that no reach is short enough.
+pub fn within_reach(
+    machine: &mut Machine,
+    graph: &Graph,
+    reach: &Int,
+    [below, above]: [Int; 2],
+) -> Result<([Int; 2], Bits), Abort> {
+    let (span, width) = (above.span().clone(), above.bits().len());
+    if *reach.range().start() >= width as i128 {
+        return Ok(([below, above], Bits::constant(&span, false)));
+    }
+    let reach = graph.accounts(Payable).spread(reach).min(&graph.of_creditors(machine, reach)?);
+    let cases = reach.one_hot(&Bits::constant(&span, true));
+    let limit =
+        Vec::from_iter((0..width).map(|size| Bits::parity_of(&span, cases.iter().skip(size + 1).cloned())));
+    let [(below, _), (above, is_beyond)] = [below, above].map(|amount| clip(&amount, &limit));
+    Ok(([below, above], is_beyond))
+}
+
+/// An amount up to a `limit`, which is a thermometer, and whether it was more.
+fn clip(amount: &Int, limit: &[Bits]) -> (Int, Bits) {
+    let is_over = Int::unsigned(limit).is_below(amount);
+    (Int::from_fn(amount.range(), |i| is_over.choose(&limit[i], &amount.bit(i))), is_over)
 }

@@ -13,8 +13,8 @@ use super::modulo;
 /// smaller lumps puts them behind thin arcs, which takes more sweeps than it saves.
 const LUMP_BITS: usize = 2;
 
-/// What moves along each payable, or against it if negative. A firm fills its arcs that lead to a greater `height`,
-/// in their order, until it has no excess left. So no account is used from both ends.
+/// What moves along each payable, or against it if negative. A firm fills its arcs that lead to no lower `height`,
+/// in their order, until it has no excess left.
 ///
 /// `lack` is each firm's excess, negated, and `carried` is the residual capacity that its arc to its parent had.
 pub fn amounts(
@@ -28,8 +28,8 @@ pub fn amounts(
     let mut lack = lack.when(&(lack + (carried << LUMP_BITS)).is_negative());
     let far_end = graph.neighbours(machine, height.bits())?;
     let [along, against] = Side::BOTH.map(|side| {
-        let rises = graph.accounts(side).spread(height).is_below(&height.with_bits(&far_end[side]));
-        let residual = residuals[side].when(&rises);
+        let falls = height.with_bits(&far_end[side]).is_below(&graph.accounts(side).spread(height));
+        let residual = residuals[side].when(&!falls);
         let (before, sum) = graph.accounts(side).prefix_sums(&lack, &residual);
         lack = &lack + sum;
         modulo(&(-&before).positive_part().min(&residual))
