@@ -104,8 +104,8 @@ const PARTS: [Key<Vector>; 5] = [PRICE, STEP, AVERAGE, PRECONDITIONER, MEMORY];
 
 /// A preconditioner in floating point. If the memory has more bits, its highest bit stands in for the preconditioner.
 struct Divisor {
-    /// A thermometer of the exponent, and its reading.
-    below: Int,
+    /// A number with as many bits as the exponent says, and the exponent, one-hot.
+    half: Int,
     exponent: Vec<Bits>,
     /// The two bits after the leading one, one-hot.
     mantissa: Vec<Bits>,
@@ -114,10 +114,10 @@ struct Divisor {
 impl Divisor {
     fn new(preconditioner: &Int, memory: &Int) -> Self {
         let always = Bits::constant(memory.span(), true);
-        let below = (memory >> 1).prompt_thermometer();
-        let exponent = below.readings(&always);
+        let half = memory >> 1;
+        let exponent = half.prompt_thermometer().readings(&always);
         let leading = scaled(&exponent, &(preconditioner << 2), 3);
-        Self { below, exponent, mantissa: leading.assume_range(0..=3).when(&leading.bit(2)).one_hot(&always) }
+        Self { half, exponent, mantissa: leading.assume_range(0..=3).when(&leading.bit(2)).one_hot(&always) }
     }
 
     /// The imbalance over the preconditioner, times about 1.6, and at most 3/4 either way.
@@ -125,8 +125,10 @@ impl Divisor {
         // The quotient is cut off at a half. It has one more fraction bit than a price, to round by. A number's
         // highest bit that differs from the next gives its size, without waiting for its sign.
         let halves = imbalance >> (LEAST_STEP_BITS - 1);
-        let size = Int::from_fn(0..=*halves.range().end(), |i| halves.bit(i) ^ halves.bit(i + 1));
-        let (too_large, sign) = (self.below.is_below(&size), imbalance.is_negative());
+        let size = |i: usize| halves.bit(i) ^ halves.bit(i + 1);
+        // One number has more bits than another if it is the greater even without the bits that both have.
+        let own_bits = Int::from_fn(0..=*halves.range().end(), |i| size(i) & !self.half.bit(i));
+        let (too_large, sign) = (self.half.is_below(&own_bits), imbalance.is_negative());
         let fraction = imbalance << (PRICE_FRACTION + 1 - LEAST_STEP_BITS);
         let fraction = scaled(&self.exponent, &fraction, PRICE_FRACTION);
         let quotient =
