@@ -1,7 +1,7 @@
 # The same night for fewer gates and layers
 
 **The problem.** Far apart, a night took 42 minutes against a limit of 40. A thousand ANDs an invoice cost a third of a minute, and so did a thousand layers. We aimed to take a quarter off both
-without touching the schedule. **We missed that:** the night has about a tenth fewer of each. We found no one large saving, and think that the rest must come from the schedule.
+without touching the schedule. **We missed that:** the night has 7% fewer gates and 8% fewer layers. We found no one large saving, and think that the rest must come from the schedule.
 
 ## Where it went
 
@@ -10,16 +10,19 @@ In the same hours the cells got [tolls](clustering.md) and the join got [priorit
 
 | | ANDs an invoice, before (`ff41dfa`) | After | Layers, before | After |
 |---|---|---|---|---|
-| An iteration of the first attempt | 104 | 90 | 82 | 81 |
+| An iteration of the first attempt | 104 | 91 | 82 | 81 |
 | A sweep of the first attempt | 537 | 498 | 780 | 689 |
 | A sweep in the last attempt | 464 | 425 | 673 | 604 |
-| Finding a cell's scale | 587 | 379 | 215 | 185 |
+| Finding a cell's scale | 587 | 379 | 215 | 188 |
 | Pairs and rings | 3,132 | 3,058 | 2,517 | 2,152 |
 | Join and distribution; priorities had added 780 | 9,685 + 780 | 9,733 | 3,478 | 2,895 |
-| **The night** | **72,912** | **NIGHTG** | **57,430** | **NIGHTL** |
+| **The night** | **72,912** | **67,629** | **57,430** | **52,924** |
 | The auditor's bound, on top | 11,375 | 10,024 | 6,272 | 5,634 |
 
-The largest saving of layers took one digit: a level of the clustering has room for nine iterations beside it, not six. That is 1,500 layers.
+That night lost 2.4e-7 of the optimum before, and 4.8e-7 after. With one invoice a pair (`spot`) it now counts 120,300 ANDs and 56,500 layers and loses 1.5e-6. With three sweeps fewer it had counted 124,900 and 54,900, and lost 3e-7.
+We did not time a whole night for these changes alone.
+
+One of the largest savings of layers took one digit: a level of the clustering has room for nine iterations beside it, not six. That is 1,500 layers.
 
 One exchange rate settled many questions. At full size a layer is worth 12 million gates: 30 for each firm, but only two for each account. So fast adders pay on the firms' numbers, and at best break even on the accounts'.
 
@@ -33,7 +36,7 @@ We had [refused sums of products for comparisons](around-the-solver.md#considere
 
 ## PDHG
 
-A tenth of an iteration was the preconditioner. It now serves for a period of three iterations, in which the steps do not change anyway. We also tried to narrow the window, since each of its 15 bits costs 4% of an iteration.
+A seventh of an iteration was the preconditioner. In a first attempt it now serves for a period of three iterations, in which the steps do not change anyway. We also tried to narrow the window, since each of its 15 bits costs 4% of an iteration.
 The table has the first attempt alone, with the large schedule's 147 iterations: its loss, and after the slash the sweeps that it needed. A factor of two is noise, and on `deep` more.
 
 | | Gates | regions, 400,000 | wild, 400,000 | nightly, 400,000 | wild-payments, 100,000 | deep, 20,000; two seeds | Sarafu |
@@ -57,7 +60,8 @@ A river lost 10.4% against 9.6%, and a plane the same either way. So those attem
 Where the first attempt only just balances, any change tips it one way or the other. With the large schedule forced on 10,000 firms, `deep` cleared nothing before and 98% after, and `uniform` with amounts of any size 98% before and 1% after.
 Neither gets that schedule at that size. We did not measure how often this happens at full size.
 
-The rest is exact. The Newton step's divisor is decoded once for each measure. One bit of the sum shows an overflow of the window either way. And a gate on two values that a firm has spread over its accounts now runs once for the firm, which the recorder sees by itself.
+The rest is exact. The Newton step's divisor is decoded once for each measure. Our first test for a quotient that is too large then waited for that, and made an iteration with a new measure five layers *deeper*.
+It now compares the two lengths directly: `b` has more bits than `a` exactly if `a < b & !a`. One bit of the sum shows an overflow of the window either way. And a gate on two values that a firm has spread over its accounts now runs once for the firm, which the recorder sees by itself.
 
 | Not built (estimates) | Why not |
 |---|---|

@@ -21,7 +21,7 @@ circuit either drops real accounts on some nights, or is chosen by something tha
 | One list for both sides of a book | About a quarter | The solver relies on knowing each account's side |
 
 Padding also matters least where time matters most. A night is long only if it has many invoices, and 12 million among 400,000 firms leave 6 to 15% of padding. With one invoice a pair the cost is real accounts, 2.3 times market's.
-**We left the classes as they are.**
+**We left the classes as they are,** also after [a second look](fewer-gates.md#padding).
 
 ## Sorting in octal
 
