@@ -156,7 +156,12 @@ pub async fn find_a_member(world: &World, must_have_attested: bool) -> ServerId 
     }
 }
 
-/// Ends all faults but the lying.
+/// A full disk lasts until this, or until its server starts again.
+pub fn make_room(world: &World) {
+    world.honest().flat_map(|server| world.disks(server)).for_each(|disk| disk.lock().is_full = false);
+}
+
+/// Ends all faults but that and the lying.
 pub fn heal(world: &Arc<World>) {
     *world.network_faults.lock() = NetworkFaults::default();
     world.start_all();

@@ -158,7 +158,7 @@ async fn settle(world: &Arc<World>) {
         faults::heal(world);
         world.honest().all(|server| world.api(server).is_some_and(|api| holds(&api.node)))
     };
-    world.honest().flat_map(|server| world.disks(server)).for_each(|disk| disk.lock().is_full = false);
+    faults::make_room(world);
     until(world, "all serving", || is_true_of_all(&|node| node.books.is_complete())).await;
     let last = clients::runs(world).0;
     within_limit(world, "the last close", clients::close(world, last)).await;

@@ -1,5 +1,5 @@
 //! A short trial for long campaigns. It has fewer firms and faults than the others, and aims half the faults at a
-//! committee. Every seed has an amendment, and in half of them that replaces an operator.
+//! committee. Every seed has an amendment, and in about half of them that replaces an operator.
 
 use std::sync::Arc;
 
@@ -8,13 +8,13 @@ use futures::future::{join, join_all};
 use gridlock_protocol::{Limits, RunId, ServerId};
 
 use super::amendments::{SEAT, change_terms, replace};
-use super::faults::{Faults, find_a_member, heal};
+use super::faults::{Faults, find_a_member, heal, make_room};
 use super::runner::Lie;
 use super::scenarios::{failures, run_campaign, serving, start_with_books};
 use super::world::World;
 use super::{LIMITS, charter, clients, settle, simulate, simulate_on, until, within_limit};
 
-const FAULTS: usize = 6;
+const FAULTS: usize = 10;
 /// The hostile one, two that send often, and the one that stays away.
 const FIRMS: [u8; 4] = [0, 1, 2, clients::FIRMS - 1];
 
@@ -28,7 +28,7 @@ fn trial(seed: u64) -> String {
         within_limit(world, "the enrolment", clients::enrol(world, 0, FIRMS.into_iter())).await;
         let firms = join_all(FIRMS.map(|firm| clients::be_a_firm(world.clone(), firm)));
         let amendment = async {
-            world.rng.pause(0..12_000).await;
+            world.rng.pause(0..20_000).await;
             match replaces {
                 true => replace(world, &world.charter, world.rng.one_in(2)).await,
                 false => change_terms(world, &world.charter).await,
@@ -37,6 +37,7 @@ fn trial(seed: u64) -> String {
         let faults = async {
             inject(world, replaces).await;
             // The amendment needs five servers.
+            make_room(world);
             loop {
                 heal(world);
                 world.rng.pause(100..200).await;
