@@ -1,18 +1,12 @@
 # The simulator
 
 Real processes give perhaps one fault schedule a minute, and a failure may never come again. So a node reaches clock,
-randomness, disk and network only through traits, and `crates/server/src/simulation` runs seven of them in one thread, on
+randomness, disk and network only through traits, and `testing/simulator` runs seven of them in one thread, on
 the consensus library's deterministic runtime. The log with its real engine and real signatures, the ledger, the rules of
 runs, intake, repair and the API are the production code. A seed takes about two seconds.
 
-**Of the runner**, the whole state machine is in it (roll calls, committees, strikes, relief, checkpoints, release, abandonment), and so are the
-decisions in `runner/src/duty.rs`: what to vote at a roll call and when, when to volunteer, whom to accuse, and which files to fetch and to erase.
-Around them is a model, in which a segment is one step of a hash chain from the run's input, and a checkpoint is one file on a third faulty disk.
-A run has up to two checkpoints. So it is published with the right hash only if no checkpoint is lost or mixed up.
-
-**Not in it:** the gate engine, the watchdog, the committee's links, dealing and sealing, the runner's store and its copying of files, and the
-statements; nor sockets, fjall, and write errors in the library's journal. Those block on threads, files and TLS. To bring them in, we would have
-to rewrite them as tasks for the sake of the test, so they are tested on threads and processes instead, where a failure does not replay.
+At first the runner was not in it. A model stood in for its threads and files, in which a checkpoint was one step of a hash chain. We thought that to bring
+them in we would have to rewrite them as tasks. [That was wrong](the-runner-under-the-simulator.md), and the figures below are from before. [The docs](../docs/simulator.md) say what is in it now.
 
 A **storm** is 24 faults while six firms send and operators close: power cuts of one server or all, empty, old, rotten and
 full disks, partitions (also one-way), loss, duplicates and slow servers, with clocks up to 10 s off. Half the seeds have
