@@ -92,11 +92,15 @@ impl RunStore {
         if BlobRef::of(&bytes) == blob { Ok(bytes) } else { Err(self.discard_blob(blob.digest)) }
     }
 
-    /// The same without keeping it in memory.
+    /// The same without keeping it in memory. A sector that cannot be read is damage too.
     pub(crate) fn check_blob(&self, name: Digest) -> io::Result<()> {
         let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(File::open(self.path(name))?)?;
-        if hasher.finalize() == name.0 { Ok(()) } else { Err(self.discard_blob(name)) }
+        let file = File::open(self.path(name))?;
+        if hasher.update_reader(file).is_ok_and(|hasher| hasher.finalize() == name.0) {
+            Ok(())
+        } else {
+            Err(self.discard_blob(name))
+        }
     }
 
     /// The names of all blobs on the disk.

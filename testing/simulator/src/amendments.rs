@@ -8,7 +8,7 @@ use gridlock_protocol::{Amendment, Charter, Endorsed, Health, Request, Response,
 
 use super::faults::{Faults, heal};
 use super::scenarios::{failures, run_campaign, serving, start_with_books};
-use super::world::{Image, World};
+use super::world::{Image, Part, World};
 use super::{clients, settle, simulate, until, within_limit};
 
 /// Operators 1 to 5 sign everything in these tests, so they stay.
@@ -140,6 +140,37 @@ fn an_operator_is_replaced_while_two_others_are_down() {
         world.start_all();
         serving(world, &ServerId::ALL).await;
         until(world, "all to know", || status().is_some_and(|it| it.unaware_of_replacement.is_empty())).await;
+        settle(world).await;
+    });
+}
+
+/// The library would take the votes and certificates in it for those of the new epoch's views of the same number.
+#[test]
+fn a_journal_of_votes_from_an_earlier_epoch_is_never_read() {
+    simulate(5, 0, async |world| {
+        start_with_books(world).await;
+        let old = join_all(ServerId::ALL.map(|server| world.back_up(server))).await;
+        within_limit(world, "the replacement", replace(world, &world.charter, false)).await;
+        serving(world, &ServerId::ALL).await;
+        for (server, old) in ServerId::ALL.into_iter().zip(old).filter(|(server, _)| *server != SEAT) {
+            // Nobody can finish the open views without it, so it would have to read its journal.
+            let votes = world.checker.votes_of(server);
+            while world.checker.votes_of(server) == votes {
+                world.rng.pause(1..2).await;
+            }
+            world.shut_down();
+            world.rng.pause(50..60).await;
+            world.restore(server, world.back_up(server).await.with(Part::Journal, old)).await;
+            world.start(server);
+            ServerId::ALL
+                .into_iter()
+                .filter(|&other| other != server)
+                .take(4)
+                .for_each(|other| world.start(other));
+            world.rng.pause(6_000..6_001).await;
+            heal(world);
+            serving(world, &ServerId::ALL).await;
+        }
         settle(world).await;
     });
 }

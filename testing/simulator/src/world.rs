@@ -87,7 +87,8 @@ impl Machine {
 pub struct Image {
     disk_states: [DiskState; 3],
     amended: Option<Arc<Charter>>,
-    journal: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Each file's partition, name and bytes.
+    journal: Vec<(String, Vec<u8>, Vec<u8>)>,
 }
 
 /// What an operator may restore by itself.
@@ -181,7 +182,7 @@ impl World {
                 machine.disks = disks.clone();
             }
             log::found(&*Mounted::new(&disks[0], &self.rng.0)).await.unwrap();
-            let _ = self.context.remove(&format!("votes-{place}"), None).await;
+            self.erase_journals(place).await;
             machine.lock().charter = charter.clone();
         }
     }
@@ -343,19 +344,24 @@ impl World {
 
     /// Copies the disks of a server, which may be running.
     pub async fn back_up(&self, server: ServerId) -> Image {
-        let partition = format!("votes-{}", server.index());
-        let names = self.context.scan(&partition).await.unwrap_or_default();
-        let copy = |name: Vec<u8>| self.context.logical_blob(&partition, &name).map(|bytes| (name, bytes));
-        let journal = names.into_iter().filter_map(copy).collect();
+        let mut journal = Vec::new();
+        for partition in journals(server.index()) {
+            for name in self.context.scan(&partition).await.unwrap_or_default() {
+                journal.extend(
+                    self.context
+                        .logical_blob(&partition, &name)
+                        .map(|bytes| (partition.clone(), name, bytes)),
+                );
+            }
+        }
         let amended = self.machines[server.index()].lock().amended.clone();
         Image { disk_states: self.disks(server).map(|disk| disk.lock().clone()), amended, journal }
     }
 
     /// Overwrites the disks of a server that is down.
     pub async fn restore(&self, server: ServerId, image: Image) {
-        let partition = format!("votes-{}", server.index());
-        let _ = self.context.remove(&partition, None).await;
-        for (name, bytes) in image.journal {
+        self.erase_journals(server.index()).await;
+        for (partition, name, bytes) in image.journal {
             let (blob, _) = self.context.open(&partition, &name).await.unwrap();
             blob.write_at(0, bytes, WriteOptions::SYNC).await.unwrap();
         }
@@ -364,6 +370,12 @@ impl World {
             .iter()
             .zip(image.disk_states)
             .for_each(|(disk, disk_state)| *disk.lock() = disk_state);
+    }
+
+    async fn erase_journals(&self, place: usize) {
+        for partition in journals(place) {
+            let _ = self.context.remove(&partition, None).await;
+        }
     }
 
     /// A client's request. `None` if the server is down or goes down.
@@ -399,6 +411,11 @@ impl World {
         };
         Some(self.machines[place].lock().api.as_ref()?.node.clone())
     }
+}
+
+/// Where a machine may have journals of votes. No trial has more than three epochs.
+fn journals(place: usize) -> impl Iterator<Item = String> {
+    (0..3).map(move |epoch| log::journal_of_epoch(&format!("votes-{place}"), epoch))
 }
 
 struct Wires {

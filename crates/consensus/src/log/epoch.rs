@@ -22,6 +22,12 @@ pub(super) fn view(epoch: u64, view: u64) -> u64 {
     epoch << VIEW_BITS | view
 }
 
+/// Each epoch has a journal of votes of its own. The library does not look at the epoch of what it replays, and
+/// would take an old certificate for one of the new view of the same number.
+pub fn journal_of_epoch(journal: &str, epoch: u32) -> String {
+    format!("{journal}-{epoch}")
+}
+
 /// Where the cooperative's log starts. No such block is stored.
 pub(super) fn founding(charter: &Charter) -> BlockId {
     BlockId { view: 0, digest: Digest(charter.id().0) }

@@ -46,6 +46,7 @@ pub use self::blocks::BLOCKS_AN_ANSWER;
 use self::blocks::{BlockId, BlockStore};
 pub use self::entry::MAX_PAYLOAD_BYTES;
 use self::env::Env;
+pub use self::epoch::journal_of_epoch;
 use self::follow::Follower;
 use self::mempool::Mempool;
 pub use self::mempool::Ticket;

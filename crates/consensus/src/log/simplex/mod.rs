@@ -82,6 +82,8 @@ pub struct Voter {
     vote_log: Arc<VoteLog>,
     /// The part of the runtime's storage in which the library keeps this server's votes.
     journal: String,
+    /// Those in which it did in earlier epochs.
+    former_journals: Vec<String>,
     /// Whose turns this server skips.
     pub leaders: Mutex<Leaders>,
     pub(super) inboxes: Inboxes,
@@ -102,7 +104,10 @@ impl Voter {
             blocks: blocks.clone(),
             proposals,
             vote_log: vote_log.clone(),
-            journal,
+            journal: epoch::journal_of_epoch(&journal, env.charter.epoch()),
+            former_journals: (0..env.charter.epoch())
+                .map(|former| epoch::journal_of_epoch(&journal, former))
+                .collect(),
             leaders: Mutex::new(Leaders::new(env.me, Timeouts::SHORTEST)),
             inboxes: Inboxes::new(&env.platform),
         }
@@ -112,6 +117,9 @@ impl Voter {
     /// disk that failed, the server stops.
     pub(super) async fn run(self: &Arc<Self>, runtime: &impl Runtime) {
         self.vote_log.may_vote.when(|may_vote| *may_vote).await;
+        for former in &self.former_journals {
+            self.env.halt.unless(drop_journal(runtime, former).await).await;
+        }
         let mut timeouts = Timeouts::SHORTEST;
         loop {
             let last = self.vote_log.last_open_view();
