@@ -21,6 +21,9 @@ The simulator's seed 9 hung on our first version. A peer asked for a damaged boo
 as unknown. When the state caught up, it was still listed, and so was never queued again. The review then found that a store without the new notes would have had all its seeds overwritten
 as unused. Such a store now counts as damaged.
 
+**The store did not scale, and a tenth of the size for 18 nights had not shown it.** With a million books, one lookup took 56 µs, nearly all of it in reading and hashing. fjall keeps one Bloom filter and one index for each table in its upper levels.
+Once those outgrow a shard of its cache they are never cached, and the shards are smaller on machines with more cores: 8 cores were seven times slower than 4. With both partitioned, a million lookups on four threads take 2.3 s, and took 14.7 (`497cf26`).
+
 ## Measured
 
 `tools/many-nights DIR 40000 200000 40 13 --until-balanced` on 833fade, on seven machines in one region. That is a tenth of the firms, of whom 33,000 sent each night, with a sixth of the usual invoices.

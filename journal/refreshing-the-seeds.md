@@ -40,14 +40,18 @@ and all seven rewrite the same books at the same time. Seeds of zero are written
 That was broken in review, by one firm and no liar: it deals 21 seeds of zero, every server takes its book for erased, and no run is ever ready again. No seed of zero is admitted now, and a run asks the state whether a book is refreshed.
 The review also showed two of our claims to be too strong. A server that has erased can still get the old seeds from one that has not, by a repair. And a book that is saved for a later run spans the refresh.
 
+That form has since gone. It had every covered book read whole before the run, and written again after it: 60 GB each way at full size. A book is now two records, its contents and its seeds with a copy of the escrow.
+Seeds without contents, or the reverse, read as a missing book, and so a power cut between the two needs no rule. Erasure became a case of the comparison that removes what the state has dropped, and its own task was deleted.
+
 ## Measured
 
-Once, at a fortieth of full size: `market` with 10,000 firms and 300,000 invoices, on seven release servers that shared one machine of 32 cores. Other work held its load near 270, so the figures are high.
+All firms sent a new book on each of 30 nights. The first 29 runs were abandoned to save time, which keeps their books. Each row is one run, on machines in one region.
 
-| | Seconds |
-|---|---|
-| Sealing, on each of the five members | 3.6 to 4.3 |
-| From its start until all seven had erased the old seeds, with the result's sealing and publication | 19.5 |
+| Commit | Books | Cores a server | Until ready | Sealing | Erasing |
+|---|---|---|---|---|---|
+| `0f46146` | 1.0 million | 3, shared | 40 to 58 s | 4 s | 93 to 101 s |
+| `0f46146` | 1.0 million | 4, on a smaller machine | 6 s | 4 s | 30 s |
+| `497cf26` | 5.0 million | 4 | 22 to 52 s | 14 s | 71 to 148 s |
 
-Forty times the first is under 3 minutes. Forty times the second would be 13, but much of that does not grow with the size. **It has not been run at full size, between machines, or with 30 nights' books.**
-With those, reading and rewriting some 12 million books will probably take more than the 10 minutes that we aim at. Keeping escrows and seeds apart from the books would cure that.
+The first row was [a fault in how we had set up the store](night-forty.md#what-failed). By the last, the slowest server would take 8.6 minutes for 12 million books, of which 2.6 delay the result.
+That is scaled, since the machines' disks held no more. Those books had no backups, which a refresh no longer reads, and a sixth of the usual invoices, whose slots would add some seconds of sealing.

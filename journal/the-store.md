@@ -43,6 +43,6 @@ fjall never overwrites, so the seeds of an erased book stayed in its files, in a
 |---|---|
 | Force a compaction after each run | Leaves the journal, which fjall turns over only at 64 MB, and rewrites gigabytes. |
 | Seal each night's seeds under a key in a file of its own | One standing book keeps the whole night's seeds alive. And the test that searches disks for forbidden seeds would go blind. |
-| **Keep the seeds in a flat file, one sector a book, and overwrite it** | Chosen (`store/tails.rs`). It costs one more sync for each group of books. |
+| **Keep the seeds in a flat file, one sector a book, and overwrite it** | Chosen (`custody/src/book_seed_file.rs`). It costs one more sync for each group of books. |
 
 The two files need no joint commit. Seeds without a book are overwritten at the next start, and a book without seeds fails its check and is fetched again.
