@@ -140,6 +140,7 @@ mod tests {
         assert_eq!((file.get(&[2], 1).unwrap(), write(4, None)), (None, 3));
         file.release(vec![1]);
         assert_eq!(write(5, None), 1);
+        assert!(file.get(&[5], u64::MAX / RECORD_BYTES as u64).is_err(), "an error is no empty record");
     }
 
     #[test]

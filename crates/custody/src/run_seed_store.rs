@@ -175,6 +175,37 @@ mod tests {
     }
 
     #[test]
+    fn the_log_gets_only_seeds_that_were_made_for_a_release() {
+        let (dir, seeds, run) = (tempfile::tempdir().unwrap(), Seeds::deal(), RunId::FIRST);
+        let (store, held) = (RunSeedStore::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let released = |purpose, (owner, object): (_, [u8; 8])| {
+            let (release, none) = (seeds.commit(owner, &object), gridlock_protocol::Digest([0; 32]));
+            store.write(&SeedsRef { purpose, commitments: release.clone() }, &held).unwrap();
+            let (cutoff, attempt, firms, blocks, certified) = Default::default();
+            let (root, audit, seed) = (none, none, none);
+            store
+                .for_release(&Publication {
+                    run,
+                    cutoff,
+                    attempt,
+                    root,
+                    firms,
+                    release,
+                    audit,
+                    seed,
+                    blocks,
+                    certified,
+                })
+                .ok()
+        };
+        assert_eq!(released(Purpose::Audit(run), Publication::audit_context(run)), None);
+        assert_eq!(
+            released(Purpose::Release(run), Publication::release_context(run)),
+            Some(held.for_release())
+        );
+    }
+
+    #[test]
     fn seeds_are_overwritten_however_their_file_ends() {
         let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
         let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());

@@ -190,7 +190,8 @@ async fn amendments_are_followed_to_the_last_and_an_account_counts_only_under_th
         let amended = amended.clone();
         stage.play(move |server, request| match request {
             _ if server >= QUORUM => None,
-            // Only the last to be needed knows.
+            // One repeats itself for ever, and only the last to be needed knows all.
+            Request::Enactments(_) if server == 0 => Some(Response::Enactments(amended.enactments_after(0))),
             Request::Enactments(known) if server == 4 => {
                 Some(Response::Enactments(amended.enactments_after(known)))
             }
