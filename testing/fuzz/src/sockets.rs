@@ -136,12 +136,12 @@ pub const COMMITTEE: Target = Target {
         vec![[&header(0, 1, 32)[..], &[7; 32]].concat().repeat(7), header(1, 1, 0).into()]
     },
     run: |input| {
-        static PORT: LazyLock<TcpListener> = LazyLock::new(listen);
-        let (address, members) = (PORT.local_addr().unwrap(), &ServerId::ALL[..=VICTIM.index()]);
+        let port = listen();
+        let (address, members) = (port.local_addr().unwrap(), &ServerId::ALL[..=VICTIM.index()]);
         let member = thread::spawn(move || {
             let (charter, members): (Arc<Charter>, Servers) =
                 (COOPERATIVE.clone().into(), members.iter().copied().collect());
-            let (port, tuning) = (PORT.try_clone().unwrap(), Tuning::for_lanes(1));
+            let tuning = Tuning::for_lanes(1);
             standalone::with_member(charter, &operator_key(VICTIM), port, members, tuning, None, |_, _| {})
         });
         let links =
