@@ -9,7 +9,8 @@ Three things showed that this would not do between real operators.
 - By calculation two liars could take such a night to 100 minutes, and do so every night.
 - Two liars who framed an honest server had it named in all ten aborts that operators were shown.
 
-We wanted no healthy committee replaced, and at most 7 minutes from two liars. The first holds in all that we tried. The second holds except when they spend committees.
+We wanted no healthy committee replaced, and at most 7 minutes from two liars. The second holds only on a later night on which they spend no committee.
+This page has the first design. [The second](nominal-time.md) counts processor time, and replaces its first nights, margin and strict runs.
 
 ## What a committee is judged against
 
@@ -18,7 +19,7 @@ We wanted no healthy committee replaced, and at most 7 minutes from two liars. T
 | A fixed rate | Wrong for every cooperative but one: false alarms on slow links, and twice the night for liars on fast ones. |
 | The best pace of this run | Steps differ twofold, so it replaced healthy committees. Liars who sit first set it themselves. Removed. |
 | The measured links alone | Near, the processors set the pace: bytes and trips came to 9 minutes of a night of 13 to 18. Kept for first nights, with room for that. |
-| The links, and each member's processor time | Time spent on a liar's flood counts too, and a starved machine uses none. Not built. |
+| The links, and each member's processor time | Time spent on a liar's flood counts too, and a starved machine uses none. Built [later](nominal-time.md). |
 | The latest night | Liars add a margin to it every night. |
 | The best of the last 30 nights | They add one every 30 nights. |
 | **The best night ever, by twentieths of its progress** | Chosen. Nobody can make a night fast. |
@@ -57,7 +58,7 @@ Half of the blame is worth little, because liars use the other half. The audit g
 in one member would show two colluding stand-bys who trades with whom. We refused it. Blame for lateness was tried in a toy: the first missed deadline framed honest members 300 times in 300, and
 following the waits back named a liar 300 times. But by the table it gains nothing alone, so it was not built.
 
-Seven minutes less the margin, over 20 committees, are 6 s each. Selecting a committee and setting up its route take more than that. So we bounded what each costs, and made the 20 a total over all nights.
+[We tried again](twenty-committees.md), with the same result. Seven minutes less the margin, over 20 committees, are 6 s each. Selecting a committee and setting up its route take more than that. So we bounded what each costs, and made the 20 a total over all nights.
 We did not take the game's 10% and 6 s: if the honest five miss such a limit once, the liars get their 20 again.
 
 | Considered | Why not |
