@@ -12,11 +12,12 @@ const SECTIONS: usize = 20;
 const COMPARABLE_SIZE: u64 = 2;
 const BEST_NIGHTS_KEPT: usize = 16;
 
-/// A night on machines that have never run one: this part of a round trip for each layer, the bytes at the links'
-/// rate, and the time of the processors. These are fitted to runs on separate machines.
-const ROUND_TRIPS_A_LAYER: f64 = 0.6;
+/// A night on machines that have never run one. Its layers take this part of a round trip each, and its bytes go at the
+/// links' rate. Both take processor time besides, and half of the shorter sum is hidden behind the longer. These are
+/// fitted to runs on separate machines.
+const ROUND_TRIPS_A_LAYER: f64 = 0.8;
 const PROCESSOR_SECONDS_A_LAYER: f64 = 250e-6;
-const CORE_SECONDS_A_BYTE: f64 = 20e-9;
+const CORE_SECONDS_A_BYTE: f64 = 34e-9;
 
 /// What one night's work took.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +134,8 @@ impl Nights {
                 1e-3 / f64::from(links.kilobytes_a_second.max(1)) + CORE_SECONDS_A_BYTE / cores as f64;
             let a_layer =
                 ROUND_TRIPS_A_LAYER * f64::from(links.round_trip_us) / 1e6 + PROCESSOR_SECONDS_A_LAYER;
-            a_byte * work.bytes as f64 + a_layer * work.layers as f64
+            let (of_bytes, of_layers) = (a_byte * work.bytes as f64, a_layer * work.layers as f64);
+            of_bytes.max(of_layers) + of_bytes.min(of_layers) / 2.0
         };
         let latest = self.latest.as_ref().filter(|night| night.is_comparable(estimate));
         let seconds =

@@ -134,7 +134,6 @@ fn when_no_five_can_keep_the_timetable_it_is_learned_again() {
 #[test]
 fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_links() {
     let (mut log, double) = (Log::new(), Work { bytes: 2 * NIGHT.bytes, ..NIGHT });
-    let far_s = Log::new().healthy_night(FAR).seconds;
     let near_s = log.healthy_night(NEAR).seconds - CHANGE_S;
     let honest = servers(&[3, 4, 5, 6, 7]);
     log.night(NEAR, |committee, interval, scheduled_s| {
@@ -143,7 +142,22 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
     let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8).as_secs_f64();
     assert!((forecast_s(NIGHT, NEAR) - near_s).abs() < 1.0);
     assert!((1.5..2.0).contains(&(forecast_s(double, NEAR) / near_s)));
-    assert!((0.8..1.2).contains(&(forecast_s(NIGHT, FAR) / far_s)));
+    assert!(forecast_s(NIGHT, FAR) > 1.5 * near_s);
+}
+
+/// These are real nights on eight cores each, from `journal/measurements.md`. The layers are approximate.
+#[test]
+fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
+    for (links, gigabytes, layers, minutes) in [
+        (FAR, 152, 54_000, 42.3),
+        (FAR, 77, 27_000, 18.8),
+        (NEAR, 148, 54_000, 24.0),
+        (NEAR, 267, 54_000, 39.5),
+    ] {
+        let estimate = Work { bytes: gigabytes * 1_000_000_000, layers, processor_ms: 0 };
+        let ratio = RunState::default().forecast(estimate, links, 8).as_secs_f64() / 60.0 / minutes;
+        assert!((0.8..1.2).contains(&ratio), "{ratio} of {minutes} minutes");
+    }
 }
 
 #[test]
