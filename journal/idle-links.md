@@ -54,8 +54,9 @@ the first touch of fresh memory, which takes seconds for each gigabyte on these 
 
 ## Checkpoints
 
-Each of some thirty parts was sealed by an opening of its own, with its own trips, and the allocator gave its pages back just before. Now the parts are laid end to end, opened 64 MiB at a time,
-and prepared while the gates are verified. We did not seal beside the next step. By our count that would save one more per cent, and it holds the whole state twice.
+Each of some thirty parts was sealed by an opening of its own, with its own trips, and the allocator gave its pages back just before. Now the parts are laid end to end, opened 128 MiB at a time,
+and prepared while the gates are verified. Our first version still took 3.8 s for 138 MB in a real night, with the link busy for 1.4. Two cores spent the rest zeroing fresh pages, at 0.4 GB/s each.
+So all cores now zero a long column, and the mask is added in place. We did not seal beside the next step. By our count that would save one more per cent, and it holds the whole state twice.
 
 ## What did not help
 

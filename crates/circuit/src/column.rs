@@ -4,6 +4,10 @@ use std::fmt;
 use std::ops::Range;
 
 use gridlock_kernels::planes;
+use rayon::prelude::*;
+
+/// So many words are worth waking another core for.
+const TASK_WORDS: usize = 1 << 20;
 
 /// A vector of secret bits, as one backend holds it: a few bit-planes of equal length.
 ///
@@ -22,7 +26,13 @@ pub struct Column {
 impl Column {
     /// `len` zero bits.
     pub fn zeros(planes: usize, len: usize) -> Self {
-        Self { len, planes, words: vec![0; planes * len.div_ceil(64)] }
+        let count = planes * len.div_ceil(64);
+        // In a virtual machine, one core takes seconds to touch a gigabyte of fresh pages.
+        let words = match count < 2 * TASK_WORDS {
+            true => vec![0; count],
+            false => rayon::iter::repeat_n(0, count).with_min_len(TASK_WORDS).collect(),
+        };
+        Self { len, planes, words }
     }
 
     /// Wraps `planes` planes laid end to end, and clears whatever lies past `len` in each.

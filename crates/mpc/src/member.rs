@@ -117,9 +117,12 @@ impl Member {
         assert_eq!((secret.len(), secret.planes()), (mask.len(), mask.planes()));
         mask.clear_tail();
         xor(mask.words_mut(), secret.words());
-        let words = self.verify()?.open(&mask)?;
-        drop(mask);
-        Ok(bytemuck::cast_slice(&words)[..secret.len().div_ceil(8)].to_vec())
+        Ok(bytemuck::cast_slice(&self.seal_masked(mask)?)[..secret.len().div_ceil(8)].to_vec())
+    }
+
+    /// [`Member::seal`], for a caller who has added the mask itself, to save memory. Returns whole words.
+    pub fn seal_masked(&mut self, masked: Column) -> Result<Vec<u64>, Fault> {
+        self.verify()?.open(&masked)
     }
 
     /// Verifies everything computed so far. An opening does that anyway, but this can run while it is prepared.

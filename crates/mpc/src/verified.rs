@@ -54,7 +54,7 @@ impl<'a> Verified<'a> {
         }
         // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
         // kings costs 1.2, and one short opening then checks the whole announcement.
-        let mut bits = vec![0; column.plane_words()];
+        let mut bits = Column::zeros(1, column.len()).into_words();
         if bits.len() <= self.tuning.batch_words {
             self.party.announce(Step::OpenWide, planes(column), &mut bits)?;
         } else {

@@ -14,8 +14,8 @@ use rayon::prelude::*;
 
 use crate::shares;
 
-/// The most that one opening makes public. Preparing it takes six times as much memory.
-const OPENING_WORDS: usize = 8 << 20;
+/// About the most that one opening makes public. Preparing it takes three times as much memory.
+const OPENING_WORDS: usize = 16 << 20;
 /// Work is divided among threads in pieces of this size.
 pub(super) const TASK_BYTES: usize = 1 << 20;
 
@@ -38,13 +38,10 @@ pub(crate) fn seal(
     parts: impl Iterator<Item = (PartId, Column)>,
 ) -> Result<Vec<(PartId, usize, Vec<u8>)>, Fault> {
     thread::scope(|scope| {
-        let (submit, prepared) = sync_channel::<(Column, Column)>(0);
+        let (submit, prepared) = sync_channel(0);
         let opener = scope.spawn(move || {
             member.check()?;
-            prepared
-                .into_iter()
-                .map(|(secret, mask)| member.seal(&secret, mask))
-                .collect::<Result<Vec<_>, _>>()
+            prepared.into_iter().map(|masked| member.seal_masked(masked)).collect::<Result<Vec<_>, _>>()
         });
         let parts = Vec::from_iter(parts.map(|(id, part)| (label(&id, sealing), id, part)));
         let tasks = Vec::from_iter(parts.iter().flat_map(|(label, _, part)| tasks(part, label)));
@@ -55,18 +52,21 @@ pub(crate) fn seal(
 
         let opened = opener.join().unwrap_or_else(|bug| resume_unwind(bug))?;
         let (mut opened, mut rest) = (opened.iter(), &[][..]);
-        let blob = |(id, bits): (PartId, usize)| {
-            let mut blob = Vec::with_capacity(8 * bits.div_ceil(64));
-            for words in task_ranges(bits.div_ceil(64)) {
-                if rest.is_empty() {
-                    rest = opened.next().expect("every task was opened");
-                }
-                blob.extend_from_slice(rest.split_off(..8 * words.len()).expect("and in one piece"));
+        let mut next = |words: Range<usize>| {
+            if rest.is_empty() {
+                rest = opened.next().expect("every task was opened");
             }
+            bytemuck::cast_slice::<u64, u8>(rest.split_off(..words.len()).expect("and in one piece"))
+        };
+        let pieces = Vec::from_iter(
+            lengths.iter().map(|(_, bits)| Vec::from_iter(task_ranges(bits.div_ceil(64)).map(&mut next))),
+        );
+        let blob = |((id, bits), pieces): ((PartId, usize), Vec<&[u8]>)| {
+            let mut blob = pieces.concat();
             blob.truncate(bits.div_ceil(8));
             (id, bits, blob)
         };
-        Ok(lengths.into_iter().map(blob).collect())
+        Ok((lengths, pieces).into_par_iter().map(blob).collect())
     })
 }
 
@@ -78,34 +78,38 @@ fn tasks<'a>(part: &'a Column, label: &'a Label) -> impl Iterator<Item = Task<'a
     task_ranges(part.plane_words()).map(move |words| Task { part, label, words })
 }
 
+/// As few as may be, of about equal size.
 fn openings<'a>(mut tasks: &'a [Task<'a>]) -> impl Iterator<Item = &'a [Task<'a>]> {
+    let all: usize = tasks.iter().map(|task| task.words.len()).sum();
+    let each = all.div_ceil(all.div_ceil(OPENING_WORDS).max(1));
     std::iter::from_fn(move || {
         let mut words = 0;
-        let fit = tasks.iter().take_while(|task| {
+        let begin_in_time = tasks.iter().take_while(|task| {
             words += task.words.len();
-            words <= OPENING_WORDS
+            words - task.words.len() < each
         });
-        tasks.split_off(..fit.count()).filter(|tasks| !tasks.is_empty())
+        tasks.split_off(..begin_in_time.count()).filter(|tasks| !tasks.is_empty())
     })
 }
 
-/// This server's shares of the secret and of its mask. Both are zero past the end of each part.
-fn prepare(tasks: &[Task], seeds: &HeldSeeds) -> (Column, Column) {
+/// This server's share of the secrets plus their masks. It is zero past the end of each part.
+fn prepare(tasks: &[Task], seeds: &HeldSeeds) -> Column {
     let lengths = || tasks.iter().map(|task| 8 * task.words.len());
-    let zeros = || shares::zeros(8 * lengths().sum::<usize>());
-    let (mut secret, mut mask) = rayon::join(zeros, zeros);
-    (tasks, shares::split(&mut secret, lengths()), shares::split(&mut mask, lengths()))
-        .into_par_iter()
-        .for_each(|(Task { part, label, words }, secret, mask)| {
-            for (plane, secret) in secret.into_iter().enumerate() {
-                secret.copy_from_slice(bytemuck::cast_slice(&part.plane(plane)[words.clone()]));
+    let mut masked = shares::zeros(8 * lengths().sum::<usize>());
+    (tasks, shares::split(&mut masked, lengths())).into_par_iter().for_each(
+        |(Task { part, label, words }, mut planes)| {
+            for (plane, share) in planes.iter_mut().enumerate() {
+                share.copy_from_slice(bytemuck::cast_slice(&part.plane(plane)[words.clone()]));
             }
             let bits = part.len().min(64 * words.end) - 64 * words.start;
-            let mut mask = mask.map(|plane| &mut plane[..bits.div_ceil(8)]);
-            seeds.add_mask(label, 8 * words.start as u64, mask.each_mut().map(|plane| &mut **plane));
-            mask.into_iter().for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
-        });
-    (secret, mask)
+            let mut planes = planes.map(|plane| &mut plane[..bits.div_ceil(8)]);
+            seeds.add_mask(label, 8 * words.start as u64, planes.each_mut().map(|plane| &mut **plane));
+            planes
+                .into_iter()
+                .for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
+        },
+    );
+    masked
 }
 
 #[cfg(test)]
@@ -123,7 +127,7 @@ mod tests {
         let part = shares::zeros(8 * 2 * TASK_BYTES);
         for (name, step, sealing) in [("a", 1, 1), ("b", 1, 1), ("a", 2, 1), ("a", 1, 2)] {
             let label = label(&PartId { name: name.into(), step }, sealing);
-            let (_, mask) = prepare(&Vec::from_iter(tasks(&part, &label)), &seeds);
+            let mask = prepare(&Vec::from_iter(tasks(&part, &label)), &seeds);
             assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
         }
     }
