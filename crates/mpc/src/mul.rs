@@ -156,6 +156,8 @@ impl Lane {
     /// which costs less than the trips of another batch.
     fn hand_over_the_rest(&mut self) -> Result<(), Fault> {
         self.receivers.wait_for_trio(&mut self.party.wire)?;
+        // So a lie in an earlier batch stops the member before the lanes after this one toss their last coins.
+        self.checker.wait_for_all_but(0)?;
         for mut tile_buffer in std::mem::take(&mut self.tile_buffers).into_values() {
             tile_buffer.empty_into(&mut self.batch);
         }

@@ -25,6 +25,7 @@ pub(crate) struct Checker {
     checked: Receiver<Result<Batch, Fault>>,
     /// How many batches are with the thread, or on their way back.
     unchecked: usize,
+    spare: Vec<Batch>,
     claims: Receiver<Result<Option<BlindClaim>, Fault>>,
 }
 
@@ -43,23 +44,31 @@ impl Checker {
             }
         };
         thread::Builder::new().name("and-checker".into()).spawn(body).expect("a thread can be started");
-        Self { requests, checked, unchecked: 0, claims }
+        Self { requests, checked, unchecked: 0, spare: Vec::new(), claims }
     }
 
     /// Hands in a batch for an empty one. A new one is made only if none has come back.
     pub fn swap(&mut self, batch: &mut Batch, transcripts: Transcripts) -> Result<(), Fault> {
-        let must_wait = self.unchecked == MOST_UNCHECKED;
-        let empty = match self.checked.try_recv() {
-            Err(_) if !must_wait => {
-                self.unchecked += 1;
-                batch.empty_twin()
-            }
-            returned => returned.or_else(|_| self.checked.recv()).expect("the checker reports its end")?,
-        };
+        self.wait_for_all_but(MOST_UNCHECKED - 1)?;
+        let empty = self.spare.pop().unwrap_or_else(|| batch.empty_twin());
         let full = std::mem::replace(batch, empty);
+        self.unchecked += 1;
         // If the thread has ended, the next answer says why.
         let _ = self.requests.send(Request::Check(Box::new(full), transcripts));
         Ok(())
+    }
+
+    /// Takes back the batches that have been checked, and waits until no more than so many are left.
+    pub fn wait_for_all_but(&mut self, batches: usize) -> Result<(), Fault> {
+        loop {
+            let checked = match self.unchecked > batches {
+                true => Some(self.checked.recv().expect("the checker reports its end")),
+                false => self.checked.try_recv().ok(),
+            };
+            let Some(checked) = checked else { return Ok(()) };
+            self.spare.push(checked?);
+            self.unchecked -= 1;
+        }
     }
 
     /// Starts on the answer to [`Checker::claim`], so that all lanes can work on theirs at once.
@@ -70,13 +79,14 @@ impl Checker {
     /// What the batches since the last call come down to, if there were any.
     pub fn claim(&mut self) -> Result<Option<BlindClaim>, Fault> {
         let claim = self.claims.recv().expect("the checker reports its end")?;
+        self.wait_for_all_but(0)?;
         self.keep_at_most(1);
         Ok(claim)
     }
 
-    /// Frees empty batches. After [`Checker::claim`], all have come back.
+    /// Frees empty batches.
     pub fn keep_at_most(&mut self, batches: usize) {
-        self.unchecked -= self.checked.try_iter().take(self.unchecked.saturating_sub(batches)).count();
+        self.spare.truncate(batches);
     }
 }
 
