@@ -52,11 +52,47 @@ A layer that selects among twelve shifted copies has 156 products a row, and fil
 and frees them at the next opening. Review pointed out that liars can force that, so the forecast counts it. **It gained less than the trace promised,** 2% and not 10: much of the wait had been
 the first touch of fresh memory, which takes seconds for each gigabyte on these machines, and which a real night pays only once. The benchmark had been measuring its own warm-up.
 
+A test then failed now and again. It held that an honest member who was lied to in one lane tosses no coin in any lane, which was true only because handing in a last batch waited
+for the one before. Such a coin is harmless, but we put the wait back.
+
+The extra batches also took a night's peak from 10.9 GiB to 12.6. The peak is the join's shuffle, which needs no gates. So before a long shuffle the lanes are checked, and free all their logs.
+
+## A pacer, at the second try
+
+[The first pacer](one-send-queue.md#two-designs-both-built) gained 3% and was removed. It took the link's rate from acknowledgements, which come in bunches and which a liar can forge. This one takes the most that has
+*arrived* in half a second, which cannot exceed the link's rate by much, and is about 100 lines. With non-receivers sending early there is also more to put in order.
+
+Skipping the king was worth another look too. One trip costs 8 bits a gate and not 6, which is cheap only while no exchange shares the links. The program's order says when that is, so there the limit is doubled.
+
+| Far, in turn | PDHG | A flood |
+|---|---|---|
+| Neither | 20.5, 19.7, 19.9 | 15.4, 16.1, 15.8 |
+| The pacer | 19.5, 19.4, 19.9 | 15.7, 15.4, 15.6 |
+| **Both** | 19.2, 19.1, 18.9 | 14.6, 14.7, 15.6 |
+
+So the pacer is worth 2% here, and was worth 5% on other machines when it was told the rate. It is the first thing that we would give up.
+
 ## Checkpoints
 
 Each of some thirty parts was sealed by an opening of its own, with its own trips, and the allocator gave its pages back just before. Now the parts are laid end to end, opened 128 MiB at a time,
 and prepared while the gates are verified. Our first version still took 3.8 s for 138 MB in a real night, with the link busy for 1.4. Two cores spent the rest zeroing fresh pages, at 0.4 GB/s each.
 So all cores now zero a long column, and the mask is added in place. We did not seal beside the next step. By our count that would save one more per cent, and it holds the whole state twice.
+
+## All together
+
+Both sides ran the circuit of `fdf7e1f`, in turn on the same machines, with their memory touched beforehand. Checkpoints are not in these figures.
+
+| Seconds | Before | After | Gain |
+|---|---|---|---|
+| Far, PDHG | 22.4, 22.7, 23.1 | 20.0, 20.1, 20.1 | 12% |
+| Far, a flood | 14.9, 14.4, 14.7 | 13.3, 13.4, 13.7 | 9% |
+| Near, PDHG | 14.2, 12.4, 12.5 | 12.2, 11.7, 11.7 | 6% |
+| Near, a flood | 8.8, 8.1, 8.1 | 7.3, 7.4, 7.1 | 10% |
+| Far, setting up a route | 5.0 to 6.4 | 5.7 to 6.1 | A loss of 4% |
+| Near, the same | 2.3 to 3.4 | 3.0 to 3.6 | A loss of 15% |
+
+**We aimed at a fifth, and got about a tenth.** On five other machines, whose hosts woke cores more slowly, a flood gained 19% in one pair. The link is still idle for a third of PDHG and two thirds of a flood.
+What remains is trips: on these hosts a message of 40 kB takes 13 to 16 ms in the median where the delay is 10, and a layer waits for the slowest of several.
 
 ## What did not help
 
