@@ -7,7 +7,7 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Vector};
 use gridlock_graph::Partition;
 
-use crate::clustering::{self, ClusterStage, Clustering, Guide, RISE, WAS_STUCK};
+use crate::clustering::{self, ClusterStage, Clustering, Guide, MOVED, WAS_STUCK};
 use crate::pdhg::FULL_REWARD;
 use crate::solve::{self, CAPACITY_BITS, FULL_REACH, Problem, Solve, SolveStage, Solved};
 use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
@@ -34,7 +34,8 @@ impl<'a, 'b> Solver<'a, 'b> {
         let (capacity, flow) = (self.graph.capacity(Payable).saturate(CAPACITY_BITS), self.flow());
         let flow = rings::clear(self.machine, self.graph, &capacity, &flow, rings::FIRST_PORTS)?;
         let is_inside = Bits::constant(capacity.span(), true);
-        let [reward, reach] = [FULL_REWARD, FULL_REACH].map(|value| Int::constant(&self.graph.firms, value));
+        let reward = Int::constant(&self.graph.firms, FULL_REWARD);
+        let reach = Int::constant(flow.span(), FULL_REACH);
         let stage =
             Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward, reach })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })
@@ -46,8 +47,8 @@ impl<'a, 'b> Solver<'a, 'b> {
         cells.store(self.machine, self.state, CELLS)?;
         Partition::remove(self.machine, self.state, clustering::CELLS);
         let [flow, capacity, is_inside] = [BEST, TIGHT, clustering::IS_INSIDE].map(|key| self.payables(key));
-        let [reward, reach] =
-            [clustering::REWARD, clustering::REACH].map(|key| self.state.take(key, &self.graph.firms));
+        let reward = self.state.take(clustering::REWARD, &self.graph.firms);
+        let reach = self.state.take(clustering::REACH, flow.span());
         let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward, reach };
         Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
     }
@@ -82,11 +83,11 @@ impl<'a, 'b> Solver<'a, 'b> {
     }
 
     fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
-        let Solved { flow, rough, rise, capacity, price, is_settled, is_stuck } =
+        let Solved { flow, rough, moved, capacity, price, is_settled, is_stuck } =
             Solved::take(self.state, self.graph);
         Partition::remove(self.machine, self.state, CELLS);
         let (was_unsettled, was_stuck) = if attempt == 0 {
-            let parts = [TIGHT.with(&capacity), ROUGH.with(&rough), RISE.with(&rise), PRICE.with(&price)];
+            let parts = [TIGHT.with(&capacity), ROUGH.with(&rough), MOVED.with(&moved), PRICE.with(&price)];
             self.state.put(self.machine, &parts)?;
             // Where the whole economy got stuck says little: one giant imbalance can keep all others from moving.
             (capacity.is_nonzero(), Bits::constant(&self.graph.firms, false))
@@ -176,7 +177,7 @@ impl<'a, 'b> Solver<'a, 'b> {
     /// Takes all that the attempts leave out of the state, and returns PDHG's flow and prices on the whole economy.
     pub(crate) fn retire_attempts(&mut self) -> (Int, Int) {
         let (rough, price) = (self.payables(ROUGH), self.state.take(PRICE, &self.graph.firms));
-        [IS_UNSETTLED, clustering::IS_INSIDE, clustering::IS_MAIN, TIGHT, ROUGH, RISE, WAS_STUCK]
+        [IS_UNSETTLED, clustering::IS_INSIDE, clustering::IS_MAIN, TIGHT, ROUGH, MOVED, WAS_STUCK]
             .into_iter()
             .for_each(|key| self.state.remove(key));
         (rough, price)

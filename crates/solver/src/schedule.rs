@@ -170,6 +170,8 @@ pub struct Schedule {
 /// The first attempt sees nearly all of a real economy's largest debts. If colluders abuse that to coarsen its
 /// scale, the attempts in cells make up for it.
 const FIRST_CLIP_BITS: usize = 20;
+/// With more, the main cell of 400,000 firms may not balance after a short PDHG.
+const LEAN_CLIP_BITS: usize = 11;
 /// Up to so many firms, a run takes minutes at most, and every attempt is a long one.
 const SMALL: usize = 8192;
 /// Up to so many firms, gates take less time than layers, and the first attempt is a long one. It goes by firms since
@@ -209,6 +211,7 @@ impl Schedule {
             _ => {
                 let mut attempts =
                     series(lean_first_attempt(census), 3, in_cells(1, short(4), 13, 36, 5).with_spills());
+                attempts[1].clip_bits = LEAN_CLIP_BITS;
                 attempts[2] = in_cells(0, short(2), 6, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
                 (

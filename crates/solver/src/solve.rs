@@ -18,7 +18,7 @@ use crate::sweeps::Sweeps;
 
 /// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
 pub const CAPACITY_BITS: usize = 44;
-/// The [`Problem::reach`] of a firm that has no limit.
+/// The [`Problem::reach`] of an account that has no limit.
 pub const FULL_REACH: i128 = CAPACITY_BITS as i128;
 /// A cell that loses more than 2 to this power of its coarsest flow units, or about a typical account, has failed.
 const TOLERANCE_BITS: usize = 12;
@@ -37,7 +37,7 @@ const IS_CLIPPED: Key<Vector> = Key::new("attempt: clipped accounts");
 /// The clipped accounts that PDHG wanted to fill, the tolled ones, and all in a cell whose flow unit is too coarse.
 const IS_INEXACT: Key<Vector> = Key::new("attempt: inexact accounts");
 const ROUGH_CHANGE: Key<Vector> = Key::new("attempt: rough changes");
-const RISE: Key<Vector> = Key::new("attempt: rises");
+const MOVED: Key<Vector> = Key::new("attempt: moves");
 const FLOW: Key<Vector> = Key::new("attempt: flows");
 const IS_STUCK: Key<Vector> = Key::new("attempt: stuck firms");
 const IS_SETTLED: Key<Vector> = Key::new("attempt: settled accounts");
@@ -52,7 +52,7 @@ pub struct Problem {
     pub is_inside: Bits,
     /// For each firm, what a cent on one of its payables is worth to PDHG: [`FULL_REWARD`] or less.
     pub reward: Int,
-    /// For each firm, the most bits by which the flow on one of its accounts may change.
+    /// The most bits by which each flow may change.
     pub reach: Int,
 }
 
@@ -211,10 +211,10 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
         let inside = capacity.when(&is_inside.bit(0));
         // PDHG would drain the start's flow through a toll, and that too may take it a long way.
-        let [reward, reach] = [REWARD, REACH].map(|key| self.state.take(key, &graph.firms));
+        let (reward, reach) = (self.state.take(REWARD, &graph.firms), self.state.take(REACH, start.span()));
         let below = start.when(&(is_inside.bit(0) & !is_tolled(graph, &reward)));
         let above = (&capacity - &start).assume_range(capacity.range());
-        let ([below, above], is_beyond) = within_reach(self.machine, graph, &reach, [below, above])?;
+        let ([below, above], is_beyond) = within_reach(&reach, [below, above]);
         let range = (&below + &above).assume_range(capacity.range());
         let scale = Scale::of(self.machine, graph, partition, &range, schedule.clip_bits)?;
         let ((below, _), (above, is_clipped)) = (scale.clip(graph, &below), scale.clip(graph, &above));
@@ -237,14 +237,14 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let coarsest_unit = self.state.get(COARSEST_UNIT, &self.graph.firms);
         let is_held_back = self.state.take(IS_CLIPPED, below.span()).bit(0) & pdhg.is_half_full(&below);
         self.machine.schedule_early(std::slice::from_ref(&is_held_back));
-        let rise = pdhg.rise(&below).bit_length();
-        self.machine.schedule_early(rise.bits());
+        let moved = pdhg.distance_from(&below).bit_length();
+        self.machine.schedule_early(moved.bits());
         let (change, unit) = self.sweeps().start(&pdhg, &below)?;
         let is_coarse = self.graph.accounts(Payable).spread_bits(&coarsest_unit.is_below(&unit));
         let is_inexact = Int::from(&(is_held_back | is_coarse | is_tolled(graph, &pdhg.reward)));
         Pdhg::retire(self.state);
         self.state.remove(BELOW);
-        let parts = [ROUGH_CHANGE.with(&change), RISE.with(&rise), IS_INEXACT.with(&is_inexact)];
+        let parts = [ROUGH_CHANGE.with(&change), MOVED.with(&moved), IS_INEXACT.with(&is_inexact)];
         self.state.put(self.machine, &parts)?;
         Ok(self.before_sweep(0))
     }
@@ -333,8 +333,8 @@ pub struct Solved {
     pub flow: Int,
     /// PDHG's flow, which is nearly optimal but does not balance.
     pub rough: Int,
-    /// The bit length of what PDHG added to the start, before rounding to the sweeps' unit, which may be far coarser.
-    pub rise: Int,
+    /// The bit length of how far PDHG moved each flow, before rounding to the sweeps' unit, which may be far coarser.
+    pub moved: Int,
     /// After tightening.
     pub capacity: Int,
     /// For each firm.
@@ -353,7 +353,7 @@ impl Solved {
                 .map(|key| state.take(key, graph.accounts(Payable).inner()));
         Self {
             flow,
-            rise: state.take(RISE, start.span()),
+            moved: state.take(MOVED, start.span()),
             rough: (start + rough_change).assume_range(capacity.range()),
             capacity,
             price: state.take(PRICE, &graph.firms),

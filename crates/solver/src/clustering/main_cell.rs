@@ -4,9 +4,6 @@
 //! market and back to it, and PDHG is rewarded for flow through it. Those ways may lead through firms that are warm in
 //! one walk only, so these are in the main cell too: to cut them off would strand the others. But flow through them
 //! pays a *toll*. So PDHG uses them as far as others need it, and leaves a long structure of them empty.
-//!
-//! The walks vouch only for the flow that they followed. So a member's flows may not change by much more than that,
-//! however large its debts are.
 
 use gridlock_book::Side;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
@@ -15,7 +12,6 @@ use gridlock_graph::Sides;
 use super::median::median;
 use super::weights::{OCTAVE, logarithm};
 use crate::pdhg::FULL_REWARD;
-use crate::solve::FULL_REACH;
 
 /// A median heat under 16 is mostly rounding error. The main cell is then the largest cell, without tolls.
 const MEASURABLE: i128 = 5 * OCTAVE;
@@ -30,31 +26,27 @@ const FENCE_IF_UNMIXED: i128 = 5 * OCTAVE / 2;
 const DEVIATION_BITS: usize = 4;
 /// A toll is the full reward, and as much again for each halving of the heat beyond the fence, up to two.
 const TOLL_BITS: usize = 6;
-/// A member's reach is so many bits more than its heaviest weight.
-const SPARE_BITS: i128 = 1;
 
-/// The firms of the main cell, and what each firm's [`Problem`](crate::solve::Problem) is to say.
+/// The firms of the main cell, and each firm's reward.
 pub struct MainCell {
     pub is_member: Bits,
     pub reward: Int,
-    pub reach: Int,
 }
 
 impl MainCell {
-    /// These firms, without tolls or limits.
-    pub fn unrestricted(is_member: Bits) -> Self {
-        let [reward, reach] = [FULL_REWARD, FULL_REACH].map(|value| Int::constant(is_member.span(), value));
-        Self { is_member, reward, reach }
+    /// These firms, without tolls.
+    pub fn untolled(is_member: Bits) -> Self {
+        Self { reward: Int::constant(is_member.span(), FULL_REWARD), is_member }
     }
 
-    /// `heaviest` is the bit length of each firm's heaviest weight.
+    /// Medians are over the `is_counted`.
     pub fn find(
         machine: &mut Machine,
         is_in_largest: &Bits,
-        heaviest: &Int,
+        is_counted: &Bits,
         heats: &Sides<Int>,
     ) -> Result<Self, Abort> {
-        let (firms, is_counted) = (is_in_largest.span(), &(is_in_largest & heaviest.is_nonzero()));
+        let firms = is_in_largest.span();
         let (mut is_member, mut worst) = (Bits::constant(firms, false), Int::constant(firms, 0));
         for side in Side::BOTH {
             let heat = logarithm(&heats[side]);
@@ -73,7 +65,6 @@ impl MainCell {
         let per_step = (FULL_REWARD / OCTAVE).ilog2() as usize;
         let toll = (&worst << per_step).saturate(TOLL_BITS).plus(FULL_REWARD);
         let reward = Int::constant(firms, FULL_REWARD) - toll.when(&(&is_member & worst.is_nonzero()));
-        let reach = Int::choose(&is_member, &heaviest.plus(SPARE_BITS), &Int::constant(firms, FULL_REACH));
-        Ok(Self { is_member, reward, reach })
+        Ok(Self { is_member, reward })
     }
 }

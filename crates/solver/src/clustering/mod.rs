@@ -11,24 +11,23 @@ mod diffusion;
 mod main_cell;
 mod median;
 mod merge;
+mod reach;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod walk;
 mod weights;
 
-use gridlock_book::Side::{self, Payable};
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Partition, Sides};
 use serde::{Deserialize, Serialize};
 
-use self::borders::with_main;
-use self::diffusion::Walks;
-use self::main_cell::MainCell;
 use self::survey::Cells;
 use self::weights::{FRACTION_BITS, Measure, OCTAVE, Weights, logarithm};
 
-/// Needed from [`ClusterStage::Heat`] on: the bit length of what the first descent added to each payable's flow.
-pub const RISE: Key<Vector> = Key::new("rough rises");
+/// Needed from [`ClusterStage::Heat`] on: the bit length of how far the first descent moved each payable's flow.
+pub const MOVED: Key<Vector> = Key::new("rough moves");
 /// Likewise: the firms at which an attempt in cells has got stuck.
 pub const WAS_STUCK: Key<Vector> = Key::new("stuck firms");
 
@@ -36,11 +35,11 @@ pub const WAS_STUCK: Key<Vector> = Key::new("stuck firms");
 pub const CELLS: Key<Vector> = Key::new("cells");
 /// The result: the payables whose flow an attempt in those cells may change.
 pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
-/// The result: the main cell, which the next partition reads too. During the walks it is the largest cell.
+/// The result: the main cell, which the next partition reads too.
 pub const IS_MAIN: Key<Vector> = Key::new("main cell");
 /// The result: each firm's reward for a cent on its payables.
 pub const REWARD: Key<Vector> = Key::new("rewards");
-/// The result: for each firm, the most bits by which the flow on one of its accounts may change.
+/// The result: each payable's [`reach`].
 pub const REACH: Key<Vector> = Key::new("reaches");
 
 const LABEL: Key<Vector> = Key::new("clustering: labels");
@@ -52,24 +51,15 @@ const SIZE: Key<Vector> = Key::new("clustering: sizes");
 const PIECE: Key<Vector> = Key::new("clustering: pieces");
 /// The bit length of each payable's capacity.
 const CAPACITY: Key<Vector> = Key::new("clustering: capacities");
-/// The firms that hold no heat.
-const IS_SHUNNED: Key<Vector> = Key::new("clustering: shunned firms");
-/// Set for all firms if the last attempt's main cell balanced. This one then has little to lose, and takes in all that
-/// an undirected walk along the capacities finds. Colluders can fool that, but it needs no help from the first descent.
-const IS_BOLD: Key<Vector> = Key::new("clustering: bold");
-const HEAT: Key<Vector> = Key::new("clustering: heat");
 
 /// An account weighs at least a quarter of its capacity, whatever its flow.
 const FLOW_BONUS: i128 = 2 * OCTAVE;
 /// An account that the last partition cut weighs 8 times as much, so that the next cuts elsewhere.
 const CUT_BONUS: i128 = 3 * OCTAVE;
-/// The bits of the uniform number by which firms compete for a source.
-const SOURCE_COINS: usize = 16;
 /// A firm sits a round of label propagation out if this many coins show tails, so that two do not swap for ever.
 const REST_COINS: usize = 3;
 /// The bits of the uniform number behind a priority.
 const PRIORITY_COINS: usize = 12;
-const PASSES_PER_STEP: usize = 4;
 
 /// The counts for one partition.
 #[derive(Clone, Copy)]
@@ -213,74 +203,6 @@ impl Clustering<'_, '_, '_> {
         })
     }
 
-    fn heat(&mut self) -> Result<ClusterStage, Abort> {
-        let Self { graph, schedule, .. } = *self;
-        let firms = &graph.firms;
-        let ([size, piece], label) =
-            ([SIZE, PIECE].map(|key| self.state.take(key, firms)), self.firms(LABEL));
-        let is_in_largest =
-            diffusion::with_highest(self.machine, &label, &Bits::constant(firms, true), &[size])?;
-        if schedule.passes == 0 {
-            return self.set_main(MainCell::unrestricted(is_in_largest));
-        }
-        let ([rise, capacity], was_stuck) = (
-            [RISE, CAPACITY].map(|key| self.state.get(key, graph.accounts(Payable).inner())),
-            self.firms(WAS_STUCK).bit(0),
-        );
-        let is_bold = match self.number {
-            1 => Bits::constant(&Span::scalar(self.machine.lanes()), false),
-            _ => {
-                let was_main = self.firms(IS_MAIN).bit(0);
-                !self.machine.any(&(was_main & &was_stuck))?
-            }
-        };
-        let length = Int::choose(&is_bold.fill(rise.span()), &capacity, &rise);
-        let weights = Weights::new(self.machine, graph, Measure::Walk, &(&length << FRACTION_BITS))?;
-        weights.store(self.machine, self.state, Measure::Walk)?;
-
-        let is_counted = &is_in_largest & weights.exponent.is_nonzero();
-        let lots = (0..diffusion::SOURCES).map(|source| self.draw("sources", source, firms, SOURCE_COINS));
-        let lots = Vec::from_iter(lots);
-        let is_source = diffusion::with_highest(self.machine, &piece, &is_counted, &lots)?;
-        let (heat, is_light) = diffusion::start(self.machine, &is_source, &is_counted, &weights)?;
-        let is_bold = is_bold.fill(firms);
-        let flags = [is_in_largest, (is_light & !&is_bold) | was_stuck, is_bold].each_ref().map(Int::from);
-        self.state.put(
-            self.machine,
-            &[IS_MAIN.with(&flags[0]), IS_SHUNNED.with(&flags[1]), IS_BOLD.with(&flags[2])],
-        )?;
-        self.store_heats(&Sides([heat.clone(), heat]))?;
-        Ok(ClusterStage::Diffuse { pass: 0 })
-    }
-
-    fn diffuse(&mut self, first: usize) -> Result<ClusterStage, Abort> {
-        let end = self.schedule.passes.min(first + PASSES_PER_STEP);
-        let (weights, heats) = (Weights::load(self.state, self.graph, Measure::Walk), self.take_heats());
-        let [is_shunned, is_undirected] = [IS_SHUNNED, IS_BOLD].map(|key| self.firms(key).bit(0));
-        let walks = Walks { graph: self.graph, weights, is_shunned, is_undirected };
-        let heats = walks.advance(self.machine, heats, end - first)?;
-        self.store_heats(&heats)?;
-        Ok(if end < self.schedule.passes {
-            ClusterStage::Diffuse { pass: end }
-        } else {
-            ClusterStage::FindMain
-        })
-    }
-
-    fn find_main(&mut self) -> Result<ClusterStage, Abort> {
-        let (heats, is_in_largest) = (self.take_heats(), self.firms(IS_MAIN).bit(0));
-        let weights = Weights::load(self.state, self.graph, Measure::Walk);
-        let main = MainCell::find(self.machine, &is_in_largest, &weights.exponent, &heats)?;
-        self.set_main(main)
-    }
-
-    fn set_main(&mut self, MainCell { is_member, reward, reach }: MainCell) -> Result<ClusterStage, Abort> {
-        let (label, is_main) = (with_main(&self.firms(LABEL), &is_member), Int::from(&is_member));
-        let parts = [IS_MAIN.with(&is_main), REWARD.with(&reward), REACH.with(&reach), LABEL.with(&label)];
-        self.state.put(self.machine, &parts)?;
-        Ok(self.before_round(0))
-    }
-
     fn propagate(&mut self, round: usize) -> Result<ClusterStage, Abort> {
         let graph = self.graph;
         let ([label, is_main], priority) =
@@ -303,17 +225,9 @@ impl Clustering<'_, '_, '_> {
         let creditors = graph.of_creditors(self.machine, &label)?;
         let is_cut = Bits::differ(graph.accounts(Payable).spread(&label).bits(), creditors.bits());
         self.state.put(self.machine, &[IS_INSIDE.with(&Int::from(&!is_cut))])?;
-        [IS_SHUNNED, IS_BOLD, BLEND, CAPACITY].into_iter().for_each(|key| self.state.remove(key));
+        [BLEND, CAPACITY].into_iter().for_each(|key| self.state.remove(key));
         Weights::retire(self.state);
         self.store_cells(&label)
-    }
-
-    fn store_heats(&mut self, heats: &Sides<Int>) -> Result<(), Abort> {
-        self.state.put(self.machine, &Side::BOTH.map(|side| HEAT.numbered(side as usize).with(&heats[side])))
-    }
-
-    fn take_heats(&mut self) -> Sides<Int> {
-        Sides::from_fn(|side| self.state.take(HEAT.numbered(side as usize), &self.graph.firms))
     }
 
     fn store_cells(&mut self, label: &Int) -> Result<(), Abort> {

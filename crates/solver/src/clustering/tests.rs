@@ -19,6 +19,8 @@ struct Cut {
     label: Vec<i64>,
     reward: Vec<i64>,
     inside: Vec<Account>,
+    /// For each of those.
+    reach: Vec<i64>,
 }
 
 /// Checks what every partition must meet.
@@ -38,7 +40,7 @@ fn cut(firms: usize, mut accounts: Vec<Account>, stuck: &[usize], seed: u8) -> C
     let mut state = SecretState::default();
     let was_stuck = Vec::from_iter((0..firms).map(|firm| i64::from(stuck.contains(&firm))));
     let was_stuck = secret(opener, &graph.firms, &was_stuck);
-    state.put(opener, &[RISE.with(&guide.flow.bit_length()), WAS_STUCK.with(&was_stuck)]).unwrap();
+    state.put(opener, &[MOVED.with(&guide.flow.bit_length()), WAS_STUCK.with(&was_stuck)]).unwrap();
     let mut clustering = Clustering {
         machine: &mut Oblivious::new(opener, &graph),
         state: &mut state,
@@ -54,13 +56,14 @@ fn cut(firms: usize, mut accounts: Vec<Account>, stuck: &[usize], seed: u8) -> C
     let label = read(opener, &state.take(CELLS, &graph.firms));
     let is_inside = read(opener, &state.take(IS_INSIDE, &span));
     let reward = read(opener, &state.take(REWARD, &graph.firms));
-    [RISE, WAS_STUCK, IS_MAIN, REACH].into_iter().for_each(|key| state.remove(key));
+    let reach = read(opener, &state.take(REACH, &span));
+    [MOVED, WAS_STUCK, IS_MAIN].into_iter().for_each(|key| state.remove(key));
     assert_eq!(state.ids(), [], "nothing else is left in the state");
 
     let inside = (0..accounts.len()).filter(|&i| is_inside[place(i)] == 1);
-    let inside = Vec::from_iter(inside.map(|i| accounts[i]));
+    let (inside, reach): (Vec<_>, _) = inside.map(|i| (accounts[i], reach[place(i)])).unzip();
     assert!(inside.iter().all(|&(u, v, ..)| label[u] == label[v]), "an account inside joins two cells");
-    Cut { label, reward, inside }
+    Cut { label, reward, inside, reach }
 }
 
 /// Each firm owes five others at random and is owed by five, and all of it flows.
@@ -79,7 +82,7 @@ fn market(random: &mut fastrand::Rng) -> Vec<Account> {
 fn longest_intruder(accounts: Vec<Account>, seed: u8) -> usize {
     let is_honest = |&&(u, v, ..): &&Account| MARKET.contains(&u) && MARKET.contains(&v);
     let honest = accounts.iter().filter(is_honest).count();
-    let Cut { label, reward, inside } = cut(COLLUDERS.end, accounts, &[], seed);
+    let Cut { label, reward, inside, .. } = cut(COLLUDERS.end, accounts, &[], seed);
     assert!(1000 * inside.iter().filter(is_honest).count() >= 999 * honest, "seed {seed}");
 
     // Colluders owe only later ones, so one pass finds the longest path.
@@ -163,6 +166,22 @@ fn a_firm_that_feeds_warm_ones_stays_with_them_and_pays_a_toll() {
     assert!(band.filter(|&firm| label[firm] == label[0] && reward[firm] > 0).count() > 50);
     assert!(label[hub] == label[0] && reward[hub] < 0);
     assert_ne!(label[chain.start + 100], label[0]);
+}
+
+/// Two firms of the market owe each other sums that the first descent left alone, and a third owes one of them a cent.
+#[test]
+fn a_flow_may_change_only_by_what_the_walks_saw() {
+    let mut accounts = market(&mut fastrand::Rng::with_seed(1));
+    let (giant, cent) = ((1, 2, 1 << 30, 0), (3, 2, 1, 1));
+    accounts.extend([giant, cent]);
+    let Cut { inside, reach, .. } = cut(MARKET.end, accounts, &[], 1);
+    for (account @ (.., capacity, _), bits) in inside.into_iter().zip(reach) {
+        match account {
+            _ if account == giant => assert!((16..=21).contains(&bits), "{bits}"),
+            _ if account == cent => assert_eq!(bits, 0),
+            _ => assert!(capacity >> bits == 0),
+        }
+    }
 }
 
 #[test]

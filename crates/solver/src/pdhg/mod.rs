@@ -141,9 +141,9 @@ impl Pdhg {
         Ok(Iterated { window, prices })
     }
 
-    /// By how many cents each flow is above `start`, within its capacity.
-    pub fn rise(&self, start: &Int) -> Int {
-        ((&self.flow >> FLOW_FRACTION).min(&(&self.capacity >> FLOW_FRACTION)) - start).positive_part()
+    /// About how many cents each flow is from `start`, either way, within its capacity.
+    pub fn distance_from(&self, start: &Int) -> Int {
+        ((&self.flow >> FLOW_FRACTION).min(&(&self.capacity >> FLOW_FRACTION)) - start).magnitude()
     }
 
     /// The flows that have risen at least half way from `start`, which is in cents, to their capacity.

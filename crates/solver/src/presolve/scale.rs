@@ -96,24 +96,18 @@ impl Scale {
     }
 }
 
-/// Clips by how much each payable's flow may fall and rise, to the lesser `reach` of its two firms. Also returns where
-/// that held the rise back. This is free if it is public that no reach is short enough.
-pub fn within_reach(
-    machine: &mut Machine,
-    graph: &Graph,
-    reach: &Int,
-    [below, above]: [Int; 2],
-) -> Result<([Int; 2], Bits), Abort> {
+/// Clips by how much each flow may fall and rise, to so many bits. Also returns where that held the rise back. This is
+/// free if it is public that no `reach` is short enough.
+pub fn within_reach(reach: &Int, [below, above]: [Int; 2]) -> ([Int; 2], Bits) {
     let (span, width) = (above.span().clone(), above.bits().len());
     if *reach.range().start() >= width as i128 {
-        return Ok(([below, above], Bits::constant(&span, false)));
+        return ([below, above], Bits::constant(&span, false));
     }
-    let reach = graph.accounts(Payable).spread(reach).min(&graph.of_creditors(machine, reach)?);
     let cases = reach.one_hot(&Bits::constant(&span, true));
     let limit =
         Vec::from_iter((0..width).map(|size| Bits::parity_of(&span, cases.iter().skip(size + 1).cloned())));
     let [(below, _), (above, is_beyond)] = [below, above].map(|amount| clip(&amount, &limit));
-    Ok(([below, above], is_beyond))
+    ([below, above], is_beyond)
 }
 
 /// An amount up to a `limit`, which is a thermometer, and whether it was more.
