@@ -45,3 +45,20 @@ It now saves up for that measurement, tries twice, and else halves the old figur
 
 The 11% that we had reported came from the first 11 minutes of a night, against other machines. The loss does not grow with the night. At a quarter of the size, far apart, a member that paused for 2 s in every 10
 was swapped out after 53 s. That cost about 18 s: the pauses, 4 s of lost work and a set-up. The slowest swap that we have seen took 89 s, in the join, and by the same count cost about 35 s.
+
+## The forecast
+
+It had said 56 minutes for 42, from a rate that was measured while books arrived, and 17 for 24, because it gave the processors too little. It added bytes and layers, at 0.6 of a round trip each. No sum fits
+both ends: a small run needs 0.7 of a round trip for a layer, and a large one hides much of that behind its bytes. So the shorter of the two now counts by half, a layer 0.75 of a round trip, and a byte 34 ns of a core in place of 20.
+
+| Night | Took, in minutes | The formula |
+|---|---|---|
+| 12 million invoices, far apart (`378a6d5`) | 42.3 | 39.5 |
+| The same, `until-balanced` | 18.8 | 20.1 |
+| 12 million, nearby | 24.0 | 19.9 |
+| The same, one invoice a pair | 39.5 | 34.9 |
+| 3 million, on two cores, 250 Mbit/s and 21 ms, with a pausing server and two machines lost | 45.0 | 41.0 |
+| 60,000, on two cores and 11 ms | 9.7 | 10.8 |
+
+**These are the nights to which it was fitted,** with their counted bytes and layers, so they are no test of it. Nearby, hosts differ by more than a fifth from hour to hour, and a first forecast cannot know that.
+No healthy committee was replaced in the last two. The members of a full-size run peaked at 12.2 to 12.6 GiB, for a forecast of 12.0.

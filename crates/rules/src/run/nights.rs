@@ -15,7 +15,7 @@ const BEST_NIGHTS_KEPT: usize = 16;
 /// A night on machines that have never run one. Its layers take this part of a round trip each, and its bytes go at the
 /// links' rate. Both take processor time besides, and half of the shorter sum is hidden behind the longer. These are
 /// fitted to runs on separate machines.
-const ROUND_TRIPS_A_LAYER: f64 = 0.8;
+const ROUND_TRIPS_A_LAYER: f64 = 0.75;
 const PROCESSOR_SECONDS_A_LAYER: f64 = 250e-6;
 const CORE_SECONDS_A_BYTE: f64 = 34e-9;
 
