@@ -35,7 +35,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         let flow = rings::clear(self.machine, self.graph, &capacity, &flow, rings::FIRST_PORTS)?;
         let is_inside = Bits::constant(capacity.span(), true);
         let reward = Int::constant(&self.graph.firms, FULL_REWARD);
-        let reach = Int::constant(flow.span(), FULL_REACH);
+        let reach = [FULL_REACH; 2].map(|bits| Int::constant(flow.span(), bits));
         let stage =
             Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward, reach })?;
         Ok(SolverStage::Attempt { attempt: 0, stage })
@@ -48,7 +48,7 @@ impl<'a, 'b> Solver<'a, 'b> {
         Partition::remove(self.machine, self.state, clustering::CELLS);
         let [flow, capacity, is_inside] = [BEST, TIGHT, clustering::IS_INSIDE].map(|key| self.payables(key));
         let reward = self.state.take(clustering::REWARD, &self.graph.firms);
-        let reach = self.state.take(clustering::REACH, flow.span());
+        let reach = clustering::REACH.map(|key| self.state.take(key, flow.span()));
         let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward, reach };
         Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
     }

@@ -11,7 +11,7 @@ use gridlock_graph::{Graph, Oblivious, Partition};
 use serde::{Deserialize, Serialize};
 
 use crate::pdhg::{FLOW_FRACTION, FULL_REWARD, Iterated, PRICE, Pdhg};
-use crate::presolve::scale::{Scale, within_reach};
+use crate::presolve::scale::{Scale, clip_to_bits};
 use crate::presolve::tighten_bounds::tighten;
 use crate::schedule::SolveSchedule;
 use crate::sweeps::Sweeps;
@@ -29,7 +29,7 @@ const CAPACITY: Key<Vector> = Key::new("attempt: capacities");
 const START: Key<Vector> = Key::new("attempt: starting flows");
 const IS_INSIDE: Key<Vector> = Key::new("attempt: accounts inside cells");
 const REWARD: Key<Vector> = Key::new("attempt: rewards");
-const REACH: Key<Vector> = Key::new("attempt: reaches");
+const REACH: [Key<Vector>; 2] = [Key::new("attempt: reaches down"), Key::new("attempt: reaches up")];
 /// By how much each flow may fall.
 const BELOW: Key<Vector> = Key::new("attempt: residual capacities below");
 const COARSEST_UNIT: Key<Vector> = Key::new("attempt: coarsest flow units");
@@ -52,8 +52,8 @@ pub struct Problem {
     pub is_inside: Bits,
     /// For each firm, what a cent on one of its payables is worth to PDHG: [`FULL_REWARD`] or less.
     pub reward: Int,
-    /// The most bits by which each flow may change.
-    pub reach: Int,
+    /// The most bits by which each flow may fall, and rise.
+    pub reach: [Int; 2],
 }
 
 /// The next step of an attempt.
@@ -149,8 +149,9 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let Problem { flow, capacity, is_inside, reward, reach } = problem;
         let capacity = Int::choose(&is_inside, &capacity, &flow);
         let is_inside = Int::from(&is_inside);
-        let of_payables = [CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)];
-        state.put(machine, &[&of_payables[..], &[REWARD.with(&reward), REACH.with(&reach)]].concat())?;
+        let mut parts = vec![CAPACITY.with(&capacity), START.with(&flow), IS_INSIDE.with(&is_inside)];
+        parts.extend([REWARD.with(&reward), REACH[0].with(&reach[0]), REACH[1].with(&reach[1])]);
+        state.put(machine, &parts)?;
         Ok(SolveStage::Tighten { pass: 0 })
     }
 
@@ -211,10 +212,10 @@ impl<'o, 'b> Solve<'_, 'o, 'b> {
         let [capacity, start, is_inside] = [CAPACITY, START, IS_INSIDE].map(|key| self.payables(key));
         let inside = capacity.when(&is_inside.bit(0));
         // PDHG would drain the start's flow through a toll, and that too may take it a long way.
-        let (reward, reach) = (self.state.take(REWARD, &graph.firms), self.state.take(REACH, start.span()));
-        let below = start.when(&(is_inside.bit(0) & !is_tolled(graph, &reward)));
-        let above = (&capacity - &start).assume_range(capacity.range());
-        let ([below, above], is_beyond) = within_reach(&reach, [below, above]);
+        let reward = self.state.take(REWARD, &graph.firms);
+        let [down, up] = REACH.map(|key| self.state.take(key, start.span()));
+        let (below, _) = clip_to_bits(&start.when(&(is_inside.bit(0) & !is_tolled(graph, &reward))), &down);
+        let (above, is_beyond) = clip_to_bits(&(&capacity - &start).assume_range(capacity.range()), &up);
         let range = (&below + &above).assume_range(capacity.range());
         let scale = Scale::of(self.machine, graph, partition, &range, schedule.clip_bits)?;
         let ((below, _), (above, is_clipped)) = (scale.clip(graph, &below), scale.clip(graph, &above));

@@ -13,7 +13,8 @@ use gridlock_graph::{Graph, Sides, opposite};
 use super::median::median;
 use super::weights::Weights;
 
-const HOTTEST: i128 = (1 << 14) - 1;
+/// Colluders with many ties can soak up all but a thousandth of it, and the rest must still be measurable.
+const HOTTEST: i128 = (1 << 20) - 1;
 /// The sources are so many random pieces of the largest cell.
 pub const SOURCES: usize = 6;
 /// A firm starts hot only if its heaviest account has from as many bits as the median firm's to this many more. So a

@@ -39,8 +39,8 @@ pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
 pub const IS_MAIN: Key<Vector> = Key::new("main cell");
 /// The result: each firm's reward for a cent on its payables.
 pub const REWARD: Key<Vector> = Key::new("rewards");
-/// The result: each payable's [`reach`].
-pub const REACH: Key<Vector> = Key::new("reaches");
+/// The result: each payable's [`reach`], down and up.
+pub const REACH: [Key<Vector>; 2] = [Key::new("reaches down"), Key::new("reaches up")];
 
 const LABEL: Key<Vector> = Key::new("clustering: labels");
 /// The logarithm of each payable's [`Measure::Blend`].

@@ -10,24 +10,27 @@ use gridlock_graph::Graph;
 
 use super::weights::Weights;
 
-/// An account has so many bits more than its own weight…
+/// A flow may change either way by so many bits more than its own weight.
 const ABOVE_OWN: i128 = 1;
-/// …or than the mean weight of its firms' accounts, whichever firm's is less.
+/// It may also rise by so many more than the mean weight of its firms' accounts, whichever firm's is less. A flow that
+/// the first descent could have raised with gain and did not is held down by prices, but one that is free to fall is not.
 const ABOVE_MEAN: i128 = 2;
 /// The bits of a bit length.
 const LENGTH_BITS: usize = 6;
 
-/// For each payable. `length` is the bit length of its weight.
+/// For each payable, down and up. `length` is the bit length of its weight.
 pub fn of_payables(
     machine: &mut Machine,
     graph: &Graph,
     weights: &Weights,
     length: &Int,
-) -> Result<Int, Abort> {
+) -> Result<[Int; 2], Abort> {
     let (firms, payables) = (&graph.firms, graph.accounts(Payable));
     let [owed, owing] = Side::BOTH.map(|side| Vec::from_iter(graph.accounts(side).lengths()));
     let accounts = Int::public(firms, 0..=63, |firm| (owed[firm] + owing[firm]).max(1).ilog2().into());
     let mean = weights.in_common_unit(&weights.volume).bit_length() - accounts;
     let reach = mean.plus(ABOVE_MEAN).positive_part().saturate(LENGTH_BITS);
-    Ok(payables.spread(&reach).min(&graph.of_creditors(machine, &reach)?).max(&length.plus(ABOVE_OWN)))
+    let shared = payables.spread(&reach).min(&graph.of_creditors(machine, &reach)?);
+    let own = length.plus(ABOVE_OWN);
+    Ok([own.clone(), shared.max(&own)])
 }

@@ -19,7 +19,7 @@ struct Cut {
     label: Vec<i64>,
     reward: Vec<i64>,
     inside: Vec<Account>,
-    /// For each of those.
+    /// For each of those, upwards.
     reach: Vec<i64>,
 }
 
@@ -56,7 +56,7 @@ fn cut(firms: usize, mut accounts: Vec<Account>, stuck: &[usize], seed: u8) -> C
     let label = read(opener, &state.take(CELLS, &graph.firms));
     let is_inside = read(opener, &state.take(IS_INSIDE, &span));
     let reward = read(opener, &state.take(REWARD, &graph.firms));
-    let reach = read(opener, &state.take(REACH, &span));
+    let [_, reach] = REACH.map(|key| read(opener, &state.take(key, &span)));
     [MOVED, WAS_STUCK, IS_MAIN].into_iter().for_each(|key| state.remove(key));
     assert_eq!(state.ids(), [], "nothing else is left in the state");
 

@@ -38,7 +38,10 @@ impl Clustering<'_, '_, '_> {
         let (label, all) = (self.firms(LABEL), Bits::constant(firms, true));
         let is_in_largest = diffusion::with_highest(self.machine, &label, &all, &[size])?;
         if self.schedule.passes == 0 {
-            return self.set_main(MainCell::untolled(is_in_largest), &Int::constant(payables, FULL_REACH));
+            return self.set_main(
+                MainCell::untolled(is_in_largest),
+                &[FULL_REACH; 2].map(|bits| Int::constant(payables, bits)),
+            );
         }
         let is_bold = self.is_bold()?.fill(firms);
         let weights = self.weigh_for_walks(&is_in_largest, &is_bold)?;
@@ -110,17 +113,19 @@ impl Clustering<'_, '_, '_> {
         let (length, capacity) =
             (self.state.take(LENGTH, payables.inner()), self.state.get(CAPACITY, payables.inner()));
         let reach = reach::of_payables(self.machine, graph, &weights, &length)?;
-        let is_dust = reach.min(&capacity).is_below(&payables.spread(&self.state.take(LEAST, &graph.firms)));
-        let unlimited = Int::constant(payables.inner(), FULL_REACH);
-        let reach = Int::choose(&payables.spread_bits(&main.is_member), &reach.when(&!is_dust), &unlimited);
+        let (least, is_main) = (self.state.take(LEAST, &graph.firms), payables.spread_bits(&main.is_member));
+        let reach = reach.map(|reach| {
+            let is_dust = reach.min(&capacity).is_below(&payables.spread(&least));
+            Int::choose(&is_main, &reach.when(&!is_dust), &Int::constant(payables.inner(), FULL_REACH))
+        });
         self.set_main(main, &reach)
     }
 
-    fn set_main(&mut self, main: MainCell, reach: &Int) -> Result<ClusterStage, Abort> {
+    fn set_main(&mut self, main: MainCell, reach: &[Int; 2]) -> Result<ClusterStage, Abort> {
         let (label, is_main) = (with_main(&self.firms(LABEL), &main.is_member), Int::from(&main.is_member));
-        let parts =
-            [IS_MAIN.with(&is_main), REWARD.with(&main.reward), REACH.with(reach), LABEL.with(&label)];
-        self.state.put(self.machine, &parts)?;
+        let parts = [IS_MAIN.with(&is_main), REWARD.with(&main.reward), LABEL.with(&label)];
+        self.state
+            .put(self.machine, &[&parts[..], &[0, 1].map(|way| REACH[way].with(&reach[way]))].concat())?;
         Ok(self.before_round(0))
     }
 

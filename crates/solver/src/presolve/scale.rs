@@ -96,18 +96,17 @@ impl Scale {
     }
 }
 
-/// Clips by how much each flow may fall and rise, to so many bits. Also returns where that held the rise back. This is
-/// free if it is public that no `reach` is short enough.
-pub fn within_reach(reach: &Int, [below, above]: [Int; 2]) -> ([Int; 2], Bits) {
-    let (span, width) = (above.span().clone(), above.bits().len());
-    if *reach.range().start() >= width as i128 {
-        return ([below, above], Bits::constant(&span, false));
+/// An amount up to so many `bits`, and whether it had more. This is free if it is public that none has.
+pub fn clip_to_bits(amount: &Int, bits: &Int) -> (Int, Bits) {
+    let (span, width) = (amount.span(), amount.bits().len());
+    if *bits.range().start() >= width as i128 {
+        return (amount.clone(), Bits::constant(span, false));
     }
-    let cases = reach.one_hot(&Bits::constant(&span, true));
-    let limit =
-        Vec::from_iter((0..width).map(|size| Bits::parity_of(&span, cases.iter().skip(size + 1).cloned())));
-    let [(below, _), (above, is_beyond)] = [below, above].map(|amount| clip(&amount, &limit));
-    ([below, above], is_beyond)
+    let cases = bits.one_hot(&Bits::constant(span, true));
+    clip(
+        amount,
+        &Vec::from_iter((0..width).map(|size| Bits::parity_of(span, cases.iter().skip(size + 1).cloned()))),
+    )
 }
 
 /// An amount up to a `limit`, which is a thermometer, and whether it was more.
