@@ -37,3 +37,26 @@ The logs show that the run advanced steadily and sealed its result after 289 s. 
 On 2b9177b, on two pinned cores of an otherwise quiet machine, the demo took 345 s to build and 24 s to run, inside its 8 minutes. The tests took 204 s to build and 2,381 s to run, summed over
 their programs. That is **43 minutes against an aim of 20**, of which `cooperative` has 19. `a_partition_in_the_middle_of_publication_and_then_two_crashes` failed there, with no run counted, and we have not
 mended that. In 12 s of that test on two cores, 60% of the samples were in the threads of the log and the API, and under 10% in the computation.
+
+## Making the system cheaper
+
+No test could be dropped or shortened, so the servers had to do less. The suite plays about a hundred tiny runs, and one of 12 firms cost 48 CPU-seconds. On a rented machine of two cores:
+
+| Change | Figures | Taken |
+|---|---|---|
+| [A cheaper log](a-cheaper-log.md), and threads that sleep when idle | With the next three, that run fell from 48 to 30 CPU-seconds, and from 32 to 19 s | Yes |
+| The TLS library seeds itself from the kernel, and not from processor jitter | Jitter took 7 to 13% of the tests that start commands. It is compiled without optimisation on purpose, and runs once in every process | Yes |
+| An interval lasts 32 times as long as sealing takes, up to 3 s | Checkpoints took a tenth of a starved run. On a fast machine nothing changes | Yes |
+| A node of the graph of gates has 64 bytes and not 128, and the graph is freed in the order of its program | A rehearsal of 12 firms is a fifth faster | Yes |
+| Up to 8 firms get 63 iterations and not 147 | 40% fewer layers. On 1,500 random economies the worst loss was 2.6e-6, against 5.3e-6 with 147 and 7.8e-5 with 42 | Yes |
+| The same for 9 to 16 firms | 13 of 1,500 lost over 1e-4, against 4 | No |
+| A lone lane reports every fourth layer to its non-receivers | 8.5 messages a layer and not 10 | Yes |
+| Free the graph in the order of its addresses | A further tenth of a rehearsal, for a sort in the trusted core | No |
+| No huge pages, or keeping freed pages for longer | Zeroing pages is 4 to 9% of the time, but neither changed the total | No |
+| Run the servers under `SCHED_BATCH`, so that a woken thread does not preempt | 14% less. But beside a compiler every hop would then wait for a whole time slice, and fault tests would no longer run as operators do | No |
+
+What is left of a tiny run is about half the kernel's, for ten thousand layers of small messages. Each message wakes a receiving thread, which wakes the lane, and is acknowledged by a packet of its own,
+since each direction has its own connection. Another third is building and compiling the graph, which is mostly cache misses. We did not try letting the lane read its socket itself, or reusing a compiled program.
+
+Two things misled us. Processor time on rented machines differs by half from hour to hour, so only comparisons on one machine in one minute count. And two tests at once cost more than twice one,
+because all that a cooperative does by the clock then goes on for twice as long.
