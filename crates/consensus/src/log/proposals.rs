@@ -109,8 +109,11 @@ impl Proposals {
             self.caught_up().await;
             self.mempool.pending.when(|pending| pending.has_next(cursors)).await;
             has_entries = true;
-            let batching = if is_busy { wait } else { self.pace.lock().batching() };
-            self.env.platform.within(batching, self.mempool.pending.when(is_full)).await;
+            // Entries that were here as the view began have had the last one in which to gather.
+            if is_busy || authors.is_empty() {
+                let batching = if is_busy { wait } else { self.pace.lock().batching() };
+                self.env.platform.within(batching, self.mempool.pending.when(is_full)).await;
+            }
         };
         self.env.platform.within(wait, gathering).await;
         has_entries
