@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use commonware_runtime::deterministic::Config;
 use gridlock_net::Rate;
-use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
+use gridlock_protocol::{Digest, SERVERS, Schedule, ServerId, decode, encode};
 
-use super::{World, clients, simulate};
+use super::{LIMITS, World, clients, simulate, simulate_on};
 use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::log::entry::{Cursor, Cursors, ENTRY_COST, Entry, Incarnation};
 use gridlock_consensus::log::leaders::Leaders;
@@ -61,7 +62,9 @@ fn most_within(rate: Rate, time: Duration) -> usize {
 /// Each copy of an old enrolment takes one signature to approve and several to apply.
 #[test]
 fn an_author_that_replays_enrolments_in_ever_new_incarnations_gets_only_its_allowance() {
-    simulate(1, 0, async |world| {
+    // Clocks are up to 10 s off, and around a nightly cutoff a book waits until they agree.
+    let charter = fixtures::charter(Schedule::on_request(), LIMITS);
+    simulate_on(Config::new(), charter, 1, 0, async |world| {
         let log = start(world).await;
         world.crash(LIAR);
         log.env.platform.sleep(4 * SECOND).await;
