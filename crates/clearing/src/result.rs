@@ -78,7 +78,7 @@ mod tests {
     /// The real solver is never wrong, so no night would show that this refuses anything.
     #[test]
     fn setoffs_pass_only_if_none_is_too_large_and_every_firm_balances() {
-        const CONFIRMED: i64 = 2;
+        const CONFIRMED: [[i64; 2]; 2] = [[2, 1], [1, 2]];
         let one_slot_a_side = postcard::from_bytes(&[1; 4]).unwrap();
         let (layout, mut clear) = (Layout::new(vec![one_slot_a_side; 2], 1), Clear::new(1));
         let mut machine = Opener::new(&mut clear).unwrap();
@@ -86,10 +86,10 @@ mod tests {
         let of_firms = |cents: [i64; 2]| Int::public(&span, 0..=3, |firm| cents[firm]);
         for case in 0..256 {
             let proposed = [[0, 2], [4, 6]].map(|shifts| shifts.map(|shift| case >> shift & 3));
-            let confirmed = Sides::from_fn(|_| of_firms([CONFIRMED; 2]));
+            let confirmed = Sides(CONFIRMED.map(of_firms));
             let checked = check(&mut machine, &layout, confirmed, Sides(proposed.map(of_firms))).unwrap();
 
-            let is_valid = proposed[0] == proposed[1] && proposed[0].iter().all(|&cents| cents <= CONFIRMED);
+            let is_valid = proposed[0] == proposed[1] && proposed[0].iter().all(|&cents| cents <= 1);
             let kept = proposed[0].map(|cents| if is_valid { cents as u64 } else { 0 });
             let mut open = |value: &Int| machine.open_rows(&value.low_bits(8), Leak::Balance).unwrap();
             assert_eq!(checked.setoffs.0.each_ref().map(&mut open), [kept; 2], "{proposed:?}");
