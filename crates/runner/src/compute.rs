@@ -106,7 +106,7 @@ pub(crate) fn compute(
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
 /// vote is caught there, before honest members can go different ways.
-fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
+pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
     let theirs = control.swap(ControlMessage::Preference.step(), &[is_in_favour.into()])?;
     let votes_for =
         usize::from(is_in_favour) + theirs.iter().filter(|(_, is_in_favour)| is_in_favour[0] != 0).count();

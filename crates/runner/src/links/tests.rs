@@ -203,6 +203,23 @@ fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
 }
 
 #[test]
+fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
+    let in_favour =
+        |count| committee(|me, links, _| crate::compute::agree(&mut links.control, me.get() <= count));
+    assert_eq!([2, 3].map(in_favour), [[Ok(false); 5], [Ok(true); 5]]);
+    let outcomes = committee(|me, Links { control, .. }, _| {
+        if me != ONE {
+            return crate::compute::agree(control, me.get() <= 3).is_err();
+        }
+        for step in [ControlMessage::Preference, ControlMessage::Conclusion].map(ControlMessage::step) {
+            control.peers().into_iter().for_each(|to| control.send(to, step, &[(to == TWO).into()]).unwrap());
+        }
+        true
+    });
+    assert_eq!(outcomes, [true; 5]);
+}
+
+#[test]
 fn a_two_faced_dealer_is_caught_by_all() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let outcomes = committee(|me, Links { control, .. }, _| {

@@ -124,3 +124,36 @@ impl<'a> Index<'a> {
         Row::from_bytes(fields).filter(|_| sum == checksum(place, fields)).ok_or_else(|| self.blob.discard())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::RunStore;
+
+    #[test]
+    fn damage_anywhere_gives_the_true_answer_or_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RunStore::open(dir.path()).unwrap();
+        let row = |tag| Row {
+            firm: FirmTag(tag),
+            book: BookId([0; 32]),
+            offset: tag,
+            bytes: 0,
+            leaf: Digest([0; 32]),
+        };
+        let intact = encode(&[2, 4, 6].map(row));
+        // The last place is past the end, and damages nothing.
+        for at in (0..=intact.len()).step_by(8) {
+            let mut bytes = intact.clone();
+            bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 2);
+            let blob = store.pin().write_blob(&bytes).unwrap();
+            let index = Index::new(store.open_pieces(blob).unwrap());
+            for tag in 1..=7 {
+                match index.find(FirmTag(tag)) {
+                    Ok(found) => assert_eq!(found.map(|(_, row)| row.offset), (tag % 2 == 0).then_some(tag)),
+                    Err(_) => assert!(at < intact.len() && !store.has_blob(blob)),
+                }
+            }
+        }
+    }
+}
