@@ -7,7 +7,14 @@ use std::{
 pub use std::fs::{create_dir_all, read};
 
 /// Held while a directory is being changed.
-pub type Lock = File;
+pub struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing would not do: a child that another thread is just starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
 
 /// Whether there is such a file.
 pub fn exists(path: &Path) -> bool {
@@ -33,7 +40,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 pub fn try_lock(path: &Path) -> io::Result<Option<Lock>> {
     let file = File::create(path)?;
     match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
+        Ok(()) => Ok(Some(Lock(file))),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(problem)) => Err(problem),
     }
@@ -44,6 +51,16 @@ pub async fn kept() {}
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_lock_ends_although_its_descriptor_was_copied() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let lock = super::try_lock(file.path()).unwrap().unwrap();
+        let _copy = lock.0.try_clone().unwrap();
+        assert!(super::try_lock(file.path()).unwrap().is_none());
+        drop(lock);
+        assert!(super::try_lock(file.path()).unwrap().is_some());
+    }
+
     #[test]
     fn a_written_file_survives_a_power_cut() {
         let disk = gridlock_syncs::Disk::default();
