@@ -7,7 +7,7 @@ use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Amendment, Charter, Endorsed, Health, Request, Response, SecretKey, ServerId};
 
 use super::faults::{Faults, heal};
-use super::scenarios::{failures, run_campaign, serving, start_with_books};
+use super::scenarios::{play, run_campaign, serving, start_with_books};
 use super::world::{Image, Part, World};
 use super::{clients, settle, simulate, until, within_limit};
 
@@ -103,7 +103,7 @@ fn trial(seed: u64) {
 
 #[test]
 fn a_few_seeds() {
-    assert_eq!(failures(0..4, trial), [0; 0]);
+    play("amendments", 0..4);
 }
 
 /// This is the first seed whose liar has that seat.
@@ -113,7 +113,7 @@ fn the_operator_who_is_replaced_is_a_liar() {
 }
 
 #[test]
-#[ignore = "takes hours of one core; set SEEDS=first..end"]
+#[ignore = "a seed takes seconds; see tools/simulate"]
 fn campaign() {
     run_campaign(trial);
 }

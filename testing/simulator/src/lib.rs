@@ -91,6 +91,7 @@ fn simulate_on(
                 let running = world.honest().filter_map(|server| world.api(server));
                 running.for_each(|api| world.checker.saw_state(&api.node));
                 results::fetch_new(&world).await;
+                assert!(!os::has_a_thread_panicked());
                 world.rng.pause(100..200).await;
             }
         };

@@ -10,7 +10,7 @@ use gridlock_protocol::{Limits, RunId, ServerId};
 use super::amendments::{SEAT, change_terms, replace};
 use super::faults::{Faults, find_a_member, heal, make_room};
 use super::runner::Lie;
-use super::scenarios::{failures, run_campaign, serving, start_with_books};
+use super::scenarios::{play, run_campaign, serving, start_with_books};
 use super::world::World;
 use super::{LIMITS, charter, clients, settle, simulate, simulate_on, until, within_limit};
 
@@ -137,11 +137,11 @@ fn damage_to_a_file_that_nobody_reads_is_found() {
 
 #[test]
 fn a_few_nights() {
-    assert_eq!(failures(0..4, trial), [0; 0]);
+    play("nights", 0..4);
 }
 
 #[test]
-#[ignore = "a seed takes a second or two; set SEEDS=first..end"]
+#[ignore = "a seed takes seconds; see tools/simulate"]
 fn campaign() {
     run_campaign(trial);
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -25,20 +26,38 @@ use gridlock_server::books::Books;
 use gridlock_server::store::{Batch, Store, StoreError};
 
 /// The seeds whose trials fail.
-pub fn failures<T>(seeds: Range<u64>, trials: fn(u64) -> T) -> Vec<u64> {
+fn failures<T>(seeds: Range<u64>, trials: fn(u64) -> T) -> Vec<u64> {
     seeds
         .filter(|&seed| catch_unwind(|| trials(seed)).is_err())
         .inspect(|seed| eprintln!("seed {seed} failed"))
         .collect()
 }
 
-#[test]
-fn a_few_seeds() {
-    assert_eq!(failures(0..12, trials), [0; 0]);
+/// Plays each seed of a module's campaign in a process of its own, since a process runs one simulation at a time.
+pub fn play(module: &str, seeds: Range<u64>) {
+    let play = |seed: u64| {
+        let mut campaign = Command::new(std::env::current_exe().unwrap());
+        campaign.args(["--exact", &format!("{module}::campaign"), "--ignored"]);
+        let output = campaign.env("SEEDS", format!("{seed}..{}", seed + 1)).output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && report.contains("1 passed"), "seed {seed} failed: {report}");
+    };
+    let next = AtomicU64::new(seeds.start);
+    let mine = || {
+        std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
+            .take_while(|seed| seeds.contains(seed))
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(|| mine().for_each(play))));
 }
 
 #[test]
-#[ignore = "takes about four hours of one core; set SEEDS=first..end"]
+fn a_few_seeds() {
+    play("scenarios", 0..12);
+}
+
+#[test]
+#[ignore = "a seed takes seconds; see tools/simulate"]
 fn campaign() {
     run_campaign(trials);
 }

@@ -60,6 +60,10 @@ fn prepare_the_process() {
     }));
 }
 
+pub fn has_a_thread_panicked() -> bool {
+    HAS_PANICKED.load(Ordering::Relaxed)
+}
+
 /// Draws from the seed.
 pub fn below(bound: u64) -> u64 {
     scheduler::with_rng(|rng| rng.u64(..bound))

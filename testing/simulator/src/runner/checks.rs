@@ -1,10 +1,11 @@
 //! What must hold of an honest runner's files.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use bytes::Bytes;
 use gridlock_protocol::decode;
-use gridlock_rules::run::{BlobRef, Outcome, Roster, RunStage, RunState, Vote};
+use gridlock_rules::run::{BlobRef, Outcome, Roster, RunEntry, RunStage, RunState, Vote};
 use gridlock_rules::state::State;
 use gridlock_runner::{CheckpointManifest, ResultManifest, Wanted};
 
@@ -48,6 +49,26 @@ impl Process {
         assert!(files.iter().all(|file| is_whole(&disk, file)), "server {} voted before it synced", self.me);
         disk.attested
             .insert(manifest.digest, files.iter().chain([&Wanted::Blob(manifest)]).map(name_of).collect());
+    }
+
+    /// A server signs a result only if it could hand it out.
+    pub(super) fn check_signature(&self, entry: &RunEntry) {
+        let runs = self.node.core.replica.runs.read().clone();
+        let stage = runs.active().filter(|active| active.run == entry.run).map(|active| &active.stage);
+        let (Vote::Release { .. }, Some(RunStage::Releasing(release))) = (&entry.vote, stage) else { return };
+        if self.disk.lock().has_rotted {
+            return;
+        }
+        let read = |blob: BlobRef| {
+            let bytes = fs::read(self.files.path().join(name_of(&Wanted::Blob(blob)))).unwrap_or_default();
+            assert!(BlobRef::of(&bytes) == blob, "server {} signed a result that it lacks", self.me);
+            bytes
+        };
+        for file in files_of(&release.outcome, &decode(&read(release.outcome.manifest)).unwrap()) {
+            if let Wanted::Blob(blob) = file {
+                read(blob);
+            }
+        }
     }
 
     /// A server keeps what it has attested to for as long as the log counts that vote, or still may.

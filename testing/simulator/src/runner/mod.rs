@@ -163,6 +163,7 @@ impl Host for Log {
             process if process.is_a_liar() => liar::submit(process, entry),
             process => {
                 process.check_vote(&entry.vote);
+                process.check_signature(&entry);
                 process.node.submit(entry);
             }
         }
