@@ -56,6 +56,17 @@ hash is now that of the state with all seven readmitted, and the sorted list of 
 All are found. The largest search takes 80 s and is not run by default, and the others take 15 s together.
 **One planted mistake survived at first.** Late votes do harm only if the liars vote for the old attempt's result too, and our liars knew only the current one and a forgery.
 
+**Refresh, snapshots and epochs came later**, since the two latest breaks lay there.
+
+| Model | States | Planted in the model | Planted in the rules |
+|---|---|---|---|
+| Refresh: two books in three nights; three in four | 34,558; 812,234 | Every book's seeds are erased; statements keep the old mask; a book is refreshed only once | A refresh does not wait; a book may leave out a run before one; a late book is not covered; a snapshot forgets that one is wanted |
+| A change of epoch, with a third liar | 8,400 | Servers sign proposals; three peers are enough for a snapshot; their epoch is asked too early; the former operator is forgotten too soon | Three certify an amendment |
+
+All are found, and neither model found a fault. **One flaw that we planted was none**: a committee that keeps the seeds which it dealt before a replacement. The replacement asks for a refresh
+of the *open* run, which comes after the one in progress, so those seeds go anyway. The larger search of refreshes takes four minutes, and is not run by default.
+The model of epochs is the weakest, since the log's tasks are not a function that a search can call: only its certificates and its count of restarts are the real code.
+
 None of these checks found a fault in the system as it was. The faults of [the fifth review](protocol-review.md#the-fifth-review) were all in parts that they do not model:
 the log's snapshots, the evidence against committees, flow control, and the bytes of a deposit.
 
@@ -64,15 +75,27 @@ the log's snapshots, the evidence against committees, flow control, and the byte
 The test runs an empty night and a full one of the same shape, in a random order, 120 times, and counts for each phase which was slower. A sign test needs no quiet machine:
 noise can hide a leak, but cannot fake one. A planted phase that takes a tenth longer must be found.
 
-We ran it once, for four firms with 32 slots a side, on a machine with nine times more runnable threads than cores. It took 47 minutes of CPU. No phase scored above 1.6 standard deviations, where 5 is a leak.
+It has four firms with 32 slots a side. The planted phase sleeps for 10 ms or for 11. We ran it four times.
 
-| Phase | Full ÷ empty | Not excluded |
+| Machine | The planted tenth | Highest score of a real phase (5 is a leak) |
 |---|---|---|
-| Descent | 0.99 | 0.89 to 1.10 |
-| Settlement | 1.00 | 0.92 to 1.09 |
-| Join, rings, upper bound | 0.99 to 1.01 | 0.85 to 1.15 |
-| Pair netting, distribution, final check | 1.04 to 1.07 | 0.73 to 1.50 |
-| Carry forward, which is under a millisecond | 1.27 | 0.39 to 2.50 |
+| Shared, with nine times more runnable threads than cores; four nights at once | **Missed** | 1.6 |
+| Six cores of its own; one night at a time | Found, with a score of 10.8 of a possible 11.0 | 2.9 |
+| One core of its own, twice | **Missed** both times, with 3.5 | 3.3 and 2.4 |
 
-**So it excludes only large differences, and that run failed.** We had planted one millisecond in ten, and the noise hid it. We now plant 50 in 500, and have checked that this is found, but
-have not run the nights again. A quiet machine should do far better.
+After the first we planted 50 ms in 500 instead. That proved nothing, and the millisecond is back. We had guessed that one core would be the quietest machine, but five members then wait for each other.
+
+On six cores (15 minutes, at 89f228f):
+
+| Phase | Full ÷ empty | Not excluded | The least slowdown that would have shown |
+|---|---|---|---|
+| PDHG | 1.01 | 0.97 to 1.05 | 3% |
+| Upper bound | 1.02 | 0.99 to 1.10 | 2% |
+| Settlement | 1.02 | 0.96 to 1.06 | 4% |
+| Rings | 1.01 | 0.94 to 1.09 | 6% |
+| Final check, join | 1.01, 0.99 | 0.89 to 1.15 | 10% and 13% |
+| Pair netting, carry forward, distribution | 0.98 to 1.00 | 0.85 to 1.27 | 16% to 18% |
+
+**So the control flatters the test.** A sleep has almost no noise of its own, and a phase of five members' threads has much. A tenth would have shown in the four long phases, and not in the five short ones.
+The upper bound's 2.9 did not come back on the other machines (−1.3 and 1.1), nor did pair netting's −3.3 (−0.7 and −0.2). It compares one pair of economies, by one member's clock, and says nothing of a
+leak that is a few microseconds, or that shows only at a larger size.
