@@ -32,7 +32,21 @@ While we did this, the checkpoints, the timetable, the links' pacing and the way
 
 ## Does it see anything?
 
-@PLANTED
+We planted mistakes, one at a time, and ran the first seeds of `nights`.
+
+| Planted | Seeds that failed | By |
+|---|---|---|
+| **The worst bug: a member that restarts erases what it has attested to** | 4 of 40 | The invariant below. Two of those runs were also stuck for good. |
+| Files are not pinned until the log names them | 40 of 40 | The same |
+| A blob's bytes are not synced; its name is not | 15 of 15; 40 of 40 | A vote for what is not on the disk |
+| A peer is given all 15 seeds | 8 of 8 | The wire |
+| Old seeds are not overwritten | 4 of 4 | The disks at rest |
+| A refresh does not wait for a book that leaves out a run | 14 of 40 | The roster |
+| A server signs a result that it lacks | 2 of 8 | Its files |
+| A fetched blob is not checked | 0 of 40, and 0 of 8 once signatures were checked | |
+| Fetched seeds are not checked | 0 of 8 | |
+
+Every file is checked again whenever it is read, and fetched again if it fails, which would hide the last two. The first is in `tools/planted-mistakes.toml`, with a scenario of its own.
 
 **The worst bug was not caught at first**, in 60 seeds. A crash closed the member's connections, the others complained at once, and the attempt was over before it came back. And our liars let go of their votes when
 it restarted, which is before it has caught up and erases anything. A power cut is now silent half the time, and the liars wait. The check is an invariant, that a vote's files exist while the vote can count.
@@ -54,4 +68,8 @@ The run itself gets stuck in only some of those seeds, since the liars must also
 
 ## The campaigns
 
-@CAMPAIGNS
+| Code | Seeds of `nights` | Failed |
+|---|---|---|
+| The first that ran, with six faults a seed | 3,000 | 2: the journal of votes, and the race in the test |
+| With ten faults, gates, and the restored checks | 10,000 | 6, all the journal of votes |
+
