@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::Context;
-use gridlock_book::{Entry, FirmTag, ReferenceTag, Side};
+use gridlock_book::{Day, Entry, FirmTag, Options, ReferenceTag, Side};
 use gridlock_protocol::{Digest, Limits, Refusal, ScheduleMode, ServerId, Status};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,10 @@ pub enum What {
     Account { firm: Firm, sequence: u64 },
     /// The client library gave a firm its statement, or said that it had no book in the run.
     Fetched { firm: Firm, run: Run, had_book: bool },
+    /// The client library gave a firm a list of so many members, which lacks so many of the firms played.
+    Members { firm: Firm, listed: usize, missing: usize },
+    /// A firm wrote a notice of its setoffs with another, and this is what a verifier made of it.
+    Noticed { firm: Firm, run: Run, to: Firm, proved: Result<Proved, String> },
     /// The client library gave up on a request.
     Failed { firm: Firm, asked: Asked, refusal: Option<Refusal>, error: String },
     /// Operators began to ask that a run close, or its cutoff came, and by the end servers had said that it had.
@@ -71,6 +75,8 @@ pub struct Setting {
     pub alone: bool,
     /// Whether it has an auditor.
     pub audited: bool,
+    /// Whether its charter gives reasons.
+    pub gives_reasons: bool,
     /// Its charter's limits.
     pub limits: Limits,
     /// Servers whose bare word is no evidence. What they hand out with a valid certificate still is.
@@ -99,6 +105,34 @@ pub struct Item {
     pub face_cents: u64,
     /// What the book lists: the face, less the setoffs that it accounts for.
     pub cents: u64,
+    /// What this firm chose for it, if anything.
+    pub choice: Option<Choice>,
+}
+
+impl Item {
+    /// What its slot says besides the amount.
+    pub fn options(&self) -> Options {
+        let options = |Choice { due, last_day, consents }| Options { due, last_day, consents };
+        self.choice.map(options).unwrap_or_default()
+    }
+}
+
+/// A slot's [`Options`], which the product neither prints nor stores in the clear.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these mirror the options")]
+pub struct Choice {
+    pub due: Day,
+    pub last_day: Day,
+    pub consents: bool,
+}
+
+/// What a notice proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proved {
+    /// Its date.
+    pub day: Day,
+    /// Each invoice, with what earlier runs had set off since the book, what was open, and the setoff.
+    pub lines: Vec<(Invoice, [u64; 3])>,
 }
 
 /// Names an invoice.
@@ -113,15 +147,16 @@ pub struct Invoice {
 }
 
 impl Invoice {
+    /// Its debtor if `firm` is the creditor, and else its creditor.
+    pub fn other_than(&self, firm: Firm) -> Firm {
+        if firm == self.creditor { self.debtor } else { self.creditor }
+    }
+
     /// The entry for it in `firm`'s book.
     pub fn entry(&self, firm: Firm, ids: &[String], amount_cents: u64) -> Entry {
-        let (side, other) = if firm == self.debtor {
-            (Side::Payable, self.creditor)
-        } else {
-            (Side::Receivable, self.debtor)
-        };
+        let side = if firm == self.debtor { Side::Payable } else { Side::Receivable };
         let reference = ReferenceTag::of(&self.number.to_string());
-        Entry { side, counterparty: FirmTag::of(&ids[other]), reference, amount_cents }
+        Entry { side, counterparty: FirmTag::of(&ids[self.other_than(firm)]), reference, amount_cents }
     }
 }
 
@@ -137,6 +172,8 @@ pub enum Asked {
     Book { firm: Firm, sequence: u64 },
     Statement { firm: Firm, run: Run },
     Audit { run: Run },
+    Members { firm: Firm },
+    Attestation { firm: Firm, run: Run },
 }
 
 /// An answer.
@@ -157,7 +194,7 @@ pub enum Answer {
     Account { sequence: u64 },
     /// A valid, certified statement.
     Statement(Statement),
-    /// The enrolment or close was done, or the book or audit share asked for came and is valid.
+    /// The enrolment or close was done, or what else was asked for came and is valid.
     Granted,
 }
 
@@ -168,6 +205,8 @@ pub struct Statement {
     pub publication: Digest,
     /// The run that it names.
     pub run: Run,
+    /// The date that it names.
+    pub day: Day,
     /// How many firms it says had a book.
     pub firms: usize,
     /// The seed of the solver's coins that it names.
@@ -180,6 +219,8 @@ pub struct Statement {
     pub sequence: u64,
     /// For each item of that book, what was outstanding and what was set off.
     pub lines: Vec<(u64, u64)>,
+    /// The places of the items that it gives a reason for, and whether the other firm's amount is the same.
+    pub told: Vec<(usize, bool)>,
     /// Whether a padding slot shows anything but zeros.
     pub dirty_padding: bool,
 }

@@ -65,6 +65,9 @@ enum Command {
         /// Give the charter a nightly cutoff, so many seconds from now.
         #[arg(long)]
         cutoff_in_s: Option<u32>,
+        /// Let the charter give reasons.
+        #[arg(long)]
+        gives_reasons: bool,
     },
     /// Play firms against a running cooperative, whose faults come from outside, and check the history.
     Record {
@@ -116,9 +119,10 @@ async fn main() -> anyhow::Result<ExitCode> {
             verdict
         }
         Command::CheckNights { history } => nights::check(&nights::history::read(&history)?)?,
-        Command::Found { dir, hosts, first_port, cutoff_in_s } => {
+        Command::Found { dir, hosts, first_port, cutoff_in_s, gives_reasons } => {
             let names = hosts.try_into().ok().context("--hosts takes exactly seven names")?;
-            return found(&dir, Hosts { names, first_port }, cutoff_in_s).map(|()| ExitCode::SUCCESS);
+            return found(&dir, Hosts { names, first_port }, cutoff_in_s, gives_reasons)
+                .map(|()| ExitCode::SUCCESS);
         }
         Command::Record { dir, out, intake_s, timed, liars, load } => {
             let operators = read_operators(&dir)?;
@@ -135,7 +139,7 @@ async fn main() -> anyhow::Result<ExitCode> {
     Ok(exit_code(&verdict))
 }
 
-fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>) -> anyhow::Result<()> {
+fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>, gives_reasons: bool) -> anyhow::Result<()> {
     anyhow::ensure!(!dir.exists(), "{} exists: give --dir a new folder", dir.display());
     let mut schedule = Schedule::on_request();
     if let Some(seconds) = cutoff_in_s {
@@ -145,7 +149,10 @@ fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>) -> anyhow::Result<(
         println!("The cutoff is at {}.", at.as_second());
     }
     let (hosts, schedule, limits) = (Some(hosts), Some(schedule), faults::limits());
-    Ok(Cluster::found(dir, &Founding { hosts, audited: true, schedule, limits, ..Founding::default() })?)
+    Ok(Cluster::found(
+        dir,
+        &Founding { hosts, audited: true, gives_reasons, schedule, limits, ..Founding::default() },
+    )?)
 }
 
 fn coming_cutoff(charter: &Charter) -> anyhow::Result<Cutoff> {

@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_book::FirmTag;
 use gridlock_net::Caller;
-use gridlock_protocol::{Admission, Deposit, Receipt, Refusal, Request, Response, RunId, Status};
+use gridlock_protocol::{
+    Admission, Attestation, Deposit, Digest, Receipt, Refusal, Request, Response, RunId, Status,
+};
 
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
 use gridlock_server::node::Node;
@@ -66,6 +69,13 @@ fn falsify(mut response: Response) -> Response {
         Response::Book(deposit) => flip_a_bit(&mut Arc::make_mut(&mut deposit.body).blob),
         Response::Audit(share) => flip_a_bit(&mut share.audit.blob),
         Response::Status(status) => status.published = status.open_run,
+        Response::Members(members) => members.truncate(members.len() / 2),
+        Response::Attestation { signature, .. } => {
+            let (charter, run) = (&node.core.charter, RunId(1));
+            let (firm, cutoff, root) = (FirmTag(0), Default::default(), Digest([0; 32]));
+            let other = Attestation { firm, run, cutoff, epoch: charter.epoch(), root };
+            *signature = node.core.key.sign(charter.id(), &other);
+        }
         _ => {}
     }
     response

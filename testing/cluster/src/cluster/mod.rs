@@ -40,6 +40,8 @@ pub struct Founding {
     pub hosts: Option<Hosts>,
     /// Whether the charter names an auditor.
     pub audited: bool,
+    /// Whether it lets firms be told why an invoice did not match.
+    pub gives_reasons: bool,
     /// When runs close, if not only on request.
     pub schedule: Option<Schedule>,
     /// The charter's limits.
@@ -84,6 +86,7 @@ impl Cluster {
 
         let mut terms = Terms::new("A test cooperative", "EUR", operators.collect::<Result<_, _>>()?);
         terms.limits = founding.limits;
+        terms.gives_reasons = founding.gives_reasons;
         terms.schedule = founding.schedule.clone().unwrap_or(terms.schedule);
         if founding.audited {
             let (key, path) = (SecretKey::generate(), dir.join(AUDITOR_KEY));

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_book::{Book as Layout, FirmTag, Padding, read_statement};
-use gridlock_clearing::{Coins, Job, Mode, Participant, rehearse};
+use gridlock_book::{Book as Layout, Day, FirmTag, Padding, read_statement};
+use gridlock_clearing::{Coins, Job, Matching, Mode, Participant, rehearse};
 use gridlock_economies::{Row, optimum};
 use gridlock_protocol::ScheduleMode;
 
 use super::floor::Accounts;
-use super::{Facts, Promise, Verdict};
+use super::{Facts, Promise, Verdict, extras};
 use crate::history::{Answer, Firm, Invoice, Item, Run, Statement, What};
 
 /// What one firm's statement says of one invoice: what was outstanding, and the setoff.
-type Lines = BTreeMap<(Invoice, Firm), (u64, u64)>;
+pub(super) type Lines = BTreeMap<(Invoice, Firm), (u64, u64)>;
 
 pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     one_result(facts, verdict);
@@ -27,9 +27,12 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
             let items = items(facts, statement);
             lines.extend(items.map(|(item, line)| ((item.invoice, statement.firm), line)));
         }
-        both_sides(run, &lines, verdict);
-        floor(run, &lines, verdict);
-        largest(facts, run, &statements, &lines, verdict);
+        let taking_part = extras::taking_part(facts, &statements, verdict);
+        both_sides(run, &taking_part, verdict);
+        floor(run, &taking_part, verdict);
+        largest(facts, run, &statements, &taking_part, verdict);
+        extras::overdue_first(facts, &statements, &taking_part, verdict);
+        extras::true_reasons(facts, &statements, &taking_part, verdict);
         if facts.setting.alone {
             same_as_rehearsal(facts, run, statements, verdict);
         }
@@ -37,7 +40,7 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     }
 }
 
-fn items<'a>(
+pub(super) fn items<'a>(
     facts: &Facts<'a>,
     statement: &'a Statement,
 ) -> impl Iterator<Item = (&'a Item, (u64, u64))> + use<'a> {
@@ -91,9 +94,11 @@ fn carried_forward(
 }
 
 /// What the other side's statement says of an invoice, if its book agrees on the outstanding amount.
-fn mate(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
-    let other = if firm == invoice.debtor { invoice.creditor } else { invoice.debtor };
-    lines.get(&(invoice, other)).copied().filter(|&(outstanding, _)| outstanding == lines[&(invoice, firm)].0)
+pub(super) fn mate(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
+    lines
+        .get(&(invoice, invoice.other_than(firm)))
+        .copied()
+        .filter(|&(outstanding, _)| outstanding == lines[&(invoice, firm)].0)
 }
 
 fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
@@ -158,8 +163,9 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         for &statement in &statements {
             let entry =
                 |(item, (outstanding, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, outstanding);
-            let layout =
-                Layout::lay_out(&items(facts, statement).map(entry).collect::<Vec<_>>(), Padding::default())?;
+            let entries: Vec<_> = items(facts, statement).map(entry).collect();
+            let options = |place: usize| facts.book_of(statement).book.items[place].options();
+            let layout = Layout::lay_out_with(&entries, options, Padding::default())?;
             firms.push(Participant::up_to_date(FirmTag::of(&ids[statement.firm]), layout.shape));
             layouts.push(layout);
         }
@@ -170,13 +176,12 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
             ScheduleMode::UntilOptimal => Mode::UntilOptimal { max_blocks },
         };
         let coins = Coins { seed: statements.first().map_or([0; 32], |statement| statement.seed.0) };
+        let day = statements.first().map_or(Day(0), |statement| statement.day);
+        let matching = Matching { day, gives_reasons: facts.setting.gives_reasons };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
-        let mut output = rehearse(
-            &Job { firms, mode, audited: facts.setting.audited, coins, matching: Default::default() },
-            &input,
-            |_| {},
-        )?
-        .statements;
+        let mut output =
+            rehearse(&Job { firms, mode, audited: facts.setting.audited, coins, matching }, &input, |_| {})?
+                .statements;
         let mut is_same = true;
         for (statement, layout) in statements.iter().zip(&layouts) {
             let bytes: Vec<u8> = output.drain(..layout.shape.statement_bytes()).collect();

@@ -55,6 +55,8 @@ impl Exchange<'_> {
             Asked::Save { firm, .. }
             | Asked::Account { firm }
             | Asked::Book { firm, .. }
+            | Asked::Members { firm }
+            | Asked::Attestation { firm, .. }
             | Asked::Statement { firm, .. } => self.asker == Some(firm),
             Asked::Status | Asked::Enrol | Asked::Close { .. } | Asked::Audit { .. } => self.asker.is_none(),
         }

@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod clearing;
+mod extras;
 mod facts;
 pub(crate) mod floor;
 mod privacy;
@@ -27,6 +28,16 @@ pub enum Promise {
     OnTime,
     /// An invoice is set off only if both books agree on it, and then equally in both.
     BothSides,
+    /// An invoice is set off in no run after either firm's last day.
+    LastDay,
+    /// An account's setoff goes to its invoices in the order of the creditor's due dates, and then of their numbers.
+    OverdueFirst,
+    /// A firm is told of the other's copy of an invoice just if the charter and that firm allow it, and truly.
+    TrueReason,
+    /// Until a refresh, each statement is attested, and a notice proves what both firms' statements say.
+    TrueNotice,
+    /// The list of members has everybody who was enrolled, and nobody else.
+    TrueMembers,
     /// No setoff exceeds what is outstanding.
     WithinInvoice,
     /// Each firm's net position is unchanged.
@@ -87,6 +98,8 @@ pub struct Verdict {
     pub answers: usize,
     /// Books called saved.
     pub saved: usize,
+    /// Notices that were checked.
+    pub notices: usize,
     /// Runs of which the whole result was seen.
     pub runs: usize,
     /// What those runs set off.
@@ -106,9 +119,12 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN_A_PROMISE: usize = 3;
-        let Self { violations, answers, saved, runs, cleared_cents, optimum_cents } = self;
-        write!(f, "{} violations in {answers} answers, {saved} saved books and ", violations.len())?;
-        write!(f, "{runs} runs that cleared {cleared_cents} of {optimum_cents} cents")?;
+        let Self { violations, answers, saved, notices, runs, cleared_cents, optimum_cents } = self;
+        write!(f, "{} violations in {answers} answers, {saved} saved books", violations.len())?;
+        if *notices > 0 {
+            write!(f, ", {notices} notices")?;
+        }
+        write!(f, " and {runs} runs that cleared {cleared_cents} of {optimum_cents} cents")?;
         for same in violations.chunk_by(|a, b| a.promise == b.promise) {
             write!(f, "\n  {:?}: {}", same[0].promise, same.len())?;
             for violation in same.iter().take(SHOWN_A_PROMISE) {
@@ -130,6 +146,7 @@ pub fn check(events: &[Event]) -> anyhow::Result<Verdict> {
     saving::check(&facts, &mut verdict);
     clearing::check(&facts, &mut verdict);
     atomicity::check(&facts, &mut verdict);
+    extras::check(&facts, &mut verdict);
     privacy::check(&facts, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.promise);
     Ok(verdict)

@@ -4,15 +4,19 @@
 //! Run 1 sets off 80. Then firms 1 and 2 send stale books with a new invoice, and run 2, which an outage
 //! holds up, sets off 20.
 
+use gridlock_book::Day;
 use gridlock_protocol::{Digest, Health, Limits, Refusal, RunId, RunStatus, ScheduleMode, ServerId, Status};
 
 use super::{Promise, check};
-use crate::history::{Answer, Asked, Book, Event, Firm, Invoice, Item, Run, Setting, Statement, What};
+use crate::history::{
+    Answer, Asked, Book, Choice, Event, Firm, Invoice, Item, Proved, Run, Setting, Statement, What,
+};
 
 const INVOICES: [(Firm, Firm, u64); 5] = [(0, 1, 100), (1, 2, 80), (2, 0, 120), (1, 0, 30), (1, 2, 50)];
 const CLOSE_MS: [u64; 2] = [1_000, 10_000];
 const OUTAGE_MS: (u64, u64) = (11_000, 30_000);
 const FETCH_MS: [u64; 2] = [2_000, 31_000];
+const DAY: Day = Day(20_000);
 const CALM_MS: u64 = 40_000;
 
 struct History(Vec<Event>);
@@ -21,7 +25,14 @@ impl History {
     fn honest() -> Self {
         let mut history = Self(Vec::new());
         let firms = ["A", "B", "C"].map(String::from).into();
-        let setting = Setting { firms, alone: true, audited: true, limits: Limits::default(), liars: vec![] };
+        let setting = Setting {
+            firms,
+            alone: true,
+            audited: true,
+            gives_reasons: true,
+            limits: Limits::default(),
+            liars: vec![],
+        };
         history.at(0, What::Began(setting));
         history.save(100, 0, 1, 1, &[0, 2]);
         history.save(100, 1, 1, 1, &[0, 1, 3]);
@@ -42,6 +53,8 @@ impl History {
         history.0.push(Event { from_ms: OUTAGE_MS.0, to_ms: OUTAGE_MS.1, what: What::Outage { without } });
         history.status(25_000, Health::Paused("only four servers can be reached".into()), 1);
         history.at(OUTAGE_MS.0, What::Crashes { run: 2, count: 1 });
+        history.at(FETCH_MS[1], What::Members { firm: 0, listed: 3, missing: 0 });
+        history.notice(Ok([80, 20, 20]));
         history.at(CALM_MS, What::Calm);
         history
     }
@@ -67,7 +80,12 @@ impl History {
     fn save(&mut self, ms: u64, firm: Firm, sequence: u64, run: Run, invoices: &[usize]) {
         let item = |&number: &usize| {
             let (debtor, creditor, cents) = INVOICES[number];
-            Item { invoice: Invoice { debtor, creditor, number: number as u32 }, face_cents: cents, cents }
+            Item {
+                invoice: Invoice { debtor, creditor, number: number as u32 },
+                face_cents: cents,
+                cents,
+                choice: None,
+            }
         };
         let items = invoices.iter().map(item).collect();
         self.at(ms, What::Wrote(Book { firm, sequence, accounts_for: 0, items }));
@@ -84,12 +102,14 @@ impl History {
         let statement = Statement {
             publication,
             run,
+            day: DAY,
             firms: 3,
             seed: Digest([0; 32]),
             certified,
             firm,
             sequence,
             lines,
+            told: vec![],
             dirty_padding,
         };
         for server in [1, 2] {
@@ -125,6 +145,25 @@ impl History {
         let mut statement = self.statements(run).next().unwrap().clone();
         alter(&mut statement);
         self.answer(ms, 3, asker, Asked::Statement { firm, run }, Answer::Statement(statement));
+    }
+
+    /// Firm 0's notice to firm 1 of run 2.
+    fn notice(&mut self, cents: Result<[u64; 3], String>) {
+        let invoice = Invoice { debtor: 0, creditor: 1, number: 0 };
+        let proved = cents.map(|cents| Proved { day: DAY, lines: vec![(invoice, cents)] });
+        self.at(FETCH_MS[1], What::Noticed { firm: 0, run: 2, to: 1, proved });
+    }
+
+    /// What a firm has chosen for an invoice, in all its books.
+    fn choose(&mut self, firm: Firm, number: u32, due: Day, last_day: Day, consents: bool) {
+        for event in &mut self.0 {
+            let What::Wrote(book) = &mut event.what else { continue };
+            for item in
+                book.items.iter_mut().filter(|item| (book.firm, item.invoice.number) == (firm, number))
+            {
+                item.choice = Some(Choice { due, last_day, consents });
+            }
+        }
     }
 
     fn setting(&mut self) -> &mut Setting {
@@ -205,6 +244,63 @@ fn a_setoff_on_an_invoice_that_one_side_never_confirmed() {
 }
 
 #[test]
+fn a_setoff_after_a_last_day() {
+    catches(Promise::LastDay, |history| history.choose(1, 0, Day::LAST, Day(DAY.0 - 1), false));
+    let mut history = History::honest();
+    history.choose(1, 0, Day::LAST, DAY, false);
+    assert!(check(&history.0).unwrap().violations.is_empty());
+}
+
+#[test]
+fn a_setoff_that_passes_over_an_older_invoice() {
+    let plant = |history: &mut History, setoffs: [u64; 2]| {
+        history.rewrite(2, 1, &[(20, 20), (10, setoffs[0]), (30, 0), (50, setoffs[1])]);
+        history.rewrite(2, 2, &[(10, setoffs[0]), (40, 20), (50, setoffs[1])]);
+    };
+    catches(Promise::OverdueFirst, |history| plant(history, [9, 11]));
+    catches(Promise::OverdueFirst, |history| {
+        plant(history, [10, 10]);
+        history.choose(2, 4, DAY, Day::LAST, false);
+    });
+}
+
+#[test]
+fn a_reason_that_is_missing_false_or_not_allowed() {
+    let plant = |history: &mut History, consents, told: &[(usize, bool)]| {
+        history.choose(1, 0, Day::LAST, Day::LAST, consents);
+        for run in [1, 2] {
+            history.statements(run).filter(|it| it.firm == 0).for_each(|it| it.told = told.into());
+        }
+    };
+    catches(Promise::TrueReason, |history| plant(history, true, &[]));
+    catches(Promise::TrueReason, |history| plant(history, true, &[(0, false)]));
+    catches(Promise::TrueReason, |history| plant(history, false, &[(0, true)]));
+    catches(Promise::TrueReason, |history| {
+        plant(history, true, &[(0, true)]);
+        assert!(check(&history.0).unwrap().violations.is_empty());
+        history.setting().gives_reasons = false;
+    });
+}
+
+#[test]
+fn a_notice_that_is_false_fails_or_is_refused() {
+    catches(Promise::TrueNotice, |history| history.notice(Ok([80, 20, 19])));
+    catches(Promise::TrueNotice, |history| history.notice(Err("a signature does not verify".into())));
+    for refusal in [Refusal::NotPublished, Refusal::NotInRun, Refusal::NotKept] {
+        catches(Promise::TrueNotice, |history| {
+            history.refuse(CALM_MS + 100, 0, Asked::Attestation { firm: 0, run: 2 }, refusal);
+        });
+    }
+}
+
+#[test]
+fn a_list_of_members_with_one_too_few_or_too_many() {
+    for (listed, missing) in [(3, 1), (4, 0)] {
+        catches(Promise::TrueMembers, |history| history.at(500, What::Members { firm: 0, listed, missing }));
+    }
+}
+
+#[test]
 fn a_setoff_larger_than_its_invoice() {
     catches(Promise::WithinInvoice, |history| {
         history.rewrite(1, 0, &[(100, 81), (120, 81)]);
@@ -246,7 +342,7 @@ fn two_firms_left_owing_each_other() {
     catches(Promise::Floor, |history| {
         let What::Wrote(book) = &mut history.0[1].what else { unreachable!() };
         let invoice = Invoice { debtor: 1, creditor: 0, number: 3 };
-        book.items.push(Item { invoice, face_cents: 30, cents: 30 });
+        book.items.push(Item { invoice, face_cents: 30, cents: 30, choice: None });
         history.rewrite(1, 0, &[(100, 80), (120, 80), (30, 0)]);
         history.rewrite(2, 0, &[(20, 20), (40, 20), (30, 0)]);
     });
@@ -320,7 +416,11 @@ fn a_slice_or_a_book_in_the_wrong_hands() {
         catches(Promise::OwnSliceOnly, |history| history.hand_out(CALM_MS, 1, asker, firm, |_| {}));
     }
     catches(Promise::OwnSliceOnly, |history| history.statements(1).for_each(|it| it.dirty_padding = true));
-    for asked in [Asked::Book { firm: 0, sequence: 1 }, Asked::Audit { run: 1 }] {
+    for asked in [
+        Asked::Book { firm: 0, sequence: 1 },
+        Asked::Attestation { firm: 0, run: 1 },
+        Asked::Audit { run: 1 },
+    ] {
         catches(Promise::OwnSliceOnly, |history| history.answer(CALM_MS, 1, Some(1), asked, Answer::Granted));
     }
 }

@@ -10,8 +10,8 @@ use gridlock_client::{Draft, Error, SealedBook};
 use gridlock_protocol::{Refusal, RunId};
 use tokio::time::sleep;
 
-use super::Clients;
 use super::recorder::Reading;
+use super::{Clients, extras};
 use crate::history::{Asked, Book, Firm, Invoice, Item, Run, What};
 
 /// How a firm goes about its business.
@@ -53,6 +53,9 @@ impl Bookkeeper {
             if self.rng.u8(..4) == 0 {
                 self.clients.account(self.firm).await;
             }
+            if self.clients.load.extras && self.rng.u8(..8) == 0 {
+                extras::list_members(&self.clients, self.firm).await;
+            }
             if self.habit != Habit::Absent || self.clients.newest_saved.lock()[self.firm].is_none() {
                 self.send().await;
             }
@@ -66,6 +69,9 @@ impl Bookkeeper {
                 *self.booked_cents.entry(invoice).or_default() += setoff_cents;
             }
             self.booked_through += 1;
+            if self.clients.load.extras {
+                extras::give_notice(&self.clients, self.firm, self.booked_through).await.ok();
+            }
         }
     }
 
@@ -77,7 +83,8 @@ impl Bookkeeper {
             let face_cents = deal.face_cents;
             let cents = face_cents.saturating_sub(self.booked_cents.get(&deal.invoice).copied().unwrap_or(0));
             if cents > 0 && self.rng.u8(..10) > 0 {
-                items.push(Item { invoice: deal.invoice, face_cents, cents });
+                let choice = self.clients.load.extras.then(|| extras::choose(&self.clients, &mut self.rng));
+                items.push(Item { invoice: deal.invoice, face_cents, cents, choice });
             }
         }
         self.sequence += 1;
@@ -90,12 +97,13 @@ impl Bookkeeper {
         let entry = |item: &Item| item.invoice.entry(firm, &clients.ids, item.cents);
         let entries: Vec<_> = book.items.iter().map(entry).collect();
         let Layout { shape, bytes, slot_of } =
-            Layout::lay_out(&entries, Padding::default()).expect("the made-up amounts are small");
+            Layout::lay_out_with(&entries, |place| book.items[place].options(), Padding::default())
+                .expect("the made-up amounts are small");
         let accounts_for = (book.accounts_for > 0).then_some(RunId(book.accounts_for));
         let draft = Draft { sequence, accounts_for, shape, slots: bytes, backup: vec![0; 64] };
-        let sealed = SealedBook::seal(clients.client.charter(), owner, draft);
+        let sealed = Arc::new(SealedBook::seal(clients.client.charter(), owner, draft));
         let seeds = owner.seeds(sealed.header().salt);
-        clients.recorder.wrote(sealed.id(), Reading { book, shape, slot_of, seeds });
+        clients.recorder.wrote(sealed.id(), Reading { book, sealed: sealed.clone(), slot_of, seeds });
 
         let from_ms = clients.recorder.now_ms();
         match clients.client_of(Some(firm)).save(&sealed).await {

@@ -5,6 +5,7 @@
 //! [`Recording::finish`]. [`Recording::play`] does just that.
 
 mod clients;
+mod extras;
 mod firm;
 mod probes;
 mod recorder;
@@ -62,6 +63,9 @@ pub struct Load {
     /// Close the nightly runs in the mode until-balanced, and not fixed.
     #[arg(long)]
     pub until_balanced: bool,
+    /// Firms also choose due dates, last days and consent, list the members, and give notices of setoff.
+    #[arg(long)]
+    pub extras: bool,
     /// The mean pause between two books of one firm.
     #[arg(long, default_value_t = Self::SMALL.pause_ms, value_parser = clap::value_parser!(u64).range(1..))]
     pub pause_ms: u64,
@@ -82,6 +86,7 @@ impl Load {
         uneven: false,
         nights: 3,
         until_balanced: false,
+        extras: false,
         pause_ms: 800,
         patience_s: 120,
         limit_s: 300,
@@ -121,6 +126,7 @@ impl<'a> Recording<'a> {
             firms: ids.clone(),
             alone: before.firms == 0,
             audited: charter.terms().auditor.is_some(),
+            gives_reasons: charter.terms().gives_reasons,
             limits: *charter.limits(),
             liars: liars.into(),
         }));
@@ -233,6 +239,11 @@ impl<'a> Recording<'a> {
         self.until(&format!("publishing run {run}"), || self.clients.published() >= run).await?;
         let fetches = (0..self.clients.load.firms).map(|firm| insist(move || self.clients.fetch(firm, run)));
         self.within(&format!("fetching run {run}"), join_all(fetches)).await?;
+        if self.clients.load.extras {
+            let notices = (0..self.clients.load.firms)
+                .map(|firm| insist(move || extras::give_notice(&self.clients, firm, run)));
+            self.within(&format!("attesting run {run}"), join_all(notices)).await?;
+        }
         let client = self.clients.client_of(None);
         let audit = insist(|| self.operators.audit(&client, RunId(run)));
         if let Some(audit) = self.within(&format!("auditing run {run}"), audit).await? {

@@ -35,6 +35,11 @@ pub(super) async fn pester(clients: Arc<Clients>, server: ServerId) {
         let (tag, thief) = (clients.owners[firm].tag, (firm + rng.usize(1..firms)) % firms);
         let book = clients.newest_saved.lock()[firm].map(|book| Question::Book(tag, book));
         let (statement, account) = (Question::Statement(tag, run), Question::Account(tag));
+        if clients.load.extras && rng.u8(..4) == 0 {
+            let question =
+                if rng.bool() { Question::Attestation(tag, run) } else { Question::Members(tag, 0) };
+            clients.ask(server, if rng.u8(..4) == 0 { thief } else { firm }, question).await;
+        }
         match rng.u8(..16) {
             0 => clients.ask(server, thief, statement).await,
             1 => clients.ask(server, thief, book.unwrap_or(account)).await,
@@ -52,7 +57,8 @@ pub(super) async fn sweep(clients: &Clients, server: ServerId, firm: Firm) {
     let statements =
         (clients.first_run..=clients.published()).map(|run| Question::Statement(tag, RunId(run)));
     let book = clients.newest_saved.lock()[firm].map(|book| Question::Book(tag, book));
-    for question in statements.chain(book).chain([Question::Account(tag)]) {
+    let attestation = clients.load.extras.then(|| Question::Attestation(tag, RunId(clients.published())));
+    for question in statements.chain(attestation).chain(book).chain([Question::Account(tag)]) {
         while match clients.ask(server, firm, question).await {
             Answer::Silence(_) => true,
             Answer::Refused(refusal) => refusal.is_temporary(),

@@ -4,16 +4,19 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use gridlock_book::{FirmTag, Shape, read_statement};
-use gridlock_client::Client;
+use gridlock_book::{FirmTag, Line, Told, read_statement};
+use gridlock_client::{Client, SealedBook};
 use gridlock_net::NetError;
-use gridlock_protocol::{Admission, BookId, Digest, Question, Request, Response, ServerId, StatementBundle};
+use gridlock_protocol::{
+    Admission, Attestation, BookId, Digest, Question, Request, Response, ServerId, StatementBundle, day_of,
+};
 use gridlock_sharing::Seeds;
 use parking_lot::Mutex;
 
-use crate::history::{Answer, Asked, Book, Event, Firm, Statement, What};
+use crate::history::{Answer, Asked, Book, Event, Firm, Run, Statement, What};
 
 /// Writes one history.
 pub struct Recorder {
@@ -21,6 +24,8 @@ pub struct Recorder {
     client: Client,
     firms: HashMap<FirmTag, Firm>,
     books: Mutex<HashMap<BookId, Reading>>,
+    /// The first valid copy of each statement.
+    bundles: Mutex<HashMap<(Firm, Run), StatementBundle>>,
     /// The wall clock is read once, so that its steps cannot reorder events.
     origin: (Instant, Duration),
     file: Mutex<File>,
@@ -30,7 +35,7 @@ pub struct Recorder {
 #[derive(Clone)]
 pub(super) struct Reading {
     pub book: Book,
-    pub shape: Shape,
+    pub sealed: Arc<SealedBook>,
     pub slot_of: Vec<u32>,
     pub seeds: Seeds,
 }
@@ -41,6 +46,7 @@ impl Recorder {
             client,
             firms: ids.iter().enumerate().map(|(firm, id)| (FirmTag::of(id), firm)).collect(),
             books: Mutex::default(),
+            bundles: Mutex::default(),
             origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?),
             file: Mutex::new(File::create(path)?),
         })
@@ -70,6 +76,13 @@ impl Recorder {
 
     pub(super) fn book(&self, id: BookId) -> Option<Book> {
         self.books.lock().get(&id).map(|reading| reading.book.clone())
+    }
+
+    /// A firm's statement, if some server has handed it out, and its book.
+    pub(super) fn fetched(&self, firm: Firm, run: Run) -> Option<(StatementBundle, Reading)> {
+        let bundle = self.bundles.lock().get(&(firm, run)).cloned()?;
+        let reading = self.books.lock().get(&bundle.slice.book).cloned()?;
+        Some((bundle, reading))
     }
 
     /// Records one server's answer to one request, and returns it as recorded.
@@ -113,9 +126,8 @@ impl Recorder {
                 }
                 Question::Statement(tag, run) => Asked::Statement { firm: self.firms[&tag], run: run.0 },
                 Question::Escrow(..) => unreachable!("no recorded firm loses its key"),
-                Question::Members(..) | Question::Attestation(..) => {
-                    unreachable!("no recorded firm has a folder")
-                }
+                Question::Members(tag, _) => Asked::Members { firm: self.firms[&tag] },
+                Question::Attestation(tag, run) => Asked::Attestation { firm: self.firms[&tag], run: run.0 },
                 Question::Audit(run) => Asked::Audit { run: run.0 },
             },
         }
@@ -149,6 +161,17 @@ impl Recorder {
             (_, Some(Question::Statement(..)), Response::Statement(bundle)) => {
                 self.unseal(bundle).map(Answer::Statement)
             }
+            (_, Some(Question::Members(..)), Response::Members(_)) => Ok(Answer::Granted),
+            (_, Some(Question::Attestation(firm, run)), &Response::Attestation { epoch, ref signature }) => {
+                // Nobody can judge it without the statement, or without the amendment that began its epoch.
+                let charter = self.client.charter();
+                let fetched = self.fetched(self.firms[&firm], run.0).filter(|_| epoch <= charter.epoch());
+                let Some((bundle, Reading { sealed, .. })) = fetched else { return Ok(Answer::Granted) };
+                let (cutoff, root) =
+                    (bundle.certificate.message.cutoff, sealed.share_tree(&bundle, server).root());
+                let attestation = Attestation { firm, run, cutoff, epoch, root };
+                valid(attestation.verify(charter, server, signature)).map(|()| Answer::Granted)
+            }
             _ => Err("an answer to another question".into()),
         }
     }
@@ -157,25 +180,30 @@ impl Recorder {
     pub(super) fn unseal(&self, bundle: &StatementBundle) -> Result<Statement, String> {
         bundle.verify(self.client.charter()).map_err(|why| why.to_string())?;
         let reading = self.books.lock().get(&bundle.slice.book).cloned();
-        let Reading { book, shape, slot_of, seeds } = reading
+        let Reading { book, sealed, slot_of, seeds } = reading
             .filter(|reading| self.firms.get(&bundle.slice.firm) == Some(&reading.book.firm))
             .ok_or("a certified statement of a book that its firm never wrote")?;
+        let shape = sealed.header().shape;
         let slots = read_statement(shape, &bundle.unseal(&seeds, shape.statement_bytes()))
             .map_err(|why| why.to_string())?;
-        let slots: Vec<_> = slots.iter().map(|line| (line.open_cents, line.setoff_cents)).collect();
         let lines: Vec<_> = slot_of.iter().map(|&slot| slots[slot as usize]).collect();
-        let used = |lines: &[(u64, u64)]| lines.iter().filter(|&&line| line != (0, 0)).count();
+        let blank = Line { open_cents: 0, setoff_cents: 0, told: Told::Nothing };
+        let used = |lines: &[Line]| lines.iter().filter(|&&line| line != blank).count();
+        let told = lines.iter().enumerate().filter(|(_, line)| line.told != Told::Nothing);
         let publication = &bundle.certificate.message;
+        self.bundles.lock().entry((book.firm, publication.run.0)).or_insert_with(|| bundle.clone());
         Ok(Statement {
             publication: Digest::of("publication", publication),
             run: publication.run.0,
+            day: day_of(publication.date(self.client.charter())),
             firms: publication.firms as usize,
             seed: publication.seed,
             certified: publication.certified,
             firm: book.firm,
             sequence: book.sequence,
             dirty_padding: used(&slots) != used(&lines),
-            lines,
+            told: told.map(|(place, line)| (place, line.told == Told::Matched)).collect(),
+            lines: lines.iter().map(|line| (line.open_cents, line.setoff_cents)).collect(),
         })
     }
 }
