@@ -44,6 +44,7 @@ fn three_nights_by_the_clock() {
         expiry_runs: 2,
         retention_runs: 2,
         faults: vec![nights::Fault::None, nights::Fault::LateClose, nights::Fault::ThreeClocks],
+        extras: false,
         patience_s: 300,
     };
     let verdict = nights::play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &plan).unwrap();

@@ -53,6 +53,7 @@ struct Item {
 
 pub(super) struct Firm {
     index: FirmIndex,
+    gives_notice: bool,
     accounts: BTreeMap<Invoice, Item>,
     /// The setoffs that have been booked, by invoice and run.
     payments: BTreeMap<(Invoice, u32), i64>,
@@ -63,9 +64,10 @@ pub(super) struct Firm {
 
 impl Firm {
     /// Makes the firm's folder, and gives its row for the operators.
-    pub fn join(cooperative: &Cooperative, index: FirmIndex) -> anyhow::Result<(Self, String)> {
+    pub fn join(cooperative: &Cooperative, index: FirmIndex, extras: bool) -> anyhow::Result<(Self, String)> {
         let firm = Self {
             index,
+            gives_notice: extras,
             accounts: BTreeMap::new(),
             payments: BTreeMap::new(),
             booked_through: 0,
@@ -73,6 +75,10 @@ impl Firm {
         };
         let printed = cooperative.call(&firm.init_command())?;
         fs::copy(cooperative.dir.join(firm.folder()).join("firm.key"), cooperative.dir.join(firm.backup()))?;
+        if let (true, stands_days @ 1..) = (extras, index as u32 % 3) {
+            insist(cooperative, &firm.folder(), &format!("choose --book-stands-days {stands_days}"))?;
+            cooperative.record(What::Chose { firm: index, stands_days });
+        }
         firm.copy_folder(cooperative)?;
         Ok((firm, format!("{},{}\n", id(index), printed["key"].as_str().context("no key")?)))
     }
@@ -120,6 +126,11 @@ impl Firm {
                     line.setoff_cents - self.payments.range(runs).map(|(_, cents)| cents).sum::<i64>();
                 self.payments.insert((line.invoice, run), cents);
                 payments.push((line.invoice, cents));
+            }
+            let set_off = statement.lines.iter().find(|line| line.setoff_cents != 0);
+            // A refresh may have ended the attestations of any earlier run.
+            if let (Some(line), true) = (set_off, self.gives_notice && run == published) {
+                self.give_notice(cooperative, line.invoice.other_than(self.index), run)?;
             }
             cooperative.record(What::Read { firm: self.index, statement });
             self.booked_through = run;
@@ -175,6 +186,23 @@ impl Firm {
 
     pub fn verify(&self, cooperative: &Cooperative) -> anyhow::Result<()> {
         insist(cooperative, &self.folder(), "verify").map(drop)
+    }
+
+    fn give_notice(&self, cooperative: &Cooperative, to: FirmIndex, run: u32) -> anyhow::Result<()> {
+        let file = format!("firm-{}.notice", self.index);
+        insist(
+            cooperative,
+            &self.folder(),
+            &format!("notice --counterparty {} --run {run} --out {file}", id(to)),
+        )?;
+        // A notice takes a current charter, and the firm's is one.
+        let printed = insist(cooperative, &self.folder(), &format!("verify-notice {file}"))?;
+        let line = |row: &Value| Some((row["number"].as_str()?.parse().ok()?, row["setoff_cents"].as_i64()?));
+        let setoffs =
+            rows(&printed["invoices"]).map(line).collect::<Option<_>>().context("a garbled notice")?;
+        let date = from_value(printed["date"].clone())?;
+        cooperative.record(What::Noticed { firm: self.index, to, run, date, setoffs });
+        Ok(())
     }
 
     fn export(&mut self, cooperative: &Cooperative, keep: impl Fn(&Item) -> bool) -> anyhow::Result<u32> {

@@ -1,5 +1,6 @@
 //! The record of a long history: what firms owed, sent, were shown and booked, in order.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
@@ -25,6 +26,11 @@ impl Invoice {
     /// The debtor and the creditor.
     pub fn firms(self) -> [FirmIndex; 2] {
         [self.debtor, self.creditor]
+    }
+
+    /// Its creditor if `firm` is the debtor, and else its debtor.
+    pub fn other_than(self, firm: FirmIndex) -> FirmIndex {
+        if firm == self.debtor { self.creditor } else { self.debtor }
     }
 }
 
@@ -82,6 +88,8 @@ pub struct Event {
 pub enum What {
     /// The charter's terms. There is a cutoff every 24 hours.
     Founded { first_cutoff: Timestamp, expiry_runs: u32 },
+    /// A firm chose that its invoices take part for so many days after it last sent them.
+    Chose { firm: FirmIndex, stands_days: u32 },
     /// Both firms entered a change in their accounts.
     Traded { invoice: Invoice, change: Change, cents: i64 },
     /// A firm entered these setoffs as payments, and has now booked all that it was shown up to a run.
@@ -96,6 +104,8 @@ pub enum What {
     Blocked { firm: FirmIndex, error: String },
     /// A firm read a statement.
     Read { firm: FirmIndex, statement: Statement },
+    /// What a stranger learned from a firm's notice of a run to another: a date, and each number's setoff.
+    Noticed { firm: FirmIndex, to: FirmIndex, run: u32, date: Date, setoffs: BTreeMap<u32, i64> },
     /// A copy of the firm's folder fetched its statement on the night of the run. The firm does not see it.
     Observed { firm: FirmIndex, statement: Statement },
     /// Every firm's copy has been asked for this run's statement.

@@ -55,6 +55,9 @@ pub struct Plan {
     /// The first nights' faults, after which there are none. By default the seed draws them.
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Two firms in three let their books stand for only a day or two, and all give notices of setoff.
+    #[arg(long)]
+    pub extras: bool,
     /// The longest wait for a run or for a server.
     #[arg(long, default_value_t = 300)]
     pub patience_s: u64,
@@ -67,7 +70,7 @@ pub fn play(gridlock: &Path, dir: &Path, plan: &Plan) -> anyhow::Result<Verdict>
     let first_cutoff = first_day.at(CUTOFF_HOUR, 0, 0, 0).to_zoned(TimeZone::UTC)?.timestamp();
     cooperative.clock.advance_to(first_cutoff - MORNING - SignedDuration::from_hours(1))?;
     cooperative.record(What::Founded { first_cutoff, expiry_runs: plan.expiry_runs });
-    let firms = enrol(&cooperative, plan.firms)?;
+    let firms = enrol(&cooperative, plan)?;
     let mut world = World {
         cooperative: &cooperative,
         plan,
@@ -82,9 +85,9 @@ pub fn play(gridlock: &Path, dir: &Path, plan: &Plan) -> anyhow::Result<Verdict>
     check(&history::read(&cooperative.dir.join("history.jsonl"))?)
 }
 
-fn enrol(cooperative: &Cooperative, count: usize) -> anyhow::Result<Vec<Firm>> {
+fn enrol(cooperative: &Cooperative, plan: &Plan) -> anyhow::Result<Vec<Firm>> {
     SERVERS.into_iter().try_for_each(|server| cooperative.start(server))?;
-    let joined = (0..count).map(|index| Firm::join(cooperative, index));
+    let joined = (0..plan.firms).map(|index| Firm::join(cooperative, index, plan.extras));
     let (firms, rows): (Vec<_>, String) = joined.collect::<anyhow::Result<_>>()?;
     fs::write(cooperative.dir.join("firms.csv"), format!("id,key\n{rows}"))?;
     cooperative.until_serving(SERVERS.len())?;

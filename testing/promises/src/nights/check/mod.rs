@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::bail;
 use gridlock_economies::{Row, optimum};
 use jiff::Timestamp;
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
 use super::history::{Change, Event, FirmIndex, Invoice, Line, Statement, What, cutoff};
@@ -26,6 +27,8 @@ struct Book {
     said_booked_through: u32,
     /// The run whose cutoff came first after the sending.
     first_run: u32,
+    /// The last run of its last day, if the firm chose one.
+    last_run: Option<u32>,
 }
 
 #[derive(Default)]
@@ -36,6 +39,7 @@ struct Checker {
     changes: BTreeMap<Invoice, Vec<(u32, Change, i64)>>,
     set_off: Amounts,
     booked: BTreeMap<(FirmIndex, Invoice), i64>,
+    stands_days: BTreeMap<FirmIndex, u32>,
     exports: BTreeMap<FirmIndex, Book>,
     books: BTreeMap<FirmIndex, Vec<Book>>,
     observed: BTreeMap<(u32, FirmIndex), Statement>,
@@ -60,6 +64,8 @@ impl Checker {
         let open_run = (1..).find(|&run| at < cutoff(self.first_cutoff, run)).expect("runs go on");
         match *what {
             What::Founded { .. } | What::Note(_) | What::Asked { .. } => {}
+            What::Chose { firm, stands_days } => drop(self.stands_days.insert(firm, stands_days)),
+            What::Noticed { firm, to, run, date, ref setoffs } => self.noticed(firm, to, run, date, setoffs),
             What::Traded { invoice, change, cents } => {
                 *self.traded.entry(invoice).or_default() += cents;
                 self.changes.entry(invoice).or_default().push((open_run, change, cents));
@@ -79,7 +85,10 @@ impl Checker {
                     format!("firm {firm}'s book, sent at {at}, is for run {run} and not {open_run}")
                 });
                 let export = self.exports.get(&firm).cloned().unwrap_or_default();
-                let book = Book { said_booked_through, first_run: open_run, ..export };
+                let is_evening = self.date_of(open_run) > at.to_zoned(TimeZone::UTC).date();
+                let last_run =
+                    self.stands_days.get(&firm).map(|days| open_run - u32::from(is_evening) + days);
+                let book = Book { said_booked_through, first_run: open_run, last_run, ..export };
                 self.books.entry(firm).or_default().push(book);
             }
             What::Blocked { firm, ref error } => {
@@ -113,6 +122,30 @@ impl Checker {
         }
     }
 
+    /// No run of these histories goes on past midnight.
+    fn date_of(&self, run: u32) -> Date {
+        cutoff(self.first_cutoff, run).to_zoned(TimeZone::UTC).date()
+    }
+
+    fn noticed(
+        &mut self,
+        firm: FirmIndex,
+        to: FirmIndex,
+        run: u32,
+        date: Date,
+        setoffs: &BTreeMap<u32, i64>,
+    ) {
+        self.verdict.notices += 1;
+        let theirs = self.observed.get(&(run, to)).into_iter().flat_map(|statement| &statement.lines);
+        let theirs = theirs.filter(|line| line.invoice.other_than(to) == firm && line.setoff_cents != 0);
+        let due = BTreeMap::from_iter(theirs.map(|line| (line.invoice.number, line.setoff_cents)));
+        self.verdict.require((date, setoffs) == (self.date_of(run), &due), Promise::TrueNotice, || {
+            format!(
+                "firm {firm}'s notice of run {run} says {setoffs:?} on {date}; firm {to} was told {due:?}"
+            )
+        });
+    }
+
     fn booked(&mut self, firm: FirmIndex, through: u32, payments: &[(Invoice, i64)]) {
         for &(invoice, cents) in payments {
             *self.booked.entry((firm, invoice)).or_default() += cents;
@@ -138,8 +171,7 @@ impl Checker {
             // A sum of erased statements is judged by what the firm has booked afterwards.
             return;
         }
-        // No run of these histories goes on past midnight.
-        let due = cutoff(self.first_cutoff, run).to_zoned(TimeZone::UTC).date();
+        let due = self.date_of(run);
         self.verdict.require(date == due, Promise::TrueDate, || {
             format!("firm {firm}'s statement of run {run}, which was on {due}, is dated {date}")
         });
@@ -163,15 +195,24 @@ impl Checker {
                 format!("firm {firm} has a book in run {run}, and no statement")
             });
             if let Some(lines) = lines {
-                self.statement(firm, run, &book.unwrap_or_default(), &lines);
-                stated.extend(lines.into_iter().map(|line| ((firm, line.invoice), line)));
+                let book = book.unwrap_or_default();
+                self.statement(firm, run, &book, &lines);
+                if book.last_run.is_none_or(|last| run <= last) {
+                    stated.extend(lines.into_iter().map(|line| ((firm, line.invoice), line)));
+                } else {
+                    self.verdict.require(
+                        lines.iter().all(|line| line.setoff_cents == 0),
+                        Promise::LastDay,
+                        || format!("firm {firm} has setoffs in run {run}, after {:?}", book.last_run),
+                    );
+                }
             }
         }
         let mut matched = Vec::new();
         let mut accounts = Accounts::default();
         let mut cleared = 0;
         for (&(firm, invoice), line) in &stated {
-            let other = if firm == invoice.debtor { invoice.creditor } else { invoice.debtor };
+            let other = invoice.other_than(firm);
             let theirs = stated.get(&(other, invoice)).filter(|theirs| theirs.open_cents == line.open_cents);
             let agreed = theirs.map_or(0, |theirs| theirs.setoff_cents);
             self.require(line.setoff_cents == agreed, Promise::BothSides, (firm, invoice), || {

@@ -96,6 +96,29 @@ fn an_invoice_of_1000_is_set_off_by_1600() {
 }
 
 #[test]
+fn a_setoff_after_the_days_for_which_a_book_was_to_stand() {
+    for (stands_days, is_broken) in [(0, true), (1, false)] {
+        let mut events = history(&FIRST, &SECOND);
+        events.insert(1, at(1, -10, What::Chose { firm: 0, stands_days }));
+        // The second book is sent on the evening before its run.
+        for event in events.iter_mut().filter(|event| matches!(event.what, What::Saved { run: 2, .. })) {
+            event.at = cutoff(first_cutoff(), 1) + SignedDuration::from_hours(2);
+        }
+        assert_eq!(broken(&events).contains(&Promise::LastDay), is_broken);
+    }
+}
+
+#[test]
+fn a_notice_that_differs_from_the_other_firms_statement() {
+    let with = |date_of, cents| {
+        let (date, setoffs) = (statement(date_of, &[]).date, [(1, 400), (3, cents)].into());
+        let notice = at(2, 15, What::Noticed { firm: 0, to: 1, run: 2, date, setoffs });
+        broken(&[history(&FIRST, &SECOND), vec![notice]].concat())
+    };
+    assert_eq!([with(2, 400), with(1, 400), with(2, 401)].concat(), [Promise::TrueNotice; 2]);
+}
+
+#[test]
 fn a_setoff_is_taken_off_twice() {
     assert_eq!(broken(&history(&FIRST, &[(LARGE, 0, 0), (LATER, 1000, 0)])), [Promise::TrueStatement]);
 }
