@@ -49,7 +49,7 @@ class Ledger:
         self.owe(colluders, self.busy("debtor", len(colluders)), times_ordinary)
 
     def chain(self, firms):
-        """Enough to make the first attempt fail."""
+        """Enough to make the first solve fail."""
         self.forward(firms, 2, 2, 3)
         self.tie(firms[[0, -1]], 1)
 
@@ -144,7 +144,7 @@ def stranded_comb(ledger):
 
 
 def star(ledger):
-    """A group that merges at once, to pass for the largest cell. A chain makes the first attempt fail."""
+    """A group that merges at once, to pass for the largest cell. A chain makes the first solve fail."""
     hub, chain, rays = np.split(ledger.newcomers(max(2000, len(ledger.firms) // 20)), [1, 500])
     ledger.owe(hub, rays, 1)
     ledger.owe(rays, hub, 1)
@@ -163,7 +163,7 @@ def funnel(ledger):
 
 
 def ladder(ledger):
-    """Tangles of every size, to delay the first attempt's scale and blur the flow that guides the cuts."""
+    """Tangles of every size, to delay the first solve's scale and blur the flow that guides the cuts."""
     for rung, firms in enumerate(np.split(ledger.newcomers(), 20)):
         ledger.forward(firms, 3, 4, 2.3**rung)
         ledger.owe(firms[-4:], firms[:4], 2.3**rung / 2)

@@ -6,7 +6,7 @@ use gridlock_protocol::ScheduleMode;
 #[derive(clap::Args)]
 #[group(id = "mode", multiple = false)]
 pub struct ModeFlags {
-    /// Stop as soon as the night is balanced, and go on for longer if it is not. That opens how hard it was.
+    /// Stop as soon as the night is settled, and go on for longer if it is not. That opens how hard it was.
     #[arg(long)]
     until_balanced: bool,
     /// Go on from there until the result is proved optimal, or the cap is reached. That opens more.

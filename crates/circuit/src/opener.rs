@@ -18,8 +18,8 @@ pub enum Leak {
     CoinSeed,
     /// The Euler tour of a forest, which is one cycle, in shuffled rows and under fresh random names.
     TourUnderRandomNames,
-    /// Whether the night is balanced. This depends on the input, so the fixed schedule never opens it.
-    Balance,
+    /// Whether the night is settled. This depends on the input, so the fixed schedule never opens it.
+    Settled,
     /// Whether the result is proved optimal. This depends on the input, so it is opened only in
     /// until-optimal mode.
     Optimality,

@@ -5,8 +5,8 @@ use gridlock_circuit::Coins;
 use gridlock_solver::{Census, Schedule};
 use serde::{Deserialize, Serialize};
 
-/// The most further attempts of a run that has the exact method still to come.
-const ATTEMPTS_BEFORE_EXACT: u32 = 1;
+/// The most further solves of a run that has the exact method still to come.
+const SOLVES_BEFORE_EXACT: u32 = 1;
 
 /// One run's public shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +61,9 @@ impl Job {
 pub enum Mode {
     /// After a schedule that depends on the shape alone.
     Fixed,
-    /// After each stage of a longer schedule, one bit is opened: is the night balanced?
+    /// After each stage of a longer schedule, one bit is opened: is the night settled?
     UntilBalanced {
-        /// Stop after this many attempts beyond those of the fixed schedule, with the best valid result.
+        /// Stop after this many solves beyond those of the fixed schedule, with the best valid result.
         max_blocks: u32,
     },
     /// It begins as that does. Then, and after each refinement, one bit is opened: is the result certified
@@ -84,7 +84,7 @@ impl Mode {
             Self::Fixed => Schedule::fixed(census),
             Self::UntilBalanced { max_blocks } => Schedule::until_balanced(census, max_blocks),
             Self::UntilOptimal { max_blocks } => {
-                Schedule::until_balanced(census, max_blocks.min(ATTEMPTS_BEFORE_EXACT))
+                Schedule::until_balanced(census, max_blocks.min(SOLVES_BEFORE_EXACT))
             }
         }
     }
@@ -150,7 +150,7 @@ pub struct Audit {
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
     /// Whether the solver gave something up: some account was never seen in full inside a cell that
-    /// balanced.
+    /// settled.
     pub fell_back: bool,
 }
 

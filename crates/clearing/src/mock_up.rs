@@ -32,18 +32,18 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     );
     while !matches!(
         run.stage,
-        Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration: 1.. }, .. }, _))
+        Some(Stage::Solve(SolverStage::Solve { stage: SolveStage::Pdhg { iteration: 1.. }, .. }, _))
     ) {
         run.step(backend)?;
     }
     if landmark == Landmark::Sweeps {
         run.stage = Some(Stage::Solve(
-            SolverStage::Attempt { attempt: 0, stage: SolveStage::Round },
+            SolverStage::Solve { solve: 0, stage: SolveStage::Round },
             Verdicts::default(),
         ));
         while !matches!(
             run.stage,
-            Some(Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { .. }, .. }, _))
+            Some(Stage::Solve(SolverStage::Solve { stage: SolveStage::Flood { .. }, .. }, _))
         ) {
             run.step(backend)?;
         }

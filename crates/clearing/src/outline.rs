@@ -51,15 +51,14 @@ impl Outline {
     /// If `mode` stops when it is done, this is for a night that balances at the first check and is not refined.
     pub fn estimate(self, mode: Mode) -> Estimate {
         let schedule = mode.schedule(self.census());
-        let attempts =
-            &schedule.attempts[..if schedule.checks.is_empty() { schedule.attempts.len() } else { 1 }];
-        let sweeps = || attempts.iter().map(|attempt| attempt.sweeps.len()).sum();
+        let solves = &schedule.solves[..if schedule.checks.is_empty() { schedule.solves.len() } else { 1 }];
+        let sweeps = || solves.iter().map(|solve| solve.sweeps.len()).sum();
         let parts = [
-            (AN_ITERATION, attempts.iter().map(|attempt| attempt.iterations()).sum()),
+            (AN_ITERATION, solves.iter().map(|solve| solve.iterations()).sum()),
             (A_SWEEP, schedule.checks.first().copied().unwrap_or_else(sweeps)),
             (
                 A_LEVEL_OF_CLUSTERING,
-                (1..attempts.len() as u32).map(|number| schedule.clustering(number).levels).sum(),
+                (1..solves.len() as u32).map(|number| schedule.clustering(number).levels).sum(),
             ),
             (THE_REST, 1),
         ];

@@ -91,7 +91,7 @@ mod tests {
 
             let is_valid = proposed[0] == proposed[1] && proposed[0].iter().all(|&cents| cents <= 1);
             let kept = proposed[0].map(|cents| if is_valid { cents as u64 } else { 0 });
-            let mut open = |value: &Int| machine.open_rows(&value.low_bits(8), Leak::Balance).unwrap();
+            let mut open = |value: &Int| machine.open_rows(&value.low_bits(8), Leak::Settled).unwrap();
             assert_eq!(checked.setoffs.0.each_ref().map(&mut open), [kept; 2], "{proposed:?}");
             assert_eq!(open(&checked.total), [kept[0] + kept[1]]);
             assert_eq!(open(&Int::from(&checked.refused)), [u64::from(!is_valid)]);

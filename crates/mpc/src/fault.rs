@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use gridlock_circuit::Abort;
 use gridlock_sharing::ServerId;
 
-use crate::{LinkError, Step, Tag, Transport};
+use crate::{LinkError, Tag, Topic, Transport};
 
 /// Why a member gave up. None of these depends on a secret.
 ///
@@ -30,16 +30,16 @@ pub enum Fault {
     #[error("server {0} holds other keys for this attempt")]
     KeysDiffer(ServerId),
     /// Somebody told two members different things.
-    #[error("server {peer} was told something else, as step {step:?} showed")]
+    #[error("server {peer} was told something else, as step {topic:?} showed")]
     TranscriptsDiffer {
         /// The member whose hash differs from ours.
         peer: ServerId,
         /// The comparison.
-        step: Step,
+        topic: Topic,
     },
     /// Five opened shares are not a degree-2 sharing of bits.
     #[error("the shares opened at step {0:?} do not fit together")]
-    InconsistentShares(Step),
+    InconsistentShares(Topic),
     /// Some AND gate was wrong, or somebody lied during the check.
     #[error("the check of the AND gates failed")]
     WrongProduct,

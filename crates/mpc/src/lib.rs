@@ -37,7 +37,7 @@ pub use committee::Committee;
 pub use fault::Fault;
 pub use member::Member;
 pub use prss::KeyUse;
-pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Tag, Transport};
+pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Topic, Transport};
 pub use tuning::Tuning;
 
 /// The planes of a share: its three coordinates in GF(8).

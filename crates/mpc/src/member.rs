@@ -14,7 +14,7 @@ use crate::party::{Party, Wire};
 use crate::prss::{KeyUse, PrssKeys};
 use crate::shuffle::Exchanges;
 use crate::verified::Verified;
-use crate::{Committee, Fault, PLANES, Step, Transport, Tuning};
+use crate::{Committee, Fault, PLANES, Topic, Transport, Tuning};
 
 /// Beyond this many rows, the trips of a check are nothing beside a shuffle.
 const LONG_ROWS: usize = 1 << 23;
@@ -191,7 +191,7 @@ impl Backend for Member {
     }
 
     fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        Ok(self.party.coin(Step::Coin)?)
+        Ok(self.party.coin(Topic::Coin)?)
     }
 
     fn begin_layers(&mut self, layers: u64) {

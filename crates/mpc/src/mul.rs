@@ -19,7 +19,7 @@ use crate::verify::batch::Batch;
 use crate::verify::checker::Checker;
 use crate::verify::claim::BlindClaim;
 use crate::verify::tile_buffer::{Gates, TileBuffer};
-use crate::{Fault, PLANES, Step, Tuning};
+use crate::{Fault, PLANES, Topic, Tuning};
 
 /// A layer wider than this takes several round trips, which bounds the lane's working space.
 const WINDOW_WORDS: usize = 1 << 19;
@@ -126,7 +126,7 @@ impl Lane {
             }
         }
         self.party.reshare_into(
-            Step::And,
+            Topic::And,
             Audience::Trio(self.receivers.roles()),
             xor_share,
             shares.each_mut().map(|plane| &mut **plane),

@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::committee::{LagrangeConstants, PartyIndex, Trio};
 use crate::party::Wire;
-use crate::{Committee, Fault, Step, Tuning};
+use crate::{Committee, Fault, Topic, Tuning};
 
 /// One member's keys.
 #[derive(Default)]
@@ -111,12 +111,12 @@ fn contribute(wire: &mut Wire, groups: &[Holders]) -> Result<Vec<Contributions>,
     }
     for peer in me.others() {
         for group in shared_with(peer, groups) {
-            wire.send(peer, Step::KeyContribution, &contributions[group][me.index()])?;
+            wire.send(peer, Topic::KeyContribution, &contributions[group][me.index()])?;
         }
     }
     for peer in me.others() {
         for group in shared_with(peer, groups) {
-            wire.recv(peer, Step::KeyContribution, &mut contributions[group][peer.index()])?;
+            wire.recv(peer, Topic::KeyContribution, &mut contributions[group][peer.index()])?;
         }
     }
     Ok(contributions)
@@ -148,11 +148,11 @@ fn confirm(wire: &mut Wire, groups: &[Holders], seeds: &[Seed]) -> Result<(), Fa
     };
     let me = lagrange.me();
     for peer in me.others() {
-        wire.send(peer, Step::KeyConfirmation, &digest(peer, me))?;
+        wire.send(peer, Topic::KeyConfirmation, &digest(peer, me))?;
     }
     for peer in me.others() {
         let mut theirs = [0; 4];
-        wire.recv(peer, Step::KeyConfirmation, &mut theirs)?;
+        wire.recv(peer, Topic::KeyConfirmation, &mut theirs)?;
         if theirs != digest(peer, peer) {
             return Err(wire.fail(Fault::KeysDiffer(lagrange.server(peer))));
         }

@@ -48,8 +48,8 @@ pub enum LinkError {
     #[error("the connection ended: {0}")]
     Disconnected(String),
     /// The next message had another tag.
-    #[error("its message belongs to another step")]
-    WrongStep,
+    #[error("its message belongs to another topic")]
+    WrongTopic,
     /// The next message had another length.
     #[error("its message has the wrong length")]
     WrongLength,
@@ -61,10 +61,10 @@ pub enum LinkError {
     Closed,
 }
 
-/// The steps of the protocol. Every message belongs to one.
+/// The parts of the protocol. Every message belongs to one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
-pub enum Step {
+pub enum Topic {
     /// Set-up: contributions to the keys that sender and receiver share.
     KeyContribution,
     /// Set-up: a hash of those keys.
@@ -126,27 +126,27 @@ pub enum Step {
 /// What a message is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag {
-    /// Its step.
-    pub step: Step,
-    /// Whether it is a king's answer, in a step that goes through a king.
+    /// Its topic.
+    pub topic: Topic,
+    /// Whether it is a king's answer, in a topic that goes through a king.
     pub from_king: bool,
 }
 
 impl Tag {
     /// A byte that no other tag has, for the wire.
     pub fn code(self) -> u8 {
-        self.step as u8 * 2 + u8::from(self.from_king)
+        self.topic as u8 * 2 + u8::from(self.from_king)
     }
 }
 
-impl From<Step> for Tag {
-    fn from(step: Step) -> Self {
-        Self { step, from_king: false }
+impl From<Topic> for Tag {
+    fn from(topic: Topic) -> Self {
+        Self { topic, from_king: false }
     }
 }
 
 impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}{}", self.step, if self.from_king { " (the king's answer)" } else { "" })
+        write!(f, "{:?}{}", self.topic, if self.from_king { " (the king's answer)" } else { "" })
     }
 }

@@ -13,7 +13,7 @@ use crate::mul::{self, Lane};
 use crate::party::Party;
 use crate::shuffle::{CombinedClaim, Exchanges};
 use crate::verify::claim::BlindClaim;
-use crate::{Fault, PLANES, Step, Tuning};
+use crate::{Fault, PLANES, Topic, Tuning};
 
 /// Shows that every gate of every lane and every exchange so far has been checked.
 ///
@@ -50,20 +50,20 @@ impl<'a> Verified<'a> {
     /// Makes a column public. The result is right, or this fails.
     pub fn open(&mut self, column: &Column) -> Result<Vec<u64>, Fault> {
         if column.plane_words() <= self.tuning.direct_words {
-            return self.party.open_checked(Step::OpenShares, column);
+            return self.party.open_checked(Topic::OpenShares, column);
         }
         // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
         // kings costs 1.2, and one short opening then checks the whole announcement.
         let mut bits = Column::zeros(1, column.len()).into_words();
         if bits.len() <= self.tuning.batch_words {
-            self.party.announce(Step::OpenWide, planes(column), &mut bits)?;
+            self.party.announce(Topic::OpenWide, planes(column), &mut bits)?;
         } else {
             announce_in_pieces(self.open_workers, planes(column), &mut bits)?;
             self.open_workers.iter().for_each(|open_worker| self.party.adopt_announcements(open_worker));
         }
-        let coin = self.party.coin_and_compare(Step::OpenWeights, Step::OpenTranscript)?;
+        let coin = self.party.coin_and_compare(Topic::OpenWeights, Topic::OpenTranscript)?;
         let error = weighted_error(&coin, planes(column), &bits);
-        if self.party.open_checked(Step::OpenError, &error)? != [0] {
+        if self.party.open_checked(Topic::OpenError, &error)? != [0] {
             return Err(self.party.wire.fail(Fault::WrongOpening));
         }
         Ok(bits)
@@ -81,7 +81,7 @@ fn announce_in_pieces(
         let pieces = open_workers.iter_mut().zip(bits.chunks_mut(piece_words)).enumerate();
         let threads = Vec::from_iter(pieces.map(|(piece, (open_worker, bits))| {
             let shares = shares.map(|plane| &plane[piece * piece_words..][..bits.len()]);
-            scope.spawn(move || open_worker.announce(Step::OpenWide, shares, bits))
+            scope.spawn(move || open_worker.announce(Topic::OpenWide, shares, bits))
         }));
         threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|bug| resume_unwind(bug)))
     })

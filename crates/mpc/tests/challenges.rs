@@ -5,25 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_mpc::{PLANES, Step};
+use gridlock_mpc::{PLANES, Topic};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};
 
 /// The steps that open a coin for a check.
-const COINS: [Step; 6] = [
-    Step::BatchWeights,
-    Step::BatchBlend,
-    Step::MergeCoin,
-    Step::ShrinkCoin,
-    Step::ExchangeWeights,
-    Step::OpenWeights,
+const COINS: [Topic; 6] = [
+    Topic::BatchWeights,
+    Topic::BatchBlend,
+    Topic::MergeCoin,
+    Topic::ShrinkCoin,
+    Topic::ExchangeWeights,
+    Topic::OpenWeights,
 ];
 const COIN_BYTES: usize = 32;
 /// So many of them key the stream from which the challenges are taken.
 const KEY_BYTES: usize = 16;
 
 /// Every message, by channel, sender, receiver and index.
-type Transcript = BTreeMap<(usize, ServerId, ServerId, usize), (Step, Vec<u8>)>;
+type Transcript = BTreeMap<(usize, ServerId, ServerId, usize), (Topic, Vec<u8>)>;
 
 /// Gates, a shuffle and a wide opening. With `fixed_keys`, the messages depend on `secret` and `alter` alone.
 fn transcript(
@@ -35,7 +35,7 @@ fn transcript(
     let sink = log.clone();
     let mut harness = Harness::new(1).tap(move |message| {
         let address = (message.channel, message.from, message.to, message.index);
-        sink.lock().unwrap().insert(address, (message.tag.step, message.payload.clone()));
+        sink.lock().unwrap().insert(address, (message.tag.topic, message.payload.clone()));
         alter(message);
         Fate::Deliver
     });
@@ -77,14 +77,14 @@ fn every_check_depends_on_its_coin() {
         unaltered == transcript(&secret, true, |_| {}),
         "something else is random, so this shows nothing"
     );
-    for step in COINS {
+    for topic in COINS {
         for byte in [0, 5, 10, KEY_BYTES - 1] {
             let altered = transcript(&secret, true, move |message| {
-                if message.tag.step == step {
+                if message.tag.topic == topic {
                     flip_coin(message, byte);
                 }
             });
-            assert!(altered != unaltered, "the check goes the same way whatever byte {byte} of {step:?} is");
+            assert!(altered != unaltered, "the check goes the same way whatever byte {byte} of {topic:?} is");
         }
     }
 }
@@ -94,10 +94,10 @@ fn no_coin_of_a_check_comes_twice_in_one_attempt_or_in_two() {
     let (secret, mut seen) = (Secret::new(128, &[0, 0]), BTreeSet::new());
     for _attempt in 0..2 {
         let mut steps = BTreeSet::new();
-        for ((_, from, to, _), (step, share)) in transcript(&secret, false, |_| {}) {
-            if COINS.contains(&step) {
-                assert!(seen.insert((from, to, share)), "{from} opens the same share again at {step:?}");
-                steps.insert(step);
+        for ((_, from, to, _), (topic, share)) in transcript(&secret, false, |_| {}) {
+            if COINS.contains(&topic) {
+                assert!(seen.insert((from, to, share)), "{from} opens the same share again at {topic:?}");
+                steps.insert(topic);
             }
         }
         assert_eq!(steps, COINS.into(), "a check drew no coin");

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Lane};
-use gridlock_mpc::{Committee, Fault, Member, PLANES, Step, Tag, Tuning};
+use gridlock_mpc::{Committee, Fault, Member, PLANES, Tag, Topic, Tuning};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Label, Prg, Seed, Seeds, ServerId, planes_of};
 
@@ -104,7 +104,7 @@ fn a_gate_sums_any_number_of_products_for_the_traffic_of_one() {
         });
         assert_eq!(opened, inputs.each_ref().map(sum));
         let log = log.lock().unwrap();
-        log.iter().filter(|m| m.tag.step == Step::And).map(|m| m.payload.len()).sum::<usize>()
+        log.iter().filter(|m| m.tag.topic == Topic::And).map(|m| m.payload.len()).sum::<usize>()
     };
     let shapes = [(65, 3), (0, 2), (100_003, 3), (70_000, 1), (1, 40)];
     assert_eq!(traffic(shapes), traffic(shapes.map(|(len, _)| (len, 1))));
@@ -156,8 +156,8 @@ fn non_receivers_run_eight_layers_ahead_and_no_further() {
     let senders = Arc::new(Mutex::new(Vec::new()));
     let sink = senders.clone();
     let harness = Harness::new(1).tap(move |message| {
-        sink.lock().unwrap().extend((message.tag.step == Step::And).then_some(message.from));
-        if message.tag.step == Step::And { Fate::Withhold } else { Fate::Deliver }
+        sink.lock().unwrap().extend((message.tag.topic == Topic::And).then_some(message.from));
+        if message.tag.topic == Topic::And { Fate::Withhold } else { Fate::Deliver }
     });
     let _ = harness
         .run(|_, member| scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 1)), 20));
@@ -171,7 +171,7 @@ fn non_receivers_run_eight_layers_ahead_and_no_further() {
 fn no_lane_waits_for_the_check_of_another() {
     let (begun, changed) = (Mutex::new(HashSet::new()), Condvar::new());
     let mut harness = Harness::new(2).tap(move |message| {
-        if message.tag.step == Step::BatchTranscript {
+        if message.tag.topic == Topic::BatchTranscript {
             let mut begun = begun.lock().unwrap();
             begun.insert((message.from, message.channel));
             changed.notify_all();
@@ -249,7 +249,7 @@ fn no_mask_is_used_twice_in_any_lane_or_attempt() {
         });
     }
     let mut seen = HashSet::new();
-    for message in log.lock().unwrap().iter().filter(|message| message.tag.step == Step::And) {
+    for message in log.lock().unwrap().iter().filter(|message| message.tag.topic == Topic::And) {
         assert!(message.payload.as_chunks::<8>().0.iter().all(|&word| seen.insert((message.to, word))));
     }
     assert!(seen.len() > 50_000);
@@ -273,7 +273,7 @@ fn every_part_of_a_sum_is_masked() {
         let outcomes = harness.run_with(|me, transport| harness.member_with_keys(me, transport, key), script);
         assert!(outcomes.iter().all(Result::is_ok));
         let log = log.lock().unwrap();
-        let sums = [Step::And, Step::BatchGram, Step::ShrinkGram, Step::MergeCrossTerm].map(Tag::from);
+        let sums = [Topic::And, Topic::BatchGram, Topic::ShrinkGram, Topic::MergeCrossTerm].map(Tag::from);
         let parts = log.iter().filter(|message| sums.contains(&message.tag));
         BTreeMap::from_iter(parts.map(|m| ((m.channel, m.from, m.to, m.index), m.payload.clone())))
     });
@@ -293,7 +293,7 @@ fn every_part_of_an_announcement_is_masked() {
     let (harness, log) = recorded(small(1));
     harness.run_honestly(|_, member| member.open(&Column::zeros(PLANES, 64 * 500)));
     let log = log.lock().unwrap();
-    let parts = log.iter().filter(|message| message.tag == Step::OpenWide.into());
+    let parts = log.iter().filter(|message| message.tag == Topic::OpenWide.into());
     let words: Vec<_> = parts.flat_map(|part| part.payload.as_chunks::<8>().0).collect();
     assert_eq!((words.len(), HashSet::<_>::from_iter(&words).len()), (2 * 500, 500));
 }
@@ -307,7 +307,7 @@ fn the_last_claim_is_blinded_before_it_is_opened() {
         member.open(&product[0])
     });
     let log = log.lock().unwrap();
-    let shares: Vec<_> = log.iter().filter(|message| message.tag.step == Step::ClaimOpening).collect();
+    let shares: Vec<_> = log.iter().filter(|message| message.tag.topic == Topic::ClaimOpening).collect();
     assert_eq!(shares.len(), 20);
     assert!(shares.iter().all(|share| !share.payload.as_chunks().0.contains(&[0; 8])));
 }

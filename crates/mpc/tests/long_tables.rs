@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_mpc::{Fault, MAX_UNREAD_BYTES, PLANES, Step};
+use gridlock_mpc::{Fault, MAX_UNREAD_BYTES, PLANES, Topic};
 use gridlock_mpc_harness::{Fate, Harness, Message};
 
 const BLOCK_ROWS: usize = 1 << 16;
@@ -33,9 +33,9 @@ fn fails_the_check(outcomes: &[Result<Vec<u64>, Fault>]) -> bool {
 }
 
 /// Whether it is of this step, and goes from one party index to another.
-fn is_on(message: &Message, step: Step, (from, to): (usize, usize)) -> bool {
+fn is_on(message: &Message, topic: Topic, (from, to): (usize, usize)) -> bool {
     let members = Harness::new(1).committee.members();
-    (message.tag, message.from, message.to) == (step.into(), members[from], members[to])
+    (message.tag, message.from, message.to) == (topic.into(), members[from], members[to])
 }
 
 /// Whether it holds one whole column. The tags and the probe go eight columns at a time.
@@ -48,7 +48,7 @@ fn no_pad_repeats_in_any_block_column_or_pass() {
     let words = Arc::new(Mutex::new(Vec::new()));
     let sink = words.clone();
     let outcomes = shuffle_zeros(2 * BLOCK_ROWS, 10, move |message| {
-        if matches!(message.tag.step, Step::ExchangeHop | Step::ExchangeReturn) {
+        if matches!(message.tag.topic, Topic::ExchangeHop | Topic::ExchangeReturn) {
             // A king gives two members the same answer.
             let hearer = message.tag.from_king.then_some(message.to);
             let sample = message.payload.as_chunks::<16>().0.iter().step_by(16);
@@ -67,7 +67,7 @@ fn flipping_every_row_before_a_hop_and_after_it_is_caught() {
     const ROWS: usize = 2 * BLOCK_ROWS;
     assert!(fails_the_check(&shuffle_zeros(ROWS, 1, |message| {
         let is_around =
-            [(0, 4), (1, 3)].iter().any(|&party_indices| is_on(message, Step::ExchangeHop, party_indices));
+            [(0, 4), (1, 3)].iter().any(|&party_indices| is_on(message, Topic::ExchangeHop, party_indices));
         if is_around && is_data(message, ROWS) {
             message.payload.iter_mut().for_each(|byte| *byte = !*byte);
         }
@@ -79,7 +79,7 @@ fn errors_in_the_output_do_not_cancel_and_the_last_row_counts() {
     const ROWS: usize = 2 * BLOCK_ROWS + 3;
     for rows in [&[5, 5 + 2048][..], &[5, 5 + BLOCK_ROWS], &[ROWS - 1]] {
         let outcomes = shuffle_zeros(ROWS, 1, move |message| {
-            if is_on(message, Step::ExchangeReturn, (2, 0)) && is_data(message, ROWS) {
+            if is_on(message, Topic::ExchangeReturn, (2, 0)) && is_data(message, ROWS) {
                 rows.iter().for_each(|row| message.payload[row / 8] ^= 1 << (row % 8));
             }
         });
@@ -96,7 +96,7 @@ fn the_same_error_in_both_halves_of_the_probe_is_caught() {
     let sent = Mutex::new(0);
     assert!(fails_the_check(&shuffle_zeros(ROWS, 1, move |message| {
         // Tags return by other links, so the first eight passes on this one are the probe's.
-        if is_on(message, Step::ExchangeReturn, (3, 0)) {
+        if is_on(message, Topic::ExchangeReturn, (3, 0)) {
             let mut sent = sent.lock().unwrap();
             message.payload[0] ^= u8::from([0, 4 * MESSAGES_A_PASS].contains(&*sent));
             *sent += 1;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column, ColumnBatch, Ways};
 use gridlock_kernels::transpose::to_rows;
-use gridlock_mpc::{Fault, Step, Tag};
+use gridlock_mpc::{Fault, Tag, Topic};
 use gridlock_mpc_harness::{Exchange, Fate, Harness, Message};
 use gridlock_sharing::{Gf8, ServerId};
 use lies::{Address, Lie, address, in_parallel};
@@ -65,7 +65,8 @@ impl Outcome {
     /// How many columns honest members began to open.
     fn openings(&self, liars: &[ServerId]) -> usize {
         let mut counts = BTreeMap::new();
-        for message in self.sent.iter().filter(|m| m.tag.step == Step::OpenShares && !liars.contains(&m.from))
+        for message in
+            self.sent.iter().filter(|m| m.tag.topic == Topic::OpenShares && !liars.contains(&m.from))
         {
             *counts.entry((message.from, message.to)).or_insert(0) += 1;
         }
@@ -166,7 +167,7 @@ impl Map {
         // A pass sends at most one message with each tag from one member to another.
         let mut links = BTreeMap::<(ServerId, ServerId, Tag), Vec<&Message>>::new();
         for message in
-            outcome.sent.iter().filter(|m| matches!(m.tag.step, Step::ExchangeHop | Step::ExchangeReturn))
+            outcome.sent.iter().filter(|m| matches!(m.tag.topic, Topic::ExchangeHop | Topic::ExchangeReturn))
         {
             links.entry((message.from, message.to, message.tag)).or_default().push(message);
         }
@@ -189,7 +190,7 @@ impl Map {
         let passes: Vec<_> = [tags, probe, index, data].into_iter().filter(|pass| !pass.is_empty()).collect();
         assert!(passes.iter().all(|pass| pass.len() == 13), "nine hops and four to return");
         let check =
-            outcome.sent.into_iter().filter(|message| message.tag.step > Step::ExchangeProgress).collect();
+            outcome.sent.into_iter().filter(|message| message.tag.topic > Topic::ExchangeProgress).collect();
         Self { passes, again, check }
     }
 
@@ -250,26 +251,27 @@ fn every_lie_in_every_kind_of_pass_is_caught_before_anything_is_opened() {
 #[test]
 fn every_lie_in_the_check_is_caught() {
     let check = Map::of(Script::Shuffle, ROWS).check;
-    let steps: BTreeSet<Step> = check.iter().map(|message| message.tag.step).collect();
+    let steps: BTreeSet<Topic> = check.iter().map(|message| message.tag.topic).collect();
     assert_eq!(steps.len(), 5);
     let mut cases = Vec::new();
-    for (step, (turn, lie)) in
-        steps.into_iter().flat_map(|step| (0..).zip(Lie::ALL).map(move |lie| (step, lie)))
+    for (topic, (turn, lie)) in
+        steps.into_iter().flat_map(|topic| (0..).zip(Lie::ALL).map(move |lie| (topic, lie)))
     {
         let [victim, liar, accomplice] = [0, 1, 3].map(|offset| members()[(turn + offset) % 5]);
-        let from = |liar| check.iter().find(|m| (m.tag.step, m.from, m.to) == (step, liar, victim)).unwrap();
+        let from =
+            |liar| check.iter().find(|m| (m.tag.topic, m.from, m.to) == (topic, liar, victim)).unwrap();
         cases.push((vec![from(liar)], lie));
         // Two equal flips cancel in a sum, which changes nothing.
-        if step != Step::ExchangeClaim
+        if topic != Topic::ExchangeClaim
             || !matches!(lie, Lie::FlipFirstBit | Lie::FlipLastBit | Lie::FlipEverything)
         {
             cases.push((vec![from(liar), from(accomplice)], lie));
         }
     }
     // A liar can spoil the verdict for one member alone. It was a true one, so the others may go on.
-    let openings = |step| usize::from(step == Step::ExchangeVerdict);
+    let openings = |topic| usize::from(topic == Topic::ExchangeVerdict);
     in_parallel(&cases, |(targets, lie)| {
-        attack(Script::Shuffle, targets, *lie, openings(targets[0].tag.step))
+        attack(Script::Shuffle, targets, *lie, openings(targets[0].tag.topic))
     });
 }
 
@@ -283,7 +285,7 @@ fn errors_built_to_cancel_within_a_pass_do_not() {
         (0..13).flat_map(move |a| (0..a).map(move |b| (script, [&pass[a], &pass[b]])))
     });
     in_parallel(&pairs.collect::<Vec<_>>(), |&(script, pair)| {
-        let to_the_king = pair.iter().all(|message| message.tag == Step::ExchangeReturn.into());
+        let to_the_king = pair.iter().all(|message| message.tag == Topic::ExchangeReturn.into());
         for secrets in &secrets {
             let outcome = add_errors(script, secrets, &pair.map(|m| m.from), &pair.map(|m| (m, u64::MAX)));
             assert_eq!(outcome.aborted(), !to_the_king, "{:?}", pair.map(address));
@@ -309,7 +311,7 @@ fn a_two_faced_king_is_caught_before_the_coin() {
         for answer in pass.iter().filter(|message| message.tag.from_king) {
             let outcome = add_errors(Script::Shuffle, &opposites(ROWS)[1], &[answer.from], &[(answer, 1)]);
             assert!(outcome.honest.iter().all(Option::is_some));
-            assert!(outcome.sent.iter().all(|message| message.tag.step != Step::ExchangeClaim));
+            assert!(outcome.sent.iter().all(|message| message.tag.topic != Topic::ExchangeClaim));
         }
     }
 }
@@ -323,8 +325,8 @@ fn a_right_guess_of_a_mate_fails_like_a_wrong_one() {
     for script in [Script::Exchange, Script::Inverse, Script::Shuffle] {
         let map = Map::of(script, 2);
         let hop = |from: usize, to: usize| {
-            let link = (members()[from], members()[to], Step::ExchangeHop);
-            map.data().iter().find(|message| (message.from, message.to, message.tag.step) == link).unwrap()
+            let link = (members()[from], members()[to], Topic::ExchangeHop);
+            map.data().iter().find(|message| (message.from, message.to, message.tag.topic) == link).unwrap()
         };
         // The hand-overs in the order of the path. The leaver before a hop and the joiner after it
         // are the two who are not in its trio, or one of them twice.

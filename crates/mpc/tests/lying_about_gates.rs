@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Backend, Column};
-use gridlock_mpc::{Committee, Fault, LinkError, PLANES, Step, Tag, Tuning};
+use gridlock_mpc::{Committee, Fault, LinkError, PLANES, Tag, Topic, Tuning};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Label, Prg, Seeds, ServerId, planes_of};
 use lies::{Address, Lie, address, in_parallel};
@@ -32,12 +32,12 @@ impl Outcome {
         self.honest.iter().any(Option::is_some)
     }
 
-    fn reached(&self, step: Step) -> bool {
-        self.sent.iter().any(|message| message.tag.step == step)
+    fn reached(&self, topic: Topic) -> bool {
+        self.sent.iter().any(|message| message.tag.topic == topic)
     }
 
     fn opened_anything(&self) -> bool {
-        self.reached(Step::OpenShares) || self.reached(Step::OpenWide)
+        self.reached(Topic::OpenShares) || self.reached(Topic::OpenWide)
     }
 
     fn showed(&self, wanted: impl Fn(&Fault) -> bool) -> bool {
@@ -122,15 +122,15 @@ fn attack(targets: &[&Message], lie: Lie) {
 
     // A repeated message spoils the step after its own. Two equal flips may cancel. A single flip
     // may hit the diagonal of a Gram matrix, which is never used.
-    let step = targets[0].tag.step;
+    let topic = targets[0].tag.topic;
     let is_flip = matches!(lie, Lie::FlipFirstBit | Lie::FlipLastBit | Lie::FlipEverything);
     let may_pass = lie == Lie::Repeat
-        || is_flip && (targets.len() > 1 || matches!(step, Step::BatchGram | Step::ShrinkGram))
+        || is_flip && (targets.len() > 1 || matches!(topic, Topic::BatchGram | Topic::ShrinkGram))
         // What two liars say to each other is their own affair.
         || targets.iter().all(|target| liars.contains(&target.to));
     for outcome in outcomes {
         assert!(outcome.aborted() || may_pass, "unnoticed: {what}");
-        let before_the_verdict = step < Step::ClaimOpening || step == Step::Coin && lie != Lie::Repeat;
+        let before_the_verdict = topic < Topic::ClaimOpening || topic == Topic::Coin && lie != Lie::Repeat;
         assert!(!(before_the_verdict && outcome.aborted() && outcome.opened_anything()), "opened: {what}");
     }
 }
@@ -139,7 +139,7 @@ fn attack(targets: &[&Message], lie: Lie) {
 fn kinds(messages: &[Message]) -> BTreeMap<(Tag, bool), Vec<&Message>> {
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for message in messages {
-        let is_wide_layer = message.tag.step == Step::And && message.payload.len() > 16 * 8;
+        let is_wide_layer = message.tag.topic == Topic::And && message.payload.len() > 16 * 8;
         kinds.entry((message.tag, is_wide_layer)).or_default().push(message);
     }
     kinds
@@ -149,8 +149,8 @@ fn kinds(messages: &[Message]) -> BTreeMap<(Tag, bool), Vec<&Message>> {
 fn every_lie_at_every_step_is_caught_or_harmless() {
     let (messages, mut dice) = (honest_messages(), Prg::new(&[1; 32]));
     let kinds = kinds(&messages);
-    let steps: BTreeSet<u8> = kinds.keys().map(|(tag, _)| tag.step as u8).collect();
-    assert!(steps.into_iter().eq(0..=Step::Coin as u8), "the circuit must take every step");
+    let steps: BTreeSet<u8> = kinds.keys().map(|(tag, _)| tag.topic as u8).collect();
+    assert!(steps.into_iter().eq(0..=Topic::Coin as u8), "the circuit must take every step");
 
     let mut cases = Vec::new();
     for (messages, lie) in kinds.values().flat_map(|messages| Lie::ALL.map(|lie| (messages, lie))) {
@@ -172,7 +172,7 @@ fn every_lie_in_every_message_is_caught_or_harmless() {
 /// layer that it is not king of. All five then hold a consistent sharing of a wrong product.
 fn add_errors(word: u64, liar: ServerId, errors: &[(usize, u64)]) -> Outcome {
     let (errors, is_wide) =
-        (errors.to_vec(), |m: &Message| m.tag == Step::And.into() && m.payload.len() > 16 * 8);
+        (errors.to_vec(), |m: &Message| m.tag == Topic::And.into() && m.payload.len() > 16 * 8);
     run(word, &[liar], move |message, earlier| {
         if is_wide(message) && !earlier.iter().any(|old| old.from == liar && is_wide(old)) {
             for &(word, bits) in &errors {
@@ -216,7 +216,7 @@ fn errors_in_sums_of_products_do_not_cancel() {
     let cases: Vec<_> = gaps.into_iter().flat_map(|gap| members().map(|liar| (gap, liar))).collect();
     in_parallel(&cases, |&(gap, liar)| {
         let mut harness = Harness::new(1).tap(move |message| {
-            if message.from == liar && message.tag.step == Step::And {
+            if message.from == liar && message.tag.topic == Topic::And {
                 BTreeSet::from([3, 3 + gap]).iter().for_each(|word| message.payload[8 * word] ^= 1);
             }
             Fate::Deliver
@@ -243,7 +243,7 @@ fn a_wrong_gate_is_caught_in_any_batch_of_any_lane() {
         message.payload[0] ^= u8::from(message.channel == second_lane);
         Fate::Deliver
     })];
-    for part in kinds(&honest_messages())[&(Step::And.into(), true)].iter().map(|part| address(part)) {
+    for part in kinds(&honest_messages())[&(Topic::And.into(), true)].iter().map(|part| address(part)) {
         outcomes.push(run(1, &[part.1], move |message, _| {
             *message.payload.last_mut().unwrap() ^= u8::from(address(message) == part);
             Fate::Deliver
@@ -279,7 +279,7 @@ fn two_liars_whose_errors_cancel_change_nothing() {
     let [a, b, king, ..] = members();
     let outcome = run(1, &[a, b], move |message, _| {
         let to_the_king =
-            message.tag == Step::And.into() && message.to == king && message.payload.len() > 16 * 8;
+            message.tag == Topic::And.into() && message.to == king && message.payload.len() > 16 * 8;
         message.payload[3] ^= u8::from(to_the_king);
         Fate::Deliver
     });
@@ -290,13 +290,17 @@ fn two_liars_whose_errors_cancel_change_nothing() {
 #[test]
 fn a_two_faced_king_is_caught_before_any_verdict() {
     for answer in honest_messages().iter().filter(|message| message.tag.from_king) {
-        let (target, step) = (address(answer), answer.tag.step);
+        let (target, topic) = (address(answer), answer.tag.topic);
         let outcome = run(1, &[answer.from], move |message, _| {
             message.payload[7] ^= u8::from(address(message) == target);
             Fate::Deliver
         });
         assert!(outcome.honest.iter().all(Option::is_some), "{target:?}");
-        assert!(!outcome.reached(if step == Step::OpenWide { Step::OpenError } else { Step::ClaimOpening }));
+        assert!(!outcome.reached(if topic == Topic::OpenWide {
+            Topic::OpenError
+        } else {
+            Topic::ClaimOpening
+        }));
     }
 }
 
@@ -304,7 +308,7 @@ fn a_two_faced_king_is_caught_before_any_verdict() {
 #[test]
 fn a_two_faced_member_of_a_trio_is_caught_before_any_verdict() {
     let messages = honest_messages();
-    let parts = &kinds(&messages)[&(Step::And.into(), false)];
+    let parts = &kinds(&messages)[&(Topic::And.into(), false)];
     let is_answered = |part: &&&Message| {
         parts.iter().any(|other| (other.channel, other.from, other.to) == (part.channel, part.to, part.from))
     };
@@ -316,7 +320,7 @@ fn a_two_faced_member_of_a_trio_is_caught_before_any_verdict() {
             Fate::Deliver
         });
         assert!(outcome.honest.iter().all(Option::is_some), "{target:?}");
-        assert!(!outcome.reached(Step::ClaimOpening));
+        assert!(!outcome.reached(Topic::ClaimOpening));
     });
 }
 
@@ -325,13 +329,13 @@ fn a_two_faced_member_of_a_trio_is_caught_before_any_verdict() {
 #[test]
 fn no_coin_is_tossed_while_a_part_of_a_narrow_layer_is_kept_back() {
     let messages = honest_messages();
-    let parts = kinds(&messages).remove(&(Step::And.into(), false)).unwrap();
+    let parts = kinds(&messages).remove(&(Topic::And.into(), false)).unwrap();
     let only_layer: Vec<_> = parts.into_iter().map(address).filter(|part| part.0 == LANE + 2).collect();
     assert_eq!(only_layer.len(), 8);
     for target in only_layer {
         let outcome = run(1, &[target.1], move |message, _| Lie::Silence.tell_in(&[target], message, &[]));
         assert!(outcome.honest.iter().all(Option::is_some), "{target:?}");
-        assert!(!outcome.sent.iter().any(|m| m.channel == LANE + 3 && m.tag.step == Step::BatchWeights));
+        assert!(!outcome.sent.iter().any(|m| m.channel == LANE + 3 && m.tag.topic == Topic::BatchWeights));
     }
 }
 
@@ -342,48 +346,49 @@ fn honest_members_catch_a_two_faced_king_by_themselves() {
     let [_, king, first, second, _] = members();
     let outcome = run(1, &[king], move |message, _| {
         message.payload[0] ^=
-            u8::from(message.tag == Tag { step: Step::And, from_king: true } && message.to == second);
+            u8::from(message.tag == Tag { topic: Topic::And, from_king: true } && message.to == second);
         Fate::Deliver
     });
     let batch_digests = |from, to| -> Vec<&[u8]> {
         let between = |m: &&Message| (m.from, m.to, m.channel) == (from, to, LANE + 1);
-        let digests = outcome.sent.iter().filter(between).filter(|m| m.tag.step == Step::BatchTranscript);
+        let digests = outcome.sent.iter().filter(between).filter(|m| m.tag.topic == Topic::BatchTranscript);
         digests.map(|m| &m.payload[..]).collect()
     };
     assert_ne!(batch_digests(first, second)[0], batch_digests(second, first)[0]);
-    assert!(!outcome.sent.iter().any(|m| m.from == second && m.tag.step == Step::BatchWeights));
+    assert!(!outcome.sent.iter().any(|m| m.from == second && m.tag.topic == Topic::BatchWeights));
 }
 
 /// Two members hear nothing of a gate. If they let their shares of the coin go, a king that had
 /// kept its answer back could fit its error to the coin.
 #[test]
 fn no_coin_is_tossed_while_a_king_keeps_its_answer_back() {
-    let answers = honest_messages().into_iter().filter(|m| m.tag == Tag { step: Step::And, from_king: true });
+    let answers =
+        honest_messages().into_iter().filter(|m| m.tag == Tag { topic: Topic::And, from_king: true });
     let kings: BTreeSet<ServerId> = answers.map(|answer| answer.from).collect();
     assert_eq!(kings.len(), 3, "each member of the wide layer's trio is a king");
     for king in kings {
         let outcome = run(1, &[king], |message, _| {
-            if message.tag == (Tag { step: Step::And, from_king: true }) {
+            if message.tag == (Tag { topic: Topic::And, from_king: true }) {
                 Fate::Withhold
             } else {
                 Fate::Deliver
             }
         });
         assert!(outcome.showed(|fault| matches!(fault, Fault::Link { error: LinkError::Silent, .. })));
-        assert!(!outcome.reached(Step::BatchWeights));
+        assert!(!outcome.reached(Topic::BatchWeights));
     }
 }
 
 #[test]
 fn inconsistent_key_contributions_only_cause_an_abort() {
-    for contribution in honest_messages().iter().filter(|m| m.tag.step == Step::KeyContribution) {
+    for contribution in honest_messages().iter().filter(|m| m.tag.topic == Topic::KeyContribution) {
         let target = address(contribution);
         let outcome = run(1, &[contribution.from], move |message, _| {
             message.payload[31] ^= u8::from(address(message) == target);
             Fate::Deliver
         });
         assert!(outcome.showed(|fault| matches!(fault, Fault::KeysDiffer(_))), "{target:?}");
-        assert!(outcome.honest.iter().all(Option::is_some) && !outcome.reached(Step::And));
+        assert!(outcome.honest.iter().all(Option::is_some) && !outcome.reached(Topic::And));
     }
 }
 
@@ -392,7 +397,7 @@ fn inconsistent_key_contributions_only_cause_an_abort() {
 fn a_wrong_announcement_that_everybody_agrees_on_is_caught() {
     for (liar, words) in members().into_iter().flat_map(|liar| [(liar, 1), (liar, 2)]) {
         let outcome = run(1, &[liar], move |message, _| {
-            if message.tag == Step::OpenWide.into() {
+            if message.tag == Topic::OpenWide.into() {
                 (0..words).for_each(|word| message.payload[8 * word] ^= 1);
             }
             Fate::Deliver
@@ -407,13 +412,13 @@ fn two_liars_cannot_steer_an_opening() {
     let [_, a, _, b, _] = members();
     for errors in 1..64u8 {
         let outcome = run(1, &[a, b], move |message, _| {
-            if message.tag.step == Step::Coin {
+            if message.tag.topic == Topic::Coin {
                 let error = if message.from == a { errors } else { errors >> 3 };
                 (0..PLANES).for_each(|plane| message.payload[32 * plane] ^= error >> plane & 1);
             }
             Fate::Deliver
         });
-        assert!(outcome.honest.iter().all(|fault| *fault == Some(Fault::InconsistentShares(Step::Coin))));
+        assert!(outcome.honest.iter().all(|fault| *fault == Some(Fault::InconsistentShares(Topic::Coin))));
     }
 }
 
@@ -426,7 +431,7 @@ fn two_errors_in_a_long_opening_do_not_cancel() {
     let within_a_piece = [1, 512, 1024, 2048, 4096].map(|gap| vec![0, gap]);
     for words in within_a_piece.into_iter().chain([vec![0]]) {
         let mut harness = Harness::new(2).tap(move |message| {
-            if message.from == liar && message.tag.step == Step::OpenWide {
+            if message.from == liar && message.tag.topic == Topic::OpenWide {
                 words.iter().for_each(|word| message.payload[8 * word] ^= 1);
             }
             Fate::Deliver
@@ -440,7 +445,7 @@ fn two_errors_in_a_long_opening_do_not_cancel() {
 #[test]
 fn a_member_that_has_failed_stays_failed() {
     let harness = Harness::new(2)
-        .tap(|message| if message.tag.step == Step::Coin { Fate::Withhold } else { Fate::Deliver });
+        .tap(|message| if message.tag.topic == Topic::Coin { Fate::Withhold } else { Fate::Deliver });
     harness.run_honestly(|_, member| {
         let (empty, first) = (Column::zeros(PLANES, 0), member.coin().unwrap_err().to_string());
         assert_eq!(member.lanes()[1].and(&[]).unwrap_err().to_string(), first);

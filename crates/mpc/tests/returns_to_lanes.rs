@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Leak, Opener, Span};
-use gridlock_mpc::{Fault, Member, PLANES, Step};
+use gridlock_mpc::{Fault, Member, PLANES, Topic};
 use gridlock_mpc_harness::{Fate, Harness, Message};
 use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
@@ -64,10 +64,10 @@ fn returns(rows: usize, kept: &Span) -> Vec<Message> {
     let sink = log.clone();
     let (outcomes, _) = run(rows, kept, move |message, _| {
         let mut is_routed = is_routed.lock().unwrap();
-        *is_routed |= message.tag.step == Step::ExchangeVerdict;
+        *is_routed |= message.tag.topic == Topic::ExchangeVerdict;
         sink.lock()
             .unwrap()
-            .extend((*is_routed && message.tag.step == Step::ExchangeReturn).then(|| message.clone()));
+            .extend((*is_routed && message.tag.topic == Topic::ExchangeReturn).then(|| message.clone()));
         Fate::Deliver
     });
     let arrived = moved(&noise(WIDTH, rows), &permutation(rows));
@@ -106,10 +106,10 @@ fn every_lie_in_a_return_stops_everyone_before_anything_is_opened() {
         let (outcomes, sent) = run(6 * 64, &kept, move |message, earlier| lie.tell_in(&at, message, earlier));
         assert!(outcomes.iter().all(Result::is_err), "unnoticed: {lie:?} at {at:?}");
         // The route was opened before the lie, as it should be.
-        let openings = sent.iter().filter(|message| message.tag.step == Step::OpenShares).count();
+        let openings = sent.iter().filter(|message| message.tag.topic == Topic::OpenShares).count();
         assert!(openings <= 5 * 4, "opened: {lie:?} at {at:?}");
         // A two-faced king is caught before a verdict on the table, which follows that on the route.
-        let verdicts = sent.iter().filter(|message| message.tag.step == Step::ExchangeVerdict).count();
+        let verdicts = sent.iter().filter(|message| message.tag.topic == Topic::ExchangeVerdict).count();
         assert!(!target.tag.from_king || verdicts <= 5 * 4, "a verdict: {lie:?} at {at:?}");
     });
 }

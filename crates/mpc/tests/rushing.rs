@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_mpc::{Committee, Step};
+use gridlock_mpc::{Committee, Topic};
 use gridlock_mpc_harness::{Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, ServerId};
 
@@ -64,24 +64,24 @@ impl Plot {
     }
 
     fn meddle(&self, message: &mut Message) {
-        let (step, from) = (message.tag.step, message.from);
+        let (topic, from) = (message.tag.topic, message.from);
         let mut seen = self.seen.lock().unwrap();
-        if step > Step::ExchangeClaim {
+        if topic > Topic::ExchangeClaim {
             let share =
-                (step == Step::ExchangeVerdict).then(|| bytemuck::pod_read_unaligned(&message.payload));
+                (topic == Topic::ExchangeVerdict).then(|| bytemuck::pod_read_unaligned(&message.payload));
             seen.after_the_claim.entry(from).or_insert(share);
             self.changed.notify_all();
         }
-        seen.honest_openings += usize::from(step == Step::OpenShares && !self.is_liar(from));
+        seen.honest_openings += usize::from(topic == Topic::OpenShares && !self.is_liar(from));
         // The tags travel eight columns at a time, and the table has one.
-        if step == Step::ExchangeHop && self.is_liar(from) && message.payload.len() == 8 && !seen.spoilt {
+        if topic == Topic::ExchangeHop && self.is_liar(from) && message.payload.len() == 8 && !seen.spoilt {
             (message.payload[0], seen.spoilt) = (message.payload[0] ^ 1, true);
         }
         drop(seen);
 
-        if step == Step::ExchangeClaim && (from, message.to) == (self.staller, self.victim) {
+        if topic == Topic::ExchangeClaim && (from, message.to) == (self.staller, self.victim) {
             add(&mut message.payload, &[self.claim()]);
-        } else if step == Step::ExchangeVerdict && self.is_liar(from) {
+        } else if topic == Topic::ExchangeVerdict && self.is_liar(from) {
             let weight =
                 Gf8::lagrange(self.victim.point(), self.bystanders.map(ServerId::point), from.point());
             add(&mut message.payload, &[0, 1, 2].map(|plane| self.claim() * u64::from(weight.bit(plane))));

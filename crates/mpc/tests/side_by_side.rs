@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use gridlock_circuit::{Abort, Bits, Column, Evaluated, Int, Leak, Opener, Span};
-use gridlock_mpc::{Fault, Member, PLANES, Step};
+use gridlock_mpc::{Fault, Member, PLANES, Topic};
 use gridlock_mpc_harness::{Fate, Harness, Message};
 use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
@@ -91,12 +91,12 @@ fn a_lie_in_a_column_batch_or_a_gate_beside_it_stops_everyone_before_anything_is
     for lanes in [1, 3] {
         let (_, sent) = run(lanes, &noise(WIDTH, ROWS), |_, _| Fate::Deliver);
         let column_batch_bytes = WIDTH / 2 * ROWS / 8;
-        let mut targets = Vec::from_iter(sent.iter().filter(|message| match message.tag.step {
-            Step::ExchangeHop | Step::ExchangeReturn => message.payload.len() == column_batch_bytes,
-            step => step == Step::And && message.index % 8 == 3 && message.from < message.to,
+        let mut targets = Vec::from_iter(sent.iter().filter(|message| match message.tag.topic {
+            Topic::ExchangeHop | Topic::ExchangeReturn => message.payload.len() == column_batch_bytes,
+            topic => topic == Topic::And && message.index % 8 == 3 && message.from < message.to,
         }));
         targets.sort_by_key(|message| address(message));
-        assert!(targets.iter().filter(|message| message.tag.step != Step::And).count() == 2 * ROUNDS * 13);
+        assert!(targets.iter().filter(|message| message.tag.topic != Topic::And).count() == 2 * ROUNDS * 13);
         let lies = Lie::ALL.into_iter().filter(|&lie| lie != Lie::Repeat).cycle();
         in_parallel(&Vec::from_iter(targets.into_iter().step_by(5).zip(lies)), |&(target, lie)| {
             let at = [address(target)];
@@ -104,7 +104,7 @@ fn a_lie_in_a_column_batch_or_a_gate_beside_it_stops_everyone_before_anything_is
                 run(lanes, &noise(WIDTH, ROWS), move |message, earlier| lie.tell_in(&at, message, earlier));
             assert!(outcomes.iter().all(Result::is_err), "unnoticed: {lie:?} at {at:?}");
             // The route was opened before the lie, as it should be.
-            let openings = sent.iter().filter(|message| message.tag.step == Step::OpenShares).count();
+            let openings = sent.iter().filter(|message| message.tag.topic == Topic::OpenShares).count();
             assert!(openings <= 5 * 4, "opened: {lie:?} at {at:?}");
         });
     }

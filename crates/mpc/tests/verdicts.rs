@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
 use gridlock_kernels::gf64::mul;
-use gridlock_mpc::{PLANES, Step};
+use gridlock_mpc::{PLANES, Topic};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};
 
@@ -49,10 +49,10 @@ fn run(word: u64, target: Option<Address>) -> Vec<Message> {
     std::mem::take(&mut log.lock().unwrap())
 }
 
-/// What was opened at `step`, if anything.
-fn opened(messages: &[Message], step: Step) -> Option<Vec<u64>> {
+/// What was opened at `topic`, if anything.
+fn opened(messages: &[Message], topic: Topic) -> Option<Vec<u64>> {
     let all: BTreeMap<_, _> =
-        messages.iter().filter(|message| message.tag.step == step).map(|m| (m.from, &m.payload)).collect();
+        messages.iter().filter(|message| message.tag.topic == topic).map(|m| (m.from, &m.payload)).collect();
     let shares: Vec<_> = all.into_iter().take(3).collect();
     let mut value = vec![0; shares.get(2)?.1.len() / 8 / PLANES];
     for &(server, share) in &shares {
@@ -69,19 +69,19 @@ fn opened(messages: &[Message], step: Step) -> Option<Vec<u64>> {
 
 /// The exchange's verdict, and the error of the gates' last claim.
 fn verdicts(messages: &[Message]) -> [Option<u64>; 2] {
-    let gates = opened(messages, Step::ClaimOpening).map(|claim| mul(claim[0], claim[1]) ^ claim[2]);
-    [opened(messages, Step::ExchangeVerdict).map(|sum| sum[0]), gates]
+    let gates = opened(messages, Topic::ClaimOpening).map(|claim| mul(claim[0], claim[1]) ^ claim[2]);
+    [opened(messages, Topic::ExchangeVerdict).map(|sum| sum[0]), gates]
 }
 
 #[test]
 fn what_a_failed_check_opens_does_not_depend_on_the_secrets() {
-    use Step::*;
+    use Topic::*;
     let honest = run(0, None);
     assert_eq!(verdicts(&honest), [Some(0); 2]);
     // The tags' passes are wider. Lies in them are hidden by keys, so they are not for this test.
-    let is_target = |message: &&Message| match message.tag.step {
+    let is_target = |message: &&Message| match message.tag.topic {
         ExchangeHop | ExchangeReturn => message.payload.len() == 8,
-        step => matches!(step, And | BatchGram | ShrinkGram | MergeCrossTerm | ExchangeClaim),
+        topic => matches!(topic, And | BatchGram | ShrinkGram | MergeCrossTerm | ExchangeClaim),
     };
     let mut steps = BTreeSet::new();
     for target in honest.iter().filter(|message| !message.tag.from_king).filter(is_target) {
@@ -89,7 +89,7 @@ fn what_a_failed_check_opens_does_not_depend_on_the_secrets() {
             [0, u64::MAX, 0x0123_4567_89ab_cdef].map(|word| verdicts(&run(word, Some(address(target)))));
         assert_eq!(others, [first; 2], "at {}, {:?}", target.tag, address(target));
         assert!(first.into_iter().flatten().any(|verdict| verdict != 0), "unnoticed at {}", target.tag);
-        steps.insert(target.tag.step);
+        steps.insert(target.tag.topic);
     }
     assert_eq!(steps.len(), 7);
 }

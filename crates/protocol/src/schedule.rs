@@ -55,7 +55,7 @@ pub enum ScheduleMode {
     Fixed,
     /// Once the result is proved optimal. Servers learn how long that took.
     UntilOptimal,
-    /// Once the night is balanced, which an ordinary one is early. Servers learn how long that took.
+    /// Once the night is settled, which an ordinary one is early. Servers learn how long that took.
     UntilBalanced,
 }
 

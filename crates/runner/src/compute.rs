@@ -107,11 +107,11 @@ pub(crate) fn compute(
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
 /// vote is caught there, before honest members can go different ways.
 pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
-    let theirs = control.swap(ControlMessage::Preference.step(), &[is_in_favour.into()])?;
+    let theirs = control.swap(ControlMessage::Preference.topic(), &[is_in_favour.into()])?;
     let votes_for =
         usize::from(is_in_favour) + theirs.iter().filter(|(_, is_in_favour)| is_in_favour[0] != 0).count();
     let is_carried = votes_for >= WITNESSES;
-    let conclusions = control.swap(ControlMessage::Conclusion.step(), &[is_carried.into()])?;
+    let conclusions = control.swap(ControlMessage::Conclusion.topic(), &[is_carried.into()])?;
     match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_carried)) {
         Some((peer, _)) => Err(RunFault::CheckFailed.by(*peer)),
         None => Ok(is_carried),

@@ -14,16 +14,16 @@ impl DealingLinks for TlsChannel {
     }
 
     fn send(&mut self, peer: ServerId, message: &[u8; 32]) -> Result<(), Complaint> {
-        TlsChannel::send(self, peer, ControlMessage::Deal.step(), message)
+        TlsChannel::send(self, peer, ControlMessage::Deal.topic(), message)
     }
 
     fn recv(&mut self, peer: ServerId, message: &mut [u8; 32]) -> Result<(), Complaint> {
-        TlsChannel::recv(self, peer, ControlMessage::Deal.step(), message)
+        TlsChannel::recv(self, peer, ControlMessage::Deal.topic(), message)
     }
 
     fn confirm(&mut self, name: Digest) -> Result<(), Complaint> {
         if self
-            .swap(ControlMessage::CompareDealings.step(), &name.0)?
+            .swap(ControlMessage::CompareDealings.topic(), &name.0)?
             .iter()
             .any(|(_, theirs)| *theirs != name.0)
         {

@@ -1,13 +1,13 @@
 //! An oblivious solver for multilateral netting: a minimum-cost circulation with cost −1 on every arc.
 //!
-//! Its unit of work is an *attempt* (`solve`), which improves a valid flow in every cell of a partition.
+//! Its unit of work is a *solve* (`solve`), which improves a valid flow in every cell of a partition.
 //!
 //! 1. `presolve` tightens bounds, finds each cell's scale and clips its outliers.
 //! 2. `pdhg` is a diagonally preconditioned primal-dual hybrid gradient method (Chambolle and Pock,
 //!    2011). It ends close to the optimum, but not balanced.
 //! 3. `sweeps` restore feasibility, along forests of wide arcs of low reduced cost.
 //!
-//! A night makes one attempt on the whole economy, and then some in the cells that `clustering` finds (`attempts`).
+//! A night makes one solve on the whole economy, and then some in the cells that `clustering` finds (`solves`).
 //! `pair_netting` and long `rings` come before the first and after the last.
 //! `exact` can go on from there by ε-relaxation (Bertsekas, 1986), with a dual certificate of optimality.
 //!
@@ -16,10 +16,8 @@
 //!
 //! A caller builds a [`Graph`](gridlock_graph::Graph), and calls [`Solver::step`] from [`SolverStage::Begin`] on.
 
-mod attempts;
 mod bound;
 mod clustering;
-pub mod epochs;
 mod exact;
 mod labels;
 mod pair_netting;
@@ -28,7 +26,9 @@ mod presolve;
 mod rings;
 mod schedule;
 mod solve;
+mod solves;
 mod stages;
+pub mod stints;
 mod sweeps;
 #[cfg(test)]
 #[path = "../../graph/tests/common/mod.rs"]
@@ -36,6 +36,6 @@ mod test_graphs;
 
 pub use bound::BoundStage;
 pub use clustering::{ClusterSchedule, ClusterStage};
-pub use schedule::{Census, Schedule, SolveSchedule, StepSizes, Sweep};
+pub use schedule::{Census, Schedule, SolveSchedule, StepLimits, Sweep};
 pub use solve::SolveStage;
 pub use stages::{Next, Solver, SolverStage};

@@ -1,7 +1,7 @@
 //! Netting between pairs of firms, which is the floor under every result.
 //!
-//! The attempts start from it and never lower the total. It is done again after them, so that no two firms
-//! are left owing each other. `journal/the-floor.md` has the argument for accounts that attempts see only in part.
+//! The solves start from it and never lower the total. It is done again after them, so that no two firms
+//! are left owing each other. `journal/the-floor.md` has the argument for accounts that solves see only in part.
 //!
 //! A firm's payables and its receivables are each in ascending order of counterparty: the join confirms
 //! nothing on a side of a book that is not. So a merging network (Batcher, 1968) within each firm puts what

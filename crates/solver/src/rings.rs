@@ -6,7 +6,7 @@
 use gridlock_circuit::{Abort, Bits, Int};
 use gridlock_graph::{Graph, Oblivious, fold_links};
 
-/// How many of its largest payables and receivables a firm offers in the round before the attempts…
+/// How many of its largest payables and receivables a firm offers in the round before the solves…
 pub const FIRST_PORTS: usize = 2;
 /// …and in the round after them.
 ///

@@ -1,19 +1,19 @@
 //! How long each stage runs. It depends on the books' public shapes and on nothing else.
 
 use crate::clustering::ClusterSchedule;
-use crate::epochs::{Epoch, PERIOD, long, short, standard};
+use crate::stints::{PERIOD, Stint, long, short, standard};
 
 /// The sizes at which the solver cuts its work into steps differently. No result depends on them, so a
 /// test lowers them to send a small economy the way of a large one.
 #[derive(Clone, Copy)]
-pub struct StepSizes {
+pub struct StepLimits {
     /// A step of PDHG has about this many iterations times accounts, which takes a few seconds.
     pub step_work: usize,
     /// The most passes in one step of a flood.
     pub flood_passes: usize,
 }
 
-impl StepSizes {
+impl StepLimits {
     /// What every run uses.
     pub const USUAL: Self = Self { step_work: 44_000_000, flood_passes: 48 };
 }
@@ -66,7 +66,7 @@ impl Sweep {
     }
 }
 
-/// The counts for one attempt.
+/// The counts for one solve.
 #[derive(Clone)]
 pub struct SolveSchedule {
     /// Passes of bound tightening.
@@ -74,32 +74,32 @@ pub struct SolveSchedule {
     /// In a large cell, accounts are clipped at this many bits above the typical one.
     pub clip_bits: usize,
     /// The scales of PDHG, from coarse to fine.
-    pub epochs: Vec<Epoch>,
-    /// By how many bits a cell's scale may stay above that of the epoch, while it is far from balanced.
+    pub stints: Vec<Stint>,
+    /// By how many bits a cell's scale may stay above that of the stint, while it is far from balanced.
     pub most_delay_bits: usize,
     /// They move surpluses and shortfalls in turn.
     pub sweeps: Vec<Sweep>,
-    /// The epoch at whose start the search for the next attempt's cells begins. By default it waits for the end.
-    pub clusters_in_epoch: Option<usize>,
+    /// The stint at whose start the search for the next solve's cells begins. By default it waits for the end.
+    pub clusters_in_stint: Option<usize>,
     /// Where steps end.
-    pub sizes: StepSizes,
+    pub sizes: StepLimits,
 }
 
 impl SolveSchedule {
     /// PDHG, between these tightenings and sweeps.
-    pub fn new(tightenings: usize, epochs: Vec<Epoch>, sweeps: Vec<Sweep>) -> Self {
+    pub fn new(tightenings: usize, stints: Vec<Stint>, sweeps: Vec<Sweep>) -> Self {
         Self {
             tightenings,
             clip_bits: 14,
-            epochs,
+            stints,
             most_delay_bits: 10,
             sweeps,
-            clusters_in_epoch: None,
-            sizes: StepSizes::USUAL,
+            clusters_in_stint: None,
+            sizes: StepLimits::USUAL,
         }
     }
 
-    /// The same for an attempt in cells, whose main cell may hold colluders: its [`SPILLS`] do so.
+    /// The same for a solve in cells, whose main cell may hold colluders: its [`SPILLS`] do so.
     fn with_spills(mut self) -> Self {
         self.sweeps
             .iter_mut()
@@ -110,17 +110,17 @@ impl SolveSchedule {
 
     /// The same for a tenth fewer gates an iteration. A short PDHG would lose value by it.
     pub fn measuring_once_a_period(mut self) -> Self {
-        self.epochs.iter_mut().for_each(|epoch| epoch.measures_every = PERIOD);
+        self.stints.iter_mut().for_each(|stint| stint.measures_every = PERIOD);
         self
     }
 
-    /// PDHG's iterations, in all epochs.
+    /// PDHG's iterations, in all stints.
     pub fn iterations(&self) -> usize {
-        self.epochs.last().map_or(0, |epoch| epoch.iterations.end)
+        self.stints.last().map_or(0, |stint| stint.iterations.end)
     }
 
-    pub(crate) fn epoch_of(&self, iteration: usize) -> Option<&Epoch> {
-        self.epochs.iter().find(|epoch| epoch.iterations.contains(&iteration))
+    pub(crate) fn stint_of(&self, iteration: usize) -> Option<&Stint> {
+        self.stints.iter().find(|stint| stint.iterations.contains(&iteration))
     }
 }
 
@@ -147,16 +147,16 @@ impl Census {
 
 /// The counts for one run. `journal/the-schedule.md` says how they were found.
 pub struct Schedule {
-    /// The attempts of the fixed schedule. The first is on the whole economy, and the others are in cells.
-    pub attempts: Vec<SolveSchedule>,
-    /// How the cells are found, for each attempt after the first. Further attempts repeat the last.
+    /// The solves of the fixed schedule. The first is on the whole economy, and the others are in cells.
+    pub solves: Vec<SolveSchedule>,
+    /// How the cells are found, for each solve after the first. Further solves repeat the last.
     pub clusterings: Vec<ClusterSchedule>,
-    /// Before these sweeps of the first, the solver offers to tell whether the night is balanced already.
+    /// Before these sweeps of the first, the solver offers to tell whether the night is settled already.
     pub checks: Vec<usize>,
-    /// Each further attempt in cells.
+    /// Each further solve in cells.
     pub further: SolveSchedule,
     /// How many of those there are, unless the run stops sooner.
-    pub further_attempts: u32,
+    pub further_solves: u32,
     /// Iterations of the search for the prices that give the auditor's bound.
     pub bound_iterations: usize,
     /// Passes that mend the levels of a certificate.
@@ -167,14 +167,14 @@ pub struct Schedule {
     pub refinement_rounds: usize,
 }
 
-/// The first attempt sees nearly all of a real economy's largest debts. If colluders abuse that to coarsen its
-/// scale, the attempts in cells make up for it.
+/// The first solve sees nearly all of a real economy's largest debts. If colluders abuse that to coarsen its
+/// scale, the solves in cells make up for it.
 const FIRST_CLIP_BITS: usize = 20;
 /// With more, the main cell of 400,000 firms may not balance after a short PDHG.
 const LEAN_CLIP_BITS: usize = 11;
-/// Up to so many firms, a run takes minutes at most, and every attempt is a long one.
+/// Up to so many firms, a run takes minutes at most, and every solve is a long one.
 const SMALL: usize = 8192;
-/// Up to so many firms, gates take less time than layers, and the first attempt is a long one. It goes by firms since
+/// Up to so many firms, gates take less time than layers, and the first solve is a long one. It goes by firms since
 /// a few colluders can add any number of accounts.
 const MEDIUM: usize = 75_000;
 /// Beyond so many accounts, it is shortened. Firms then have many partners, and PDHG converges sooner.
@@ -192,40 +192,37 @@ impl Schedule {
     pub fn fixed(census: Census) -> Self {
         let firms = census.firms;
         let cut = ClusterSchedule::for_firms(firms);
-        let (attempts, clusterings) = match firms {
-            0..=8 => (vec![attempt(firms, 4, standard(3), 6)], vec![cut]),
-            9..=16 => (vec![attempt(firms, 4, standard(7), 6)], vec![cut]),
-            17..=63 => (vec![attempt(firms, 8, standard(7), 10)], vec![cut]),
+        let (solves, clusterings) = match firms {
+            0..=8 => (vec![solve(firms, 4, standard(3), 6)], vec![cut]),
+            9..=16 => (vec![solve(firms, 4, standard(7), 6)], vec![cut]),
+            17..=63 => (vec![solve(firms, 8, standard(7), 10)], vec![cut]),
             64..=SMALL => {
-                let first = attempt(firms, 16, long(), 14);
-                (series(first, 5, attempt(firms, 4, standard(7), 10).with_spills()), vec![cut])
+                let first = solve(firms, 16, long(), 14);
+                (series(first, 5, solve(firms, 4, standard(7), 10).with_spills()), vec![cut])
             }
             _ if census.is_thin() || firms <= MEDIUM => {
-                let mut first = attempt(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
+                let mut first = solve(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
                 for sweep in &mut first.sweeps[WEIGHTS.len()..] {
                     (sweep.passes, sweep.looks) = (80, 3);
                 }
                 (series(first, 5, in_cells(4, short(6), 12, 44, 6).with_spills()), vec![cut])
             }
-            // Here every gate counts. The last attempt only wins back the borders, in cells that are very small.
+            // Here every gate counts. The last solve only wins back the borders, in cells that are very small.
             _ => {
-                let mut attempts =
-                    series(lean_first_attempt(census), 3, in_cells(1, short(4), 13, 36, 5).with_spills());
-                attempts[1].clip_bits = LEAN_CLIP_BITS;
-                attempts[2] = in_cells(0, short(2), 6, 20, 3);
+                let mut solves =
+                    series(lean_first_solve(census), 3, in_cells(1, short(4), 13, 36, 5).with_spills());
+                solves[1].clip_bits = LEAN_CLIP_BITS;
+                solves[2] = in_cells(0, short(2), 6, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
-                (
-                    attempts,
-                    vec![first_cut, ClusterSchedule { levels: 4, retention: 25, passes: 0, rounds: 0 }],
-                )
+                (solves, vec![first_cut, ClusterSchedule { levels: 4, retention: 25, passes: 0, rounds: 0 }])
             }
         };
         Self {
-            attempts,
+            solves,
             clusterings,
             checks: Vec::new(),
-            further: attempt(firms, 4, standard(7), 12).with_spills(),
-            further_attempts: 0,
+            further: solve(firms, 4, standard(7), 12).with_spills(),
+            further_solves: 0,
             bound_iterations: match firms {
                 0..=8192 => firms.min(240),
                 8193..=65_536 => 160,
@@ -237,68 +234,68 @@ impl Schedule {
         }
     }
 
-    /// The schedule of a run that stops once it is balanced. An easy night is to be cheap and a hard one may
-    /// take long, so the first attempt has spare sweeps, and the others are longer than on the fixed schedule.
-    pub fn until_balanced(census: Census, further_attempts: u32) -> Self {
+    /// The schedule of a run that stops once it is settled. An easy night is to be cheap and a hard one may
+    /// take long, so the first solve has spare sweeps, and the others are longer than on the fixed schedule.
+    pub fn until_balanced(census: Census, further_solves: u32) -> Self {
         let mut schedule = Self::fixed(census);
         if census.firms > SMALL {
             schedule.clusterings = vec![ClusterSchedule::for_firms(census.firms)];
-            schedule.attempts[1..].fill(schedule.further.clone());
+            schedule.solves[1..].fill(schedule.further.clone());
             if !census.is_thin() {
-                schedule.attempts[0] = lean_first_attempt(census);
+                schedule.solves[0] = lean_first_solve(census);
             }
         }
-        let sweeps = &mut schedule.attempts[0].sweeps;
-        let last = sweeps.last().expect("an attempt has sweeps").clone();
+        let sweeps = &mut schedule.solves[0].sweeps;
+        let last = sweeps.last().expect("a solve has sweeps").clone();
         sweeps.resize(SPARE_SWEEPS_FACTOR * sweeps.len(), last);
         schedule.checks = (FIRST_CHECK..sweeps.len()).step_by(CHECK_INTERVAL).collect();
-        schedule.further_attempts = further_attempts;
-        // The next attempt may never be needed.
-        schedule.attempts.iter_mut().for_each(|attempt| attempt.clusters_in_epoch = None);
+        schedule.further_solves = further_solves;
+        // The next solve may never be needed.
+        schedule.solves.iter_mut().for_each(|solve| solve.clusters_in_stint = None);
         schedule
     }
 
-    /// How often a run may ask whether it is balanced: at each check, and between two attempts.
+    /// How often a run may ask whether it is settled: at each check, and between two solves.
     pub fn most_verdicts(&self) -> u32 {
-        (self.most_attempts() - 1).saturating_add(self.checks.len() as u32)
+        (self.most_solves() - 1).saturating_add(self.checks.len() as u32)
     }
 
-    pub(crate) fn most_attempts(&self) -> u32 {
-        self.further_attempts.saturating_add(self.attempts.len() as u32)
+    pub(crate) fn most_solves(&self) -> u32 {
+        self.further_solves.saturating_add(self.solves.len() as u32)
     }
 
-    /// The iteration of an attempt beside which the search for the next one's cells begins.
+    /// The iteration of a solve beside which the search for the next one's cells begins.
     pub(crate) fn clusters_from(&self, number: u32) -> Option<usize> {
-        let attempt = self.attempt(number);
-        attempt.clusters_in_epoch.map(|epoch| attempt.epochs[epoch].iterations.start)
+        let solve = self.solve(number);
+        solve.clusters_in_stint.map(|stint| solve.stints[stint].iterations.start)
     }
 
-    /// The counts for the cells of an attempt, by its number.
+    /// The counts for the cells of a solve, by its number.
     pub fn clustering(&self, number: u32) -> &ClusterSchedule {
         &self.clusterings[(number as usize).min(self.clusterings.len()) - 1]
     }
 
-    /// The counts for an attempt, by its number.
-    pub fn attempt(&self, number: u32) -> &SolveSchedule {
-        self.attempts.get(number as usize).unwrap_or(&self.further)
+    /// The counts for a solve, by its number.
+    pub fn solve(&self, number: u32) -> &SolveSchedule {
+        self.solves.get(number as usize).unwrap_or(&self.further)
     }
 }
 
-fn attempt(firms: usize, tightenings: usize, epochs: Vec<Epoch>, sweeps: usize) -> SolveSchedule {
-    SolveSchedule::new(tightenings, epochs, Sweep::series(sweeps, &WEIGHTS, 2, firms))
+fn solve(firms: usize, tightenings: usize, stints: Vec<Stint>, sweeps: usize) -> SolveSchedule {
+    SolveSchedule::new(tightenings, stints, Sweep::series(sweeps, &WEIGHTS, 2, firms))
 }
 
-fn lean_first_attempt(census: Census) -> SolveSchedule {
+fn lean_first_solve(census: Census) -> SolveSchedule {
     let is_dense = census.accounts > MANY_ACCOUNTS.max(24 * census.firms);
-    let first = attempt(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
-    // It has no epoch to spare. The attempts in cells wait instead.
+    let first = solve(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
+    // It has no stint to spare. The solves in cells wait instead.
     SolveSchedule { clip_bits: FIRST_CLIP_BITS, most_delay_bits: 0, ..first }.measuring_once_a_period()
 }
 
 /// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.
 fn in_cells(
     tightenings: usize,
-    epochs: Vec<Epoch>,
+    stints: Vec<Stint>,
     sweeps: usize,
     passes: usize,
     wait: usize,
@@ -307,15 +304,15 @@ fn in_cells(
         let (weight, head_start) = if number == 0 { (4, 4 * wait) } else { (0, 0) };
         Sweep { two_way: number == 0, weight, passes, head_start, wait, looks: 3, spills: false }
     };
-    SolveSchedule::new(tightenings, epochs, (0..sweeps).map(sweep).collect())
+    SolveSchedule::new(tightenings, stints, (0..sweeps).map(sweep).collect())
 }
 
-/// The first attempt and two in cells. Each cut is sought beside the attempt before it, the first from this epoch on.
-fn series(first: SolveSchedule, epoch: usize, later: SolveSchedule) -> Vec<SolveSchedule> {
+/// The first solve and two in cells. Each cut is sought beside the solve before it, the first from this stint on.
+fn series(first: SolveSchedule, stint: usize, later: SolveSchedule) -> Vec<SolveSchedule> {
     vec![
-        SolveSchedule { clusters_in_epoch: Some(epoch), clip_bits: FIRST_CLIP_BITS, ..first }
+        SolveSchedule { clusters_in_stint: Some(stint), clip_bits: FIRST_CLIP_BITS, ..first }
             .measuring_once_a_period(),
-        SolveSchedule { clusters_in_epoch: Some(0), ..later.clone() },
+        SolveSchedule { clusters_in_stint: Some(0), ..later.clone() },
         later,
     ]
 }

@@ -1,4 +1,4 @@
-//! One *attempt* to raise a valid flow to the maximum, in every cell of a partition at once.
+//! One *solve* tries to raise a valid flow to the maximum, in every cell of a partition at once.
 //!
 //! It tightens the bounds, finds each cell's [scale](crate::presolve::scale), runs [PDHG](crate::pdhg), and
 //! balances the flow by [sweeps](crate::sweeps). Accounts between cells keep their flow, so this is a step of
@@ -16,7 +16,7 @@ use crate::presolve::tighten_bounds::tighten;
 use crate::schedule::SolveSchedule;
 use crate::sweeps::Sweeps;
 
-/// An attempt sees at most this many bits of a capacity, which is 16 of the largest invoices.
+/// A solve sees at most this many bits of a capacity, which is 16 of the largest invoices.
 pub const CAPACITY_BITS: usize = 44;
 /// The [`Problem::reach`] of an account that has no limit.
 pub const FULL_REACH: i128 = CAPACITY_BITS as i128;
@@ -42,7 +42,7 @@ const FLOW: Key<Vector> = Key::new("attempt: flows");
 const IS_STUCK: Key<Vector> = Key::new("attempt: stuck firms");
 const IS_SETTLED: Key<Vector> = Key::new("attempt: settled accounts");
 
-/// What an attempt starts from, on the payables.
+/// What a solve starts from, on the payables.
 pub struct Problem {
     /// It must be valid.
     pub flow: Int,
@@ -56,7 +56,7 @@ pub struct Problem {
     pub reach: [Int; 2],
 }
 
-/// The next step of an attempt.
+/// The next step of a solve.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum SolveStage {
     /// Lowers the capacities to what could be used.
@@ -66,9 +66,9 @@ pub enum SolveStage {
     },
     /// Finds each cell's typical account, and clips the outliers.
     Scale,
-    /// Sets up an epoch of PDHG at its own scale.
+    /// Sets up a stint of PDHG at its own scale.
     Window {
-        /// Its first iteration. After the last epoch, the number of all.
+        /// Its first iteration. After the last stint, the number of all.
         iteration: usize,
     },
     /// A few iterations of PDHG.
@@ -105,7 +105,7 @@ impl SolveStage {
         matches!(self, Self::Window { .. } | Self::Pdhg { .. } | Self::Flood { .. } | Self::Push { .. })
     }
 
-    /// A rough share of the attempt's work that is done. A sweep takes as long as some eight iterations.
+    /// A rough share of the solve's work that is done. A sweep takes as long as some eight iterations.
     pub fn progress(self, schedule: &SolveSchedule) -> f64 {
         let after_half_sweeps = |halves: usize| schedule.iterations() + 4 * halves;
         let all = after_half_sweeps(2 * schedule.sweeps.len());
@@ -121,7 +121,7 @@ impl SolveStage {
     }
 }
 
-/// How an attempt would end, between two sweeps.
+/// How a solve would end, between two sweeps.
 struct Outcome {
     /// The change of each flow that can be kept.
     change: Int,
@@ -130,7 +130,7 @@ struct Outcome {
     is_balanced: Bits,
 }
 
-/// What a step of an attempt works with.
+/// What a step of a solve works with.
 pub struct Solve<'a, 'o, 'b> {
     pub machine: &'a mut Oblivious<'o, 'b>,
     pub state: &'a mut SecretState,
@@ -303,7 +303,7 @@ fn is_tolled(graph: &Graph, reward: &Int) -> Bits {
     graph.accounts(Payable).spread_bits(&reward.plus(-FULL_REWARD).is_negative())
 }
 
-/// Records PDHG's iterations from `first` to the end of its epoch, but no more than `most`. Also returns the stage
+/// Records PDHG's iterations from `first` to the end of its stint, but no more than `most`. Also returns the stage
 /// that follows them.
 pub fn iterate(
     machine: &mut Machine,
@@ -313,11 +313,11 @@ pub fn iterate(
     first: usize,
     most: usize,
 ) -> Result<(Iterated, SolveStage), Abort> {
-    let epoch = schedule.epoch_of(first).expect("the last iteration is followed by a window");
-    let left = epoch.iterations.end - first;
+    let stint = schedule.stint_of(first).expect("the last iteration is followed by a window");
+    let left = stint.iterations.end - first;
     let iteration = first + left.min(most);
     let next = if left > most { SolveStage::Pdhg { iteration } } else { SolveStage::Window { iteration } };
-    Ok((Pdhg::iterate(machine, state, graph, epoch, first..iteration)?, next))
+    Ok((Pdhg::iterate(machine, state, graph, stint, first..iteration)?, next))
 }
 
 /// The flow as it was at PDHG's last change of window, and the tightened capacities.
@@ -328,7 +328,7 @@ pub fn so_far(state: &mut SecretState, graph: &Graph) -> (Int, Int) {
     (flow.assume_range(0..=2 * capacity.range().end()), capacity)
 }
 
-/// What an attempt leaves. All are on the payables, unless they are said to be for firms.
+/// What a solve leaves. All are on the payables, unless they are said to be for firms.
 pub struct Solved {
     /// It is valid, and no cell's total is less than at the start.
     pub flow: Int,
@@ -347,7 +347,7 @@ pub struct Solved {
 }
 
 impl Solved {
-    /// Takes it out of the state, which then holds nothing of the attempt.
+    /// Takes it out of the state, which then holds nothing of the solve.
     pub fn take(state: &mut SecretState, graph: &Graph) -> Self {
         let [flow, start, rough_change, capacity, is_settled] =
             [FLOW, START, ROUGH_CHANGE, CAPACITY, IS_SETTLED]

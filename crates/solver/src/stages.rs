@@ -23,50 +23,50 @@ pub(crate) const FELL_BACK: Key<Scalar> = Key::new("fell back");
 pub enum SolverStage {
     /// Nets what pairs of firms owe each other.
     Begin,
-    /// Clears rings, and sets up the attempt on the whole economy, which has the number 0.
+    /// Clears rings, and sets up the solve on the whole economy, which has the number 0.
     Rings,
-    /// Weighs the accounts for an attempt in cells.
+    /// Weighs the accounts for a solve in cells.
     Weigh {
         /// Its number.
-        attempt: u32,
-        /// Where the attempt before it stands, if that has not ended.
+        solve: u32,
+        /// Where the solve before it stands, if that has not ended.
         beside: Option<SolveStage>,
     },
     /// A step of finding those cells.
     Cluster {
-        /// The number of the attempt.
-        attempt: u32,
+        /// The number of the solve.
+        solve: u32,
         /// Which step.
         stage: ClusterStage,
-        /// Where the attempt before it stands. Its PDHG goes on in the same steps.
+        /// Where the solve before it stands. Its PDHG goes on in the same steps.
         beside: Option<SolveStage>,
     },
-    /// Sets up an attempt in the cells that have been found.
+    /// Sets up a solve in the cells that have been found.
     BeginInCells {
         /// Its number.
-        attempt: u32,
+        solve: u32,
     },
-    /// A step of an attempt.
-    Attempt {
+    /// A step of a solve.
+    Solve {
         /// How many came before it.
-        attempt: u32,
+        solve: u32,
         /// Which step.
         stage: SolveStage,
     },
-    /// Asks whether the attempt on the whole economy needs any more sweeps.
+    /// Asks whether the solve on the whole economy needs any more sweeps.
     Check {
         /// The next one.
         sweep: usize,
     },
-    /// Nets what pairs of firms still owe each other after the attempts.
+    /// Nets what pairs of firms still owe each other after the solves.
     NetPairs {
         /// How many there were.
-        attempts: u32,
+        solves: u32,
     },
     /// Clears the rings that are left, and ends the schedule.
     Conclude {
-        /// How many attempts there were.
-        attempts: u32,
+        /// How many solves there were.
+        solves: u32,
     },
     /// Tries to prove the best flow optimal.
     Certify {
@@ -86,14 +86,14 @@ impl SolverStage {
     /// The name under which operators and tools see this stage.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Attempt { attempt: 0, stage } if stage.is_balancing() => "settlement",
+            Self::Solve { solve: 0, stage } if stage.is_balancing() => "settlement",
             Self::Weigh { .. } | Self::Cluster { .. } | Self::BeginInCells { .. } => "cells: clustering",
             Self::Begin | Self::NetPairs { .. } => "pair netting",
-            Self::Attempt { attempt: 0, .. } => "descent",
+            Self::Solve { solve: 0, .. } => "descent",
             Self::Check { .. } => "settlement",
             Self::Rings | Self::Conclude { .. } => "rings",
-            Self::Attempt { stage, .. } if stage.is_balancing() => "cells: settlement",
-            Self::Attempt { .. } => "cells: descent",
+            Self::Solve { stage, .. } if stage.is_balancing() => "cells: settlement",
+            Self::Solve { .. } => "cells: descent",
             Self::Certify { .. } => "certificate",
             Self::Refine { .. } => "further blocks",
         }
@@ -102,22 +102,22 @@ impl SolverStage {
     /// Whether this is one of many like steps.
     pub fn is_iterating(self) -> bool {
         matches!(self, Self::Cluster { .. })
-            || matches!(self, Self::Attempt { stage, .. } if stage.is_iterating())
+            || matches!(self, Self::Solve { stage, .. } if stage.is_iterating())
     }
 
     /// A rough share of the solver's work that is done. What follows the fixed schedule counts for nothing.
     pub fn progress(self, schedule: &Schedule) -> f64 {
-        let within = |attempt: u32, stage: SolveStage| {
-            let done = f64::from(attempt) + stage.progress(schedule.attempt(attempt));
-            0.97 * (done / schedule.attempts.len() as f64).min(1.0)
+        let within = |solve: u32, stage: SolveStage| {
+            let done = f64::from(solve) + stage.progress(schedule.solve(solve));
+            0.97 * (done / schedule.solves.len() as f64).min(1.0)
         };
         match self {
             Self::Begin | Self::Rings => 0.0,
-            Self::Weigh { attempt, beside } | Self::Cluster { attempt, beside, .. } => {
-                within(attempt - 1, beside.unwrap_or(SolveStage::Finish))
+            Self::Weigh { solve, beside } | Self::Cluster { solve, beside, .. } => {
+                within(solve - 1, beside.unwrap_or(SolveStage::Finish))
             }
-            Self::BeginInCells { attempt } => within(attempt, SolveStage::Scale),
-            Self::Attempt { attempt, stage } => within(attempt, stage),
+            Self::BeginInCells { solve } => within(solve, SolveStage::Scale),
+            Self::Solve { solve, stage } => within(solve, stage),
             Self::Check { sweep } => within(0, SolveStage::Flood { sweep, pass: 0 }),
             Self::NetPairs { .. } => 0.97,
             Self::Conclude { .. } => 0.98,
@@ -130,10 +130,10 @@ impl SolverStage {
 pub enum Next {
     /// There is more to do before the caller may stop.
     Continue(SolverStage),
-    /// The rest of the schedule's sweeps and attempts may be needless.
+    /// The rest of the schedule's sweeps and solves may be needless.
     Verdict {
         /// A scalar: whether every account has been seen in full, inside a cell that balanced.
-        balanced: Bits,
+        settled: Bits,
         /// Where to go on if so.
         conclude: SolverStage,
         /// Where to go on otherwise, or without looking.
@@ -141,8 +141,8 @@ pub enum Next {
     },
     /// The schedule has ended, and [`Solver::flow`] is valid. The caller may go on at [`SolverStage::Certify`].
     Feasible {
-        /// How many attempts followed those of the fixed schedule.
-        further_attempts: u32,
+        /// How many solves followed those of the fixed schedule.
+        further_solves: u32,
     },
     /// A certificate was checked.
     Certificate {
@@ -173,15 +173,15 @@ impl Solver<'_, '_> {
         match stage {
             SolverStage::Begin => self.begin().map(Next::Continue),
             SolverStage::Rings => self.begin_whole().map(Next::Continue),
-            SolverStage::Weigh { attempt, beside } => self.weigh(attempt, beside).map(Next::Continue),
-            SolverStage::Cluster { attempt, stage, beside } => {
-                self.cluster(attempt, stage, beside).map(Next::Continue)
+            SolverStage::Weigh { solve, beside } => self.weigh(solve, beside).map(Next::Continue),
+            SolverStage::Cluster { solve, stage, beside } => {
+                self.cluster(solve, stage, beside).map(Next::Continue)
             }
-            SolverStage::BeginInCells { attempt } => self.begin_in_cells(attempt).map(Next::Continue),
-            SolverStage::Attempt { attempt, stage } => self.attempt(attempt, stage),
+            SolverStage::BeginInCells { solve } => self.begin_in_cells(solve).map(Next::Continue),
+            SolverStage::Solve { solve, stage } => self.solve(solve, stage),
             SolverStage::Check { sweep } => self.check(sweep),
-            SolverStage::NetPairs { attempts } => self.net_pairs(attempts).map(Next::Continue),
-            SolverStage::Conclude { attempts } => self.conclude(attempts),
+            SolverStage::NetPairs { solves } => self.net_pairs(solves).map(Next::Continue),
+            SolverStage::Conclude { solves } => self.conclude(solves),
             SolverStage::Certify { refinements } => self.certify(refinements),
             SolverStage::Refine { refinements, phase } => self.refine(refinements, phase).map(Next::Continue),
         }
@@ -210,22 +210,22 @@ impl Solver<'_, '_> {
         self.state.get_scalar(UPPER_BOUND, self.machine.lanes())
     }
 
-    fn net_pairs(&mut self, attempts: u32) -> Result<SolverStage, Abort> {
+    fn net_pairs(&mut self, solves: u32) -> Result<SolverStage, Abort> {
         let best = self.flow();
         let best = pair_netting::net(self.machine, self.graph, &best)?;
         self.state.put(self.machine, &[BEST.with(&best)])?;
-        Ok(SolverStage::Conclude { attempts })
+        Ok(SolverStage::Conclude { solves })
     }
 
     /// Also leaves PDHG's flow and prices for the exact method to start from. The best flow fits those prices less
     /// well, and took as many refinements or more.
-    fn conclude(&mut self, attempts: u32) -> Result<Next, Abort> {
+    fn conclude(&mut self, solves: u32) -> Result<Next, Abort> {
         let (graph, best) = (self.graph, self.flow());
         let best = rings::clear(self.machine, graph, graph.capacity(Payable), &best, rings::LAST_PORTS)?;
         self.state.put(self.machine, &[BEST.with(&best)])?;
-        let (rough, price) = self.retire_attempts();
+        let (rough, price) = self.retire_solves();
         Exact::start(self.machine, rough, &price).store(self.machine, self.state)?;
-        Ok(Next::Feasible { further_attempts: attempts.saturating_sub(self.schedule.attempts.len() as u32) })
+        Ok(Next::Feasible { further_solves: solves.saturating_sub(self.schedule.solves.len() as u32) })
     }
 
     /// Ends a refinement, if there was one, and checks whether the best flow is proved optimal.

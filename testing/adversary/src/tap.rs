@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gridlock_circuit::{Abort, Backend, Column, Lane, PermutationQueue, RouteId, Ways};
-use gridlock_mpc::{Member, Step, Tag};
+use gridlock_mpc::{Member, Tag, Topic};
 use gridlock_protocol::{Digest, RunId, decode, encode};
 use gridlock_rules::run::{RunEntry, Vote};
 use gridlock_runner::{CheckpointManifest, Host, ResultManifest, RunStore, SealedPart, Session};
@@ -114,7 +114,7 @@ pub(crate) fn see(observation: impl FnOnce() -> Observation) {
 
 pub(crate) fn received(from: ServerId, tag: Tag, message: &[u8]) {
     see(|| Observation::Message { from, code: tag.code(), bytes: message.len() });
-    if tag.step == Step::KeyContribution {
+    if tag.topic == Topic::KeyContribution {
         see(|| Observation::Contribution { from, secret: message.into() });
     }
 }

@@ -20,7 +20,7 @@ pub struct Message {
     pub channel: usize,
     /// How many came before it, from this sender to this receiver on this channel.
     pub index: usize,
-    /// Its step.
+    /// Its topic.
     pub tag: Tag,
     /// Its contents.
     pub payload: Vec<u8>,
@@ -161,7 +161,7 @@ impl Channel for End {
         drop(queue);
         std::thread::sleep(arrival.saturating_duration_since(Instant::now()));
         if message.tag != tag {
-            return Err(LinkError::WrongStep);
+            return Err(LinkError::WrongTopic);
         }
         if message.payload.len() != payload.len() {
             return Err(LinkError::WrongLength);

@@ -211,7 +211,7 @@ fn two_leaders_in_a_row_stall_the_log_only_once() {
 }
 
 #[test]
-fn an_author_whose_entry_waits_ends_its_suspensions() {
+fn an_author_whose_entry_waits_ends_its_bans() {
     simulate(5, 0, async |world| {
         let log = start(world).await;
         log.readmitted().await;

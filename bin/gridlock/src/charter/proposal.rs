@@ -220,7 +220,7 @@ impl Proposal {
                 let EarlyClose { run, mode } = wish.message;
                 let how = match mode {
                     ScheduleMode::Fixed => "on the fixed schedule",
-                    ScheduleMode::UntilBalanced => "until it is balanced, which opens how hard it was",
+                    ScheduleMode::UntilBalanced => "until it is settled, which opens how hard it was",
                     ScheduleMode::UntilOptimal => "until it is optimal, which opens how hard it was",
                 };
                 format!("Close run {run} now, and compute it {how}.")

@@ -1,7 +1,7 @@
 //! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
-use gridlock_solver::{Census, Schedule, SolveStage, SolverStage, StepSizes, Sweep};
+use gridlock_solver::{Census, Schedule, SolveStage, SolverStage, StepLimits, Sweep};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -9,15 +9,15 @@ use crate::{Coins, History, Participant};
 
 const FIRMS: u64 = 40;
 
-/// One batch, and whole epochs and floods.
-const FEWEST_STEPS: (Sizes, StepSizes) = (
+/// One batch, and whole stints and floods.
+const FEWEST_STEPS: (Sizes, StepLimits) = (
     Sizes { batch_records: usize::MAX, ..Sizes::USUAL },
-    StepSizes { flood_passes: usize::MAX, ..StepSizes::USUAL },
+    StepLimits { flood_passes: usize::MAX, ..StepLimits::USUAL },
 );
 /// Several batches, wide levels of the sort, single iterations and single passes.
-const MOST_STEPS: (Sizes, StepSizes) = (
+const MOST_STEPS: (Sizes, StepLimits) = (
     Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
-    StepSizes { step_work: 1, flood_passes: 1 },
+    StepLimits { step_work: 1, flood_passes: 1 },
 );
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
@@ -67,7 +67,7 @@ struct Trace {
 
 impl Trace {
     /// Given `lanes`, it resumes from a checkpoint before every step, on each number of lanes in turn.
-    fn of(alter: fn(&mut Schedule), sizes: (Sizes, StepSizes), lanes: &[usize]) -> Self {
+    fn of(alter: fn(&mut Schedule), sizes: (Sizes, StepLimits), lanes: &[usize]) -> Self {
         let ((job, input), mut trace) = (night(), Self::default());
         let (mut run, mut backend) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
         let mut lanes = lanes.iter().cycle();
@@ -78,14 +78,14 @@ impl Trace {
                 backend = Clear::with_seed(lanes, run.state.step.into());
             }
             run.sizes = sizes.0;
-            run.schedule.attempts.iter_mut().for_each(|attempt| attempt.sizes = sizes.1);
+            run.schedule.solves.iter_mut().for_each(|solve| solve.sizes = sizes.1);
             alter(&mut run.schedule);
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
             if let Stage::CheckOrder
             | Stage::Solve(
                 SolverStage::Begin
-                | SolverStage::Attempt { stage: SolveStage::Round, .. }
+                | SolverStage::Solve { stage: SolveStage::Round, .. }
                 | SolverStage::Conclude { .. },
                 _,
             )
@@ -98,23 +98,23 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, within an epoch, and within a flood.
+    /// The steps that began with a further batch, within a stint, and within a flood.
     fn boundaries(&self) -> [usize; 3] {
         let census = Census { firms: FIRMS as usize, small_books: 0, accounts: 0 };
-        let schedule = Schedule::fixed(census).attempts.remove(0);
+        let schedule = Schedule::fixed(census).solves.remove(0);
         let is_first =
-            |iteration: usize| schedule.epochs.iter().any(|epoch| epoch.iterations.start == iteration);
+            |iteration: usize| schedule.stints.iter().any(|stint| stint.iterations.start == iteration);
         let count =
             |is_one: &dyn Fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
         [
             count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
             count(
-                &|stage| matches!(stage, Stage::Solve(SolverStage::Attempt { stage: SolveStage::Pdhg { iteration }, .. }, _) if !is_first(*iteration)),
+                &|stage| matches!(stage, Stage::Solve(SolverStage::Solve { stage: SolveStage::Pdhg { iteration }, .. }, _) if !is_first(*iteration)),
             ),
             count(&|stage| {
                 matches!(
                     stage,
-                    Stage::Solve(SolverStage::Attempt { stage: SolveStage::Flood { pass: 1.., .. }, .. }, _)
+                    Stage::Solve(SolverStage::Solve { stage: SolveStage::Flood { pass: 1.., .. }, .. }, _)
                 )
             }),
         ]
@@ -144,8 +144,8 @@ fn no_secret_depends_on_where_the_steps_end() {
 #[test]
 fn nor_when_the_sweeps_have_much_to_do() {
     assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.attempts[0].epochs.truncate(2);
-        schedule.attempts[0].sweeps = Sweep::series(4, &[8, 4, 2], 2, FIRMS as usize);
+        schedule.solves[0].stints.truncate(2);
+        schedule.solves[0].sweeps = Sweep::series(4, &[8, 4, 2], 2, FIRMS as usize);
     });
 }
 
@@ -153,8 +153,8 @@ fn nor_when_the_sweeps_have_much_to_do() {
 #[test]
 fn nor_when_a_preconditioner_serves_for_several_steps() {
     assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.attempts[0] = schedule.attempts[0].clone().measuring_once_a_period();
-        schedule.attempts[0].epochs.truncate(2);
+        schedule.solves[0] = schedule.solves[0].clone().measuring_once_a_period();
+        schedule.solves[0].stints.truncate(2);
     });
 }
 

@@ -190,13 +190,13 @@ fn economies_of_one_shape_make_the_same_calls() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// The last economy has giant debts, which the first attempt sees only in part.
+/// The last economy has giant debts, which the first solve sees only in part.
 #[test]
 fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
     let mut by_verdicts = BTreeMap::new();
     for (job, input) in economies() {
         let (steps, verdicts) = record(&Job { mode: Mode::UntilBalanced { max_blocks: 1 }, ..job }, &input);
-        assert!(verdicts.iter().rev().skip(1).all(|&is_balanced| !is_balanced), "{verdicts:?}");
+        assert!(verdicts.iter().rev().skip(1).all(|&is_settled| !is_settled), "{verdicts:?}");
         assert!(*by_verdicts.entry(verdicts).or_insert_with(|| steps.clone()) == steps);
     }
     let verdicts = Vec::from_iter(by_verdicts.into_keys());
@@ -304,13 +304,13 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
 
 /// So a liar who aborts a step learns no other verdict when it is done again.
 #[test]
-fn so_it_does_for_attempts_in_cells() {
+fn so_it_does_for_solves_in_cells() {
     assert_backends_do_not_matter(economies().remove(4), Mode::UntilBalanced { max_blocks: 2 });
 }
 
 /// From 64 firms on, the fixed schedule looks for cells in the same steps in which it descends.
 #[test]
-fn so_it_does_while_the_clustering_runs_beside_an_attempt() {
+fn so_it_does_while_the_clustering_runs_beside_an_solve() {
     let line = Recipe::plain(Kind::Line, 70, 400, 1).generate();
     assert_backends_do_not_matter(Books::of(&line).job(Mode::Fixed, false).unwrap(), Mode::Fixed);
 }

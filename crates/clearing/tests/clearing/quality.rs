@@ -37,7 +37,7 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
 }
 
 /// Nights of the fault schedules, with few circles and amounts from cents to six figures. PDHG runs of ten
-/// or sixteen passes an epoch cleared between 96.7% and 99.98% of their optima.
+/// or sixteen passes a stint cleared between 96.7% and 99.98% of their optima.
 #[test]
 fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
     for seed in [31, 53, 58, 67, 129] {
@@ -48,7 +48,7 @@ fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
     }
 }
 
-/// PDHG's last steps are then millions of cents long, and it overshoots a capacity by as much.
+/// PDHG's last strides are then millions of cents long, and it overshoots a capacity by as much.
 #[test]
 fn so_it_does_when_all_debts_are_huge() {
     let mut dice = fastrand::Rng::with_seed(1);
@@ -103,7 +103,7 @@ fn a_long_chain_tied_into_the_economy_loses_only_itself() {
 }
 
 #[test]
-fn a_ring_too_long_for_any_attempt_is_cleared_and_spoils_nothing_else() {
+fn a_ring_too_long_for_any_solve_is_cleared_and_spoils_nothing_else() {
     let rest = economy(Kind::Market, 300, 2);
     let best = best_total(rest.rows());
     for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 0 }] {

@@ -13,18 +13,18 @@ use gridlock_protocol::{SERVERS, ServerId, WITNESSES};
 use super::timeouts::Timeouts;
 
 /// For how long a leader's turns are skipped.
-const SUSPENSION: Duration = Duration::from_secs(600);
-/// Those who are left include an honest one. A further suspension ends the oldest, but if possible
+const BAN: Duration = Duration::from_secs(600);
+/// Those who are left include an honest one. A further ban ends the oldest, but if possible
 /// not that of a leader who let a view time out: else honest servers' hiccups would free the liars.
-const MAX_SUSPENDED: usize = SERVERS - WITNESSES;
-/// Suspensions end only in views that are multiples of this, so nearly always in the same one for all.
+const MAX_BANNED: usize = SERVERS - WITNESSES;
+/// Bans end only in views that are multiples of this, so nearly always in the same one for all.
 const RELEASE_EVERY_VIEWS: u64 = 256;
 /// How many of the latest views show what is usual.
 const VIEWS_REMEMBERED: usize = 16;
 
 /// What this server has seen of the leaders since the consensus library was started.
 pub struct Leaders {
-    /// Never suspended.
+    /// Never banned.
     me: ServerId,
     /// A view is slow if it takes this much longer than is usual.
     margin: Duration,
@@ -34,12 +34,12 @@ pub struct Leaders {
     /// How long the latest views took, but for those that we skipped.
     durations: VecDeque<Duration>,
     /// The oldest comes first.
-    suspended: Vec<Suspension>,
+    banned: Vec<Ban>,
     /// The latest views that we skip.
     skipped: BTreeSet<u64>,
 }
 
-struct Suspension {
+struct Ban {
     leader: ServerId,
     /// The sum of the views' durations, so that a clock set back adds at most one view to it.
     age: Duration,
@@ -57,7 +57,7 @@ struct View {
 }
 
 impl Leaders {
-    /// With nobody suspended.
+    /// With nobody banned.
     pub fn new(me: ServerId, timeouts: Timeouts) -> Self {
         Self {
             me,
@@ -65,7 +65,7 @@ impl Leaders {
             timeout: timeouts.leader(),
             current: None,
             durations: VecDeque::new(),
-            suspended: Vec::new(),
+            banned: Vec::new(),
             skipped: BTreeSet::new(),
         }
     }
@@ -86,15 +86,15 @@ impl Leaders {
         let ended = self.current.replace(View { number: view, leader, began: now, excused: Duration::ZERO });
         if let Some(ended) = ended {
             let took = now.duration_since(ended.began).unwrap_or_default();
-            self.suspended.iter_mut().for_each(|it| it.age += took);
+            self.banned.iter_mut().for_each(|it| it.age += took);
             if ended.number + 1 == view {
                 self.judge(&ended, took);
             }
             if ended.number / RELEASE_EVERY_VIEWS < view / RELEASE_EVERY_VIEWS {
-                self.suspended.retain(|it| it.age < SUSPENSION);
+                self.banned.retain(|it| it.age < BAN);
             }
         }
-        if self.suspended.iter().any(|it| it.leader == leader) {
+        if self.banned.iter().any(|it| it.leader == leader) {
             self.skipped.insert(view);
         }
         if self.skipped.len() > VIEWS_REMEMBERED {
@@ -107,32 +107,27 @@ impl Leaders {
         self.skipped.contains(&view)
     }
 
-    /// Ends all suspensions. Servers may disagree on them, so that between them they skip every honest leader.
+    /// Ends all bans. Servers may disagree on them, so that between them they skip every honest leader.
     pub fn release_all(&mut self) {
-        self.suspended.clear();
+        self.banned.clear();
     }
 
     fn judge(&mut self, view: &View, took: Duration) {
         let timed_out = took >= self.timeout;
         let took = if timed_out { took } else { took.saturating_sub(view.excused) };
         let skipped_in_vain = timed_out && self.skips(view.number);
-        let suspension = self.suspended.iter_mut().find(|it| it.leader == view.leader);
-        let was_skipped_in_vain = suspension.is_some_and(|it| std::mem::take(&mut it.skipped_in_vain));
+        let ban = self.banned.iter_mut().find(|it| it.leader == view.leader);
+        let was_skipped_in_vain = ban.is_some_and(|it| std::mem::take(&mut it.skipped_in_vain));
         if skipped_in_vain && was_skipped_in_vain {
             // All have had time to agree. So skipping it takes its own vote, which it does not give.
-            self.suspended.retain(|it| it.leader != view.leader);
+            self.banned.retain(|it| it.leader != view.leader);
         } else if view.leader != self.me && self.usual().is_some_and(|usual| took > usual + self.margin) {
             tracing::debug!(server = view.leader.get(), ?took, "skipping the turns of a slow leader");
-            self.suspended.retain(|it| it.leader != view.leader);
-            if self.suspended.len() == MAX_SUSPENDED {
-                self.suspended.remove(self.suspended.iter().position(|it| !it.timed_out).unwrap_or(0));
+            self.banned.retain(|it| it.leader != view.leader);
+            if self.banned.len() == MAX_BANNED {
+                self.banned.remove(self.banned.iter().position(|it| !it.timed_out).unwrap_or(0));
             }
-            self.suspended.push(Suspension {
-                leader: view.leader,
-                age: Duration::ZERO,
-                timed_out,
-                skipped_in_vain,
-            });
+            self.banned.push(Ban { leader: view.leader, age: Duration::ZERO, timed_out, skipped_in_vain });
         }
         if !self.skips(view.number) {
             self.durations.push_front(took);
@@ -182,7 +177,7 @@ mod tests {
 
     #[test]
     fn waiting_on_an_idle_log_is_not_slow_but_timing_out_is() {
-        let is_suspended = |excused_ms: u64, took_ms: u64| {
+        let is_banned = |excused_ms: u64, took_ms: u64| {
             let mut leaders = Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST);
             for (view, ms) in [(0, 0), (1, 10), (2, 10 + took_ms)] {
                 leaders.excuse(|ended| Duration::from_millis(ended * excused_ms));
@@ -190,16 +185,16 @@ mod tests {
             }
             leaders.skips(2)
         };
-        assert_eq!([is_suspended(0, 760), is_suspended(500, 760)], [true, false]);
-        assert!(is_suspended(1000, 1200));
+        assert_eq!([is_banned(0, 760), is_banned(500, 760)], [true, false]);
+        assert!(is_banned(1000, 1200));
     }
 
     #[test]
-    fn a_server_never_suspends_itself() {
+    fn a_server_never_bans_itself() {
         assert_eq!(run(70, |view, leader| if view > 0 && leader == 1 { 1600 } else { 50 }).len(), 7);
     }
 
-    /// With server 2 suspended for view 1. Gives whether the first of its views after `views` is skipped.
+    /// With server 2 banned for view 1. Gives whether the first of its views after `views` is skipped.
     fn is_still_skipped(views: u64, ms_of: impl Fn(u64) -> i64) -> bool {
         let (mut leaders, mut now_ms) = (Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST), 1 << 40);
         let last = views.next_multiple_of(7) + 1;
@@ -212,7 +207,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_clock_set_back_nor_skipping_in_vain_prolongs_a_suspension() {
+    fn neither_a_clock_set_back_nor_skipping_in_vain_prolongs_a_ban() {
         let set_back = |view| if view == 20 { -86_400_000 } else { 250 };
         assert_eq!([2100, 2800].map(|views| is_still_skipped(views, set_back)), [true, false]);
         let in_vain = |view| if view % 7 == 1 { 1600 } else { 50 };

@@ -16,7 +16,7 @@ pub(crate) use self::sum::Audience;
 pub(crate) use self::wire::Wire;
 use crate::committee::{LagrangeConstants, PartyIndex, Trio, add_plane, add_weighted, planes, planes_mut};
 use crate::prss::PrssKeys;
-use crate::{Committee, Fault, PLANES, Step, Tuning};
+use crate::{Committee, Fault, PLANES, Topic, Tuning};
 
 /// Keystreams are applied this much at a time, which stays in the L1 cache.
 const STRIDE_WORDS: usize = 512;
@@ -86,9 +86,9 @@ impl Party {
     /// Turns an XOR sharing among all five into a Shamir sharing. A liar can add an error of its
     /// choice, but must have chosen it by the time this returns, so a coin may follow at once.
     /// An opening may not: see [`Party::open_checked`].
-    pub fn reshare(&mut self, step: Step, mut xor_share: Vec<u64>) -> Result<Column, Fault> {
+    pub fn reshare(&mut self, topic: Topic, mut xor_share: Vec<u64>) -> Result<Column, Fault> {
         let mut shares = Column::zeros(PLANES, 64 * xor_share.len());
-        self.reshare_into(step, Audience::Everyone, &mut xor_share, planes_mut(&mut shares))?;
+        self.reshare_into(topic, Audience::Everyone, &mut xor_share, planes_mut(&mut shares))?;
         Ok(shares)
     }
 
@@ -98,7 +98,7 @@ impl Party {
     /// adds it to the one part of `r` that it alone holds, so the other two need not hear it.
     pub fn reshare_into(
         &mut self,
-        step: Step,
+        topic: Topic,
         audience: Audience,
         xor_share: &mut [u64],
         mut shares: [&mut [u64]; PLANES],
@@ -109,7 +109,7 @@ impl Party {
             self.fill_random(shares.each_mut().map(|plane| &mut plane[range.clone()]));
             lagrange.add_xor_share(part, shares.each_ref().map(|plane| &plane[range.clone()]));
         }
-        self.sum(step, audience, xor_share)?;
+        self.sum(topic, audience, xor_share)?;
         let weight = match audience {
             Audience::Trio(roles) => lagrange.weight(roles.trio()),
             Audience::Everyone => Gf8::ONE,
@@ -125,17 +125,17 @@ impl Party {
     /// # Panics
     /// If transcripts were not compared since the last reshare. Liars could then learn the value
     /// from the first honest share, and still change the share of a member whom they keep waiting.
-    pub fn open_checked(&mut self, step: Step, mine: &Column) -> Result<Vec<u64>, Fault> {
-        let opening = self.begin_opening(step, mine)?;
+    pub fn open_checked(&mut self, topic: Topic, mine: &Column) -> Result<Vec<u64>, Fault> {
+        let opening = self.begin_opening(topic, mine)?;
         self.finish_opening(opening)
     }
 
     /// The half of [`Party::open_checked`] that sends, so that several openings can share a trip. They must be
     /// finished in the same order.
-    pub fn begin_opening(&mut self, step: Step, mine: &Column) -> Result<Opening, Fault> {
-        assert!(!self.owes_comparison, "{step:?} opens a sharing that may not be fixed yet");
+    pub fn begin_opening(&mut self, topic: Topic, mine: &Column) -> Result<Opening, Fault> {
+        assert!(!self.owes_comparison, "{topic:?} opens a sharing that may not be fixed yet");
         let blinded = self.blind(mine.clone());
-        self.send_shares(step, blinded)
+        self.send_shares(topic, blinded)
     }
 
     /// Adds a fresh, uniform Shamir sharing of zero, so that the opened polynomial shows nothing but
@@ -163,17 +163,17 @@ impl Party {
         shares
     }
 
-    fn send_shares(&mut self, step: Step, mine: Column) -> Result<Opening, Fault> {
-        self.me().others().try_for_each(|peer| self.wire.send(peer, step, mine.words()))?;
-        Ok(Opening { step, mine })
+    fn send_shares(&mut self, topic: Topic, mine: Column) -> Result<Opening, Fault> {
+        self.me().others().try_for_each(|peer| self.wire.send(peer, topic, mine.words()))?;
+        Ok(Opening { topic, mine })
     }
 
     /// Receives the other four shares, and returns the value if all five agree on it.
-    pub fn finish_opening(&mut self, Opening { step, mine }: Opening) -> Result<Vec<u64>, Fault> {
+    pub fn finish_opening(&mut self, Opening { topic, mine }: Opening) -> Result<Vec<u64>, Fault> {
         let (lagrange, me) = (*self.lagrange(), self.me());
         let mut all = PartyIndex::ALL.map(|_| mine.clone());
         for peer in me.others() {
-            self.wire.recv(peer, step, all[peer.index()].words_mut())?;
+            self.wire.recv(peer, topic, all[peer.index()].words_mut())?;
         }
         let [first, second, third, fourth, fifth] = PartyIndex::ALL;
         let basis = Trio::new([first, second, third]);
@@ -194,14 +194,14 @@ impl Party {
         let secret = value_at(Gf8::ZERO);
         let (bits, beyond_bits) = secret.words().split_at(secret.plane_words());
         if !fits(fourth) || !fits(fifth) || beyond_bits.iter().any(|&word| word != 0) {
-            return Err(self.wire.fail(Fault::InconsistentShares(step)));
+            return Err(self.wire.fail(Fault::InconsistentShares(topic)));
         }
         Ok(bits.to_vec())
     }
 
     /// Public randomness that no two members can know until an honest one has called this.
-    pub fn coin(&mut self, step: Step) -> Result<[u8; 32], Fault> {
-        let opening = self.begin_coin(step)?;
+    pub fn coin(&mut self, topic: Topic) -> Result<[u8; 32], Fault> {
+        let opening = self.begin_coin(topic)?;
         self.finish_coin(opening)
     }
 
@@ -209,16 +209,16 @@ impl Party {
     /// The coin tests what was told, and the comparison allows the opening that follows.
     ///
     /// It will not do for what a trio was told, since then the comparison must come before the coin.
-    pub fn coin_and_compare(&mut self, coin: Step, comparison: Step) -> Result<[u8; 32], Fault> {
+    pub fn coin_and_compare(&mut self, coin: Topic, comparison: Topic) -> Result<[u8; 32], Fault> {
         self.send_digests(comparison)?;
         let opening = self.begin_coin(coin)?;
         self.check_digests(comparison)?;
         self.finish_coin(opening)
     }
 
-    fn begin_coin(&mut self, step: Step) -> Result<Opening, Fault> {
+    fn begin_coin(&mut self, topic: Topic) -> Result<Opening, Fault> {
         let shares = self.prss_share(4);
-        self.send_shares(step, shares)
+        self.send_shares(topic, shares)
     }
 
     fn finish_coin(&mut self, opening: Opening) -> Result<[u8; 32], Fault> {
@@ -226,8 +226,8 @@ impl Party {
     }
 
     /// `count` elements of GF(2⁶⁴) from one coin.
-    pub fn toss(&mut self, step: Step, count: usize) -> Result<Vec<u64>, Fault> {
-        Ok(Prg::new(&self.coin(step)?).words(count))
+    pub fn toss(&mut self, topic: Topic, count: usize) -> Result<Vec<u64>, Fault> {
+        Ok(Prg::new(&self.coin(topic)?).words(count))
     }
 
     /// Checks with each other member that we were told the same, wherever we were both told.
@@ -235,25 +235,25 @@ impl Party {
     ///
     /// A difference within a trio shows only to two of its members. The third honest member learns
     /// of it in the next step that needs them, so a coin must come between this and any opening.
-    pub fn compare_transcripts(&mut self, step: Step) -> Result<(), Fault> {
-        self.send_digests(step)?;
-        self.check_digests(step)
+    pub fn compare_transcripts(&mut self, topic: Topic) -> Result<(), Fault> {
+        self.send_digests(topic)?;
+        self.check_digests(topic)
     }
 
-    fn send_digests(&mut self, step: Step) -> Result<(), Fault> {
+    fn send_digests(&mut self, topic: Topic) -> Result<(), Fault> {
         self.me().others().try_for_each(|peer| {
             let digest = self.digest_shared_with(peer);
-            self.wire.send(peer, step, &digest)
+            self.wire.send(peer, topic, &digest)
         })
     }
 
-    fn check_digests(&mut self, step: Step) -> Result<(), Fault> {
+    fn check_digests(&mut self, topic: Topic) -> Result<(), Fault> {
         for peer in self.me().others() {
             let mut theirs = [0; 4];
-            self.wire.recv(peer, step, &mut theirs)?;
+            self.wire.recv(peer, topic, &mut theirs)?;
             if theirs != self.digest_shared_with(peer) {
                 let peer = self.lagrange().server(peer);
-                return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, step }));
+                return Err(self.wire.fail(Fault::TranscriptsDiffer { peer, topic }));
             }
         }
         self.owes_comparison = false;
@@ -313,7 +313,7 @@ impl Party {
 /// A sharing whose shares I have sent, but not yet received.
 #[must_use]
 pub(crate) struct Opening {
-    step: Step,
+    topic: Topic,
     mine: Column,
 }
 

@@ -5,7 +5,7 @@
 
 use super::Wire;
 use crate::committee::{PartyIndex, Trio};
-use crate::{Committee, Fault, LinkError, Step, Tuning};
+use crate::{Committee, Fault, LinkError, Topic, Tuning};
 
 /// How many layers a non-receiver may be ahead. Two cover the trip to it and back, and the others let it use
 /// a link that would be idle.
@@ -47,7 +47,7 @@ impl ReceiverSchedule {
         if self.is_reported(self.begun)
             && let Some(non_receiver) = self.roles().spoken_for_by(wire.lagrange().me())
         {
-            wire.send(non_receiver, Step::AndProgress, &[self.begun as u64])?;
+            wire.send(non_receiver, Topic::AndProgress, &[self.begun as u64])?;
         }
         self.wait_until_begun(wire, (self.begun + self.reports_every - 1).saturating_sub(LEAD_LAYERS))
     }
@@ -65,11 +65,11 @@ impl ReceiverSchedule {
     fn wait_until_begun(&mut self, wire: &mut Wire, layers: usize) -> Result<(), Fault> {
         if let Some(proxy) = self.roles().proxy_of(wire.lagrange().me()) {
             for layer in (self.heard_through + 1..=layers).filter(|&layer| self.is_reported(layer)) {
-                let (mut told, tag) = ([0], Step::AndProgress.into());
+                let (mut told, tag) = ([0], Topic::AndProgress.into());
                 wire.recv(proxy, tag, &mut told)?;
                 if told != [layer as u64] {
                     let peer = wire.lagrange().server(proxy);
-                    return Err(wire.fail(Fault::Link { peer, tag, error: LinkError::WrongStep }));
+                    return Err(wire.fail(Fault::Link { peer, tag, error: LinkError::WrongTopic }));
                 }
             }
         }

@@ -8,7 +8,7 @@ use gridlock_sharing::Gf8;
 use super::receivers::RoleOrder;
 use super::{Party, STRIDE_WORDS};
 use crate::committee::{PartyIndex, Trio, add_plane};
-use crate::{Fault, MAX_UNREAD_BYTES, PLANES, Step, Tag};
+use crate::{Fault, MAX_UNREAD_BYTES, PLANES, Tag, Topic};
 
 /// The most that goes through the kings in one round trip. A peer gets two fifths of it, and the
 /// next window may follow before it has read them. A lane's windows are smaller still.
@@ -50,7 +50,12 @@ impl Party {
     /// Tells everyone the value of a sharing, in `bits`, which must be zero before. Three shares determine it, so
     /// only two members send to each king. Any of the three can make the value whatever it likes, so it proves
     /// nothing until it has been checked.
-    pub fn announce(&mut self, step: Step, shares: [&[u64]; PLANES], bits: &mut [u64]) -> Result<(), Fault> {
+    pub fn announce(
+        &mut self,
+        topic: Topic,
+        shares: [&[u64]; PLANES],
+        bits: &mut [u64],
+    ) -> Result<(), Fault> {
         let (lagrange, me) = (*self.lagrange(), self.me());
         self.owes_comparison = true;
         for (window, bits) in bits.chunks_mut(WINDOW_WORDS).enumerate() {
@@ -64,30 +69,30 @@ impl Party {
                 }
                 if me == first || me == second {
                     self.pair_pad(if me == first { second } else { first }).mask(part);
-                    self.wire.send(chunk.king, step, part)?;
+                    self.wire.send(chunk.king, topic, part)?;
                 }
             }
-            self.hear_kings(step, Audience::Everyone, &chunks, Chunk::senders, bits)?;
+            self.hear_kings(topic, Audience::Everyone, &chunks, Chunk::senders, bits)?;
             self.transcript.update(bytemuck::cast_slice(bits));
         }
         Ok(())
     }
 
     /// Adds up an XOR sharing. If I am in the audience, `words` then holds the sum.
-    pub(super) fn sum(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+    pub(super) fn sum(&mut self, topic: Topic, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         self.owes_comparison |= audience == Audience::Everyone;
         let factor = if self.is_alone { self.tuning.factor_when_alone } else { 1 };
         match audience {
             Audience::Trio(roles) if words.len() <= factor * self.tuning.one_trip_words => {
-                self.sum_within_trio(step, roles, words)?;
+                self.sum_within_trio(topic, roles, words)?;
             }
             Audience::Everyone if words.len() <= self.tuning.direct_words => {
                 self.add_zero(words);
-                self.swap_parts(step, audience, words)?;
+                self.swap_parts(topic, audience, words)?;
             }
             _ => words
                 .chunks_mut(WINDOW_WORDS)
-                .try_for_each(|window| self.sum_through_kings(step, audience, window))?,
+                .try_for_each(|window| self.sum_through_kings(topic, audience, window))?,
         }
         match audience {
             Audience::Trio(roles) if roles.trio().contains(self.me()) => self.record(roles.trio(), words),
@@ -99,53 +104,58 @@ impl Party {
 
     /// Each non-receiver leaves its part with a proxy, and the three swap theirs. That is one trip if
     /// the non-receivers are ahead.
-    fn sum_within_trio(&mut self, step: Step, roles: RoleOrder, words: &mut [u64]) -> Result<(), Fault> {
+    fn sum_within_trio(&mut self, topic: Topic, roles: RoleOrder, words: &mut [u64]) -> Result<(), Fault> {
         self.add_zero(words);
         if let Some(proxy) = roles.proxy_of(self.me()) {
-            return self.wire.send(proxy, step, words);
+            return self.wire.send(proxy, topic, words);
         }
-        self.collect(step, roles.spoken_for_by(self.me()), words)?;
-        self.swap_parts(step, Audience::Trio(roles), words)
+        self.collect(topic, roles.spoken_for_by(self.me()), words)?;
+        self.swap_parts(topic, Audience::Trio(roles), words)
     }
 
     /// Everyone in the audience sends its part to all the rest of it.
-    fn swap_parts(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+    fn swap_parts(&mut self, topic: Topic, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
         let me = self.me();
         let peers = || me.others().filter(|peer| audience.party_indices().contains(peer));
-        peers().try_for_each(|peer| self.wire.send(peer, step, words))?;
-        self.collect(step, peers(), words)
+        peers().try_for_each(|peer| self.wire.send(peer, topic, words))?;
+        self.collect(topic, peers(), words)
     }
 
     /// Everyone sends its part to a king, who answers the audience (Damgård and Nielsen, CRYPTO 2007).
-    fn sum_through_kings(&mut self, step: Step, audience: Audience, words: &mut [u64]) -> Result<(), Fault> {
+    fn sum_through_kings(
+        &mut self,
+        topic: Topic,
+        audience: Audience,
+        words: &mut [u64],
+    ) -> Result<(), Fault> {
         let me = self.me();
         let chunks = self.deal(words.len(), audience.party_indices());
         for chunk in &chunks {
             let part = &mut words[chunk.words.clone()];
             self.add_zero(part);
             if chunk.king != me {
-                self.wire.send(chunk.king, step, part)?;
+                self.wire.send(chunk.king, topic, part)?;
             }
         }
         if !audience.party_indices().contains(&me) {
             return Ok(());
         }
-        self.hear_kings(step, audience, &chunks, |chunk| chunk.king.others(), words)
+        self.hear_kings(topic, audience, &chunks, |chunk| chunk.king.others(), words)
     }
 
     /// Adds up and answers the chunks that I am king of, and then receives the other kings' answers.
     fn hear_kings<S: IntoIterator<Item = PartyIndex>>(
         &mut self,
-        step: Step,
+        topic: Topic,
         audience: Audience,
         chunks: &[Chunk],
         senders: impl Fn(&Chunk) -> S,
         words: &mut [u64],
     ) -> Result<(), Fault> {
-        let (me, answer) = (self.me(), Tag { step, from_king: true });
+        let (me, answer) = (self.me(), Tag { topic, from_king: true });
         for chunk in chunks.iter().filter(|chunk| chunk.king == me) {
             let part = &mut words[chunk.words.clone()];
-            self.collect(step, senders(chunk), part)?;
+            self.collect(topic, senders(chunk), part)?;
             for peer in me.others().filter(|peer| audience.party_indices().contains(peer)) {
                 self.wire.send(peer, answer, part)?;
             }
@@ -172,13 +182,13 @@ impl Party {
     /// Adds the parts of `peers` to mine.
     pub fn collect(
         &mut self,
-        step: Step,
+        topic: Topic,
         peers: impl IntoIterator<Item = PartyIndex>,
         part: &mut [u64],
     ) -> Result<(), Fault> {
         self.inbox.resize(part.len(), 0);
         for peer in peers {
-            self.wire.recv(peer, step, &mut self.inbox)?;
+            self.wire.recv(peer, topic, &mut self.inbox)?;
             xor(part, &self.inbox);
         }
         Ok(())

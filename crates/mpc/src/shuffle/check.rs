@@ -18,7 +18,7 @@ use super::pass::Trace;
 use super::path::HOPS;
 use super::permutation::moved;
 use crate::party::{Opening, Party};
-use crate::{Fault, PLANES, Step};
+use crate::{Fault, PLANES, Topic};
 
 /// The bits of a tag.
 pub const TAG_COLUMNS: usize = 64;
@@ -164,16 +164,16 @@ impl CombinedClaim {
     /// `party` must have adopted the shuffle workers' transcripts. When this returns, the honest members were
     /// told the same in every pass.
     pub(super) fn new(party: &mut Party, claims: &[u64]) -> Result<Self, Fault> {
-        party.compare_transcripts(Step::ExchangeTranscript)?;
-        let weights = party.toss(Step::ExchangeWeights, claims.len())?;
-        let sum = party.reshare(Step::ExchangeClaim, vec![dot(&weights, claims)])?;
-        party.compare_transcripts(Step::ExchangeClaimTranscript)?;
+        party.compare_transcripts(Topic::ExchangeTranscript)?;
+        let weights = party.toss(Topic::ExchangeWeights, claims.len())?;
+        let sum = party.reshare(Topic::ExchangeClaim, vec![dot(&weights, claims)])?;
+        party.compare_transcripts(Topic::ExchangeClaimTranscript)?;
         Ok(Self(sum))
     }
 
     /// Starts to open it.
     pub fn begin_test(self, party: &mut Party) -> Result<Opening, Fault> {
-        party.begin_opening(Step::ExchangeVerdict, &self.0)
+        party.begin_opening(Topic::ExchangeVerdict, &self.0)
     }
 
     /// Fails unless it is zero.

@@ -16,9 +16,9 @@ use super::path::HOPS;
 use super::worker::{Packing, WINDOW_BYTES};
 use crate::committee::{PartyIndex, Trio, add_weighted, planes_mut};
 use crate::party::{Party, RoleOrder};
-use crate::{Fault, MAX_MESSAGE_BYTES, Step, Tag, Tuning};
+use crate::{Fault, MAX_MESSAGE_BYTES, Tag, Topic, Tuning};
 
-const ANSWER: Tag = Tag { step: Step::ExchangeReturn, from_king: true };
+const ANSWER: Tag = Tag { topic: Topic::ExchangeReturn, from_king: true };
 
 /// Who sums and who hears which rows of one pass. It is the same for all members.
 pub struct Reshare {
@@ -108,12 +108,12 @@ impl Reshare {
                     let other = self.senders(portion).find(|&sender| sender != me).expect("there are two");
                     pads.pair(other, HOPS - 1, number).mask(&mut part);
                     portion.clear_other_rows(&mut part);
-                    party.wire.send(portion.king, Step::ExchangeReturn, &part)?;
+                    party.wire.send(portion.king, Topic::ExchangeReturn, &part)?;
                 }
                 sums.extend(portion.trio.contains(me).then_some((portion, part)));
             }
             for (portion, sum) in sums.iter_mut().filter(|(portion, _)| portion.king == me) {
-                party.collect(Step::ExchangeReturn, self.senders(portion), sum)?;
+                party.collect(Topic::ExchangeReturn, self.senders(portion), sum)?;
                 portion.clear_other_rows(sum);
                 for member in me.others().filter(|&member| portion.trio.contains(member)) {
                     party.wire.send(member, ANSWER, sum)?;
@@ -172,7 +172,7 @@ mod tests {
             (Arc::new(Mutex::new(Vec::new())), [0, 9 << 16, 10 << 16, 11 << 16, 12 << 16, 13 << 16]);
         let sink = log.clone();
         let harness = Harness::new(5).tap(move |message| {
-            if message.tag == Step::ExchangeReturn.into() {
+            if message.tag == Topic::ExchangeReturn.into() {
                 sink.lock().unwrap().extend(message.payload.as_chunks::<16>().0.iter().step_by(16).copied());
             }
             Fate::Deliver

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::matrix::{BitMatrix, CHUNK_ROWS, CHUNK_WORDS, chunk_words};
 use crate::committee::PartyIndex;
 use crate::party::Party;
-use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step};
+use crate::{Fault, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Topic};
 
 /// A pass sends at most two bit matrices from one member to another, and this much of each may be unread.
 pub const WINDOW_BYTES: usize = MAX_UNREAD_BYTES / 8 * 3;
@@ -64,7 +64,7 @@ impl ShuffleWorker {
         if self.backlog_bytes > BACKLOG_BYTES {
             self.backlog_bytes = 0;
             for peer in self.party.me().others() {
-                self.party.wire.recv(peer, Step::ExchangeProgress, &mut [0])?;
+                self.party.wire.recv(peer, Topic::ExchangeProgress, &mut [0])?;
             }
         }
         Ok(())
@@ -75,7 +75,7 @@ impl ShuffleWorker {
         self.backlog_bytes += 2 * 8 * matrix_words;
         if self.backlog_bytes > BACKLOG_BYTES {
             for peer in self.party.me().others() {
-                self.party.wire.send(peer, Step::ExchangeProgress, &PROGRESS)?;
+                self.party.wire.send(peer, Topic::ExchangeProgress, &PROGRESS)?;
             }
         }
         Ok(())
@@ -99,17 +99,17 @@ impl ShuffleWorker {
         for turn in 0..messages + lead {
             if let (Some(message), Some(from)) = (turn.checked_sub(lead), from) {
                 words.resize(packing.words(message), 0);
-                wire.recv(from, Step::ExchangeHop, &mut words)?;
+                wire.recv(from, Topic::ExchangeHop, &mut words)?;
                 chunks.extend(packing.unpack(&words).map(<[u64]>::to_vec));
                 if needs_report(message + 1 + window - stride) {
-                    wire.send(from, Step::ExchangeProgress, &PROGRESS)?;
+                    wire.send(from, Topic::ExchangeProgress, &PROGRESS)?;
                 }
             }
             if let (true, Some((to, matrix))) = (turn < messages, &out) {
                 if needs_report(turn) {
-                    wire.recv(*to, Step::ExchangeProgress, &mut [0])?;
+                    wire.recv(*to, Topic::ExchangeProgress, &mut [0])?;
                 }
-                wire.send(*to, Step::ExchangeHop, &matrix.chunks[packing.chunks(turn)].concat())?;
+                wire.send(*to, Topic::ExchangeHop, &matrix.chunks[packing.chunks(turn)].concat())?;
             }
         }
         Ok(from.map(|_| BitMatrix { width: packing.width, chunks }))
@@ -209,7 +209,7 @@ mod tests {
         ] {
             let liar = Harness::new(1).committee.members()[0];
             let harness = Harness::new(1).tap(move |message| {
-                if (message.from, message.tag.step) != (liar, Step::ExchangeProgress) {
+                if (message.from, message.tag.topic) != (liar, Topic::ExchangeProgress) {
                     return Fate::Deliver;
                 }
                 message.payload = vec![0xff; len];

@@ -16,7 +16,7 @@ use super::claim::{Claim, ClaimRef, Planes, bilinear_form, slices};
 use super::tile_buffer::Gates;
 use crate::committee::planes_mut;
 use crate::party::Party;
-use crate::{Fault, PLANES, Step};
+use crate::{Fault, PLANES, Topic};
 
 /// Shares of `x`, `y` and `z`, in whole tiles. Each tile of `z` should be the XOR of `x AND y` over
 /// the next few of their tiles.
@@ -81,13 +81,13 @@ impl Batch {
         let z = self.z.each_ref().map(|plane| &plane[..products.len() * TILE_WORDS]);
 
         // Without these weights, two errors in one row could cancel.
-        let gate_weights = party.toss(Step::BatchWeights, products.len() * TILE_WIDTH)?;
+        let gate_weights = party.toss(Topic::BatchWeights, products.len() * TILE_WIDTH)?;
         let weights: Vec<u64> = gate_weights
             .chunks(TILE_WIDTH)
             .zip(products)
             .flat_map(|(weights, products)| weights.repeat(products))
             .collect();
-        let mut matrix = party.reshare(Step::BatchGram, gram(x, y, &weights))?;
+        let mut matrix = party.reshare(Topic::BatchGram, gram(x, y, &weights))?;
         // The diagonal is what the gates claim, in place of what was just computed.
         for (matrix, z) in planes_mut(&mut matrix).into_iter().zip(z) {
             for (row, sum) in row_sums(z, &gate_weights).into_iter().enumerate() {
@@ -95,7 +95,7 @@ impl Batch {
             }
         }
 
-        let factors = party.toss(Step::BatchBlend, 2 * ROWS)?;
+        let factors = party.toss(Topic::BatchBlend, 2 * ROWS)?;
         let [s, t] = factors.as_chunks::<ROWS>().0 else { unreachable!("two rows were tossed") };
         let mut cross = 0;
         for plane in 0..PLANES {

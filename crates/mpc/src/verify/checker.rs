@@ -6,7 +6,7 @@ use std::thread;
 use super::batch::Batch;
 use super::claim::{BlindClaim, Claim};
 use crate::party::{Party, Transcripts};
-use crate::{Fault, Step};
+use crate::{Fault, Topic};
 
 enum Request {
     Check(Box<Batch>, Transcripts),
@@ -101,7 +101,7 @@ fn serve(
         match request {
             Request::Check(mut batch, transcripts) => {
                 party.adopt_transcripts(&transcripts);
-                party.compare_transcripts(Step::BatchTranscript)?;
+                party.compare_transcripts(Topic::BatchTranscript)?;
                 batch.reduce(party, &mut so_far)?;
                 give_back(*batch);
             }

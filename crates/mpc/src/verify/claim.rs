@@ -11,7 +11,7 @@ use gridlock_sharing::Prg;
 
 use crate::committee::{planes, planes_mut};
 use crate::party::{Opening, Party};
-use crate::{Fault, PLANES, Step};
+use crate::{Fault, PLANES, Topic};
 
 /// A share of a vector. Each element is 64 shared bits, so a word in each plane.
 pub(crate) type Planes = [Vec<u64>; PLANES];
@@ -60,8 +60,8 @@ impl Claim {
     ///
     /// `cross` is my XOR share of `⟨u, v′⟩ + ⟨u′, v⟩`.
     pub fn merge(&mut self, other: ClaimRef, cross: u64, party: &mut Party) -> Result<(), Fault> {
-        let cross = party.reshare(Step::MergeCrossTerm, vec![cross])?;
-        let r = party.toss(Step::MergeCoin, 1)?[0];
+        let cross = party.reshare(Topic::MergeCrossTerm, vec![cross])?;
+        let r = party.toss(Topic::MergeCoin, 1)?[0];
         for (ours, theirs) in self.u.iter_mut().zip(other.u).chain(self.v.iter_mut().zip(other.v)) {
             ours.resize(ours.len().max(theirs.len()), 0);
             add_scaled(ours, r, theirs);
@@ -77,7 +77,7 @@ impl Claim {
         while self.len() > MOST_PARTS {
             let part_len = self.len().div_ceil(part_count(self.len()));
             let matrix = self.gram_matrix(party, part_len, 0)?;
-            self.blend(&matrix, part_len, &party.coin(Step::ShrinkCoin)?);
+            self.blend(&matrix, part_len, &party.coin(Topic::ShrinkCoin)?);
         }
         // The last step takes a random pair as its first part, whose factor is one, so that no coin can
         // scale it away. Nothing is claimed about its product.
@@ -87,7 +87,7 @@ impl Claim {
             plane.insert(0, random[0]);
         }
         let matrix = self.gram_matrix(party, 1, 1)?;
-        self.blend(&matrix, 1, &party.coin_and_compare(Step::ShrinkCoin, Step::ClaimTranscript)?);
+        self.blend(&matrix, 1, &party.coin_and_compare(Topic::ShrinkCoin, Topic::ClaimTranscript)?);
 
         let v = mapped(inverse(form), &self.v);
         let blind = BlindClaim([first(slices(&self.u)), first(slices(&v)), self.product]);
@@ -101,7 +101,7 @@ impl Claim {
         let (u, v) = (parts(&self.u, part_len), parts(&self.v, part_len));
         let diagonal = |part: usize| part * u.len() + part;
         let products = u.iter().flat_map(|&u| v.iter().map(move |&v| inner(u, v))).collect();
-        let mut matrix = party.reshare(Step::ShrinkGram, products)?;
+        let mut matrix = party.reshare(Topic::ShrinkGram, products)?;
         // The diagonal must add up to what is claimed, so one entry follows from the others.
         for (matrix, claimed) in planes_mut(&mut matrix).into_iter().zip(self.product) {
             matrix[diagonal(first_claimed)] =
@@ -147,7 +147,7 @@ impl BlindClaim {
     pub fn begin_test(claims: &[Self], party: &mut Party) -> Result<Opening, Fault> {
         let elements = || claims.iter().flat_map(|claim| claim.0);
         let words = (0..PLANES).flat_map(|plane| elements().map(move |element| element[plane])).collect();
-        party.begin_opening(Step::ClaimOpening, &Column::from_words(PLANES, 64 * 3 * claims.len(), words))
+        party.begin_opening(Topic::ClaimOpening, &Column::from_words(PLANES, 64 * 3 * claims.len(), words))
     }
 
     /// Fails unless every one is true.

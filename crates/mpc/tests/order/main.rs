@@ -17,7 +17,7 @@ use std::thread;
 
 use gridlock_circuit::{Abort, Backend, Column};
 use gridlock_kernels::gram::TILE_WORDS;
-use gridlock_mpc::Step::{self, *};
+use gridlock_mpc::Topic::{self, *};
 use gridlock_mpc::{KeyUse, Member, PLANES, Tuning};
 use gridlock_mpc_harness::{And as _, Fate, Harness};
 use gridlock_sharing::{Label, Pair, Seed, ServerId};
@@ -31,8 +31,8 @@ const CHECKER: usize = 2;
 /// The shortest column that is opened through kings. Every sum of the checks is shorter.
 const WIDE_WORDS: usize = 64 * 64 + 1;
 
-const VERDICTS: [Step; 2] = [ClaimOpening, ExchangeVerdict];
-const OPENINGS: [Step; 2] = [OpenWide, OpenError];
+const VERDICTS: [Topic; 2] = [ClaimOpening, ExchangeVerdict];
+const OPENINGS: [Topic; 2] = [OpenWide, OpenError];
 
 #[derive(Clone, Copy, Debug)]
 enum Work {
@@ -109,8 +109,8 @@ enum Waiting {
 }
 
 /// The coin that tests the errors of a step, and its channel.
-fn coin_of(step: Step) -> Option<(Step, usize, Waiting)> {
-    Some(match step {
+fn coin_of(topic: Topic) -> Option<(Topic, usize, Waiting)> {
+    Some(match topic {
         And => (BatchWeights, CHECKER, Waiting::Everyone),
         ExchangeHop | ExchangeReturn => (ExchangeWeights, OWN, Waiting::Everyone),
         BatchGram => (BatchBlend, CHECKER, Waiting::Receiver),
@@ -121,10 +121,10 @@ fn coin_of(step: Step) -> Option<(Step, usize, Waiting)> {
     })
 }
 
-/// Whether `sender` must keep its share of `opening` back until `receiver` has a message of `step`.
-fn must_precede(step: Step, receiver: ServerId, opening: Step, sender: ServerId) -> bool {
+/// Whether `sender` must keep its share of `opening` back until `receiver` has a message of `topic`.
+fn must_precede(topic: Topic, receiver: ServerId, opening: Topic, sender: ServerId) -> bool {
     let follows_the_checks = VERDICTS.contains(&opening) || OPENINGS.contains(&opening);
-    match step {
+    match topic {
         And | BatchTranscript | BatchGram | MergeCrossTerm | ShrinkGram => follows_the_checks,
         ExchangeHop | ExchangeReturn | ExchangeTranscript | ExchangeClaim => follows_the_checks,
         ClaimTranscript | ExchangeClaimTranscript => follows_the_checks && sender == receiver,
@@ -136,13 +136,13 @@ fn must_precede(step: Step, receiver: ServerId, opening: Step, sender: ServerId)
 }
 
 /// One step whose message was kept back, and one of which a share got out meanwhile and should not have.
-type Fault = (Step, Step);
+type Fault = (Topic, Topic);
 
 struct Attack {
     script: Script,
     recording: Arc<Recording>,
     liars: Pair,
-    skipped: Option<Step>,
+    skipped: Option<Topic>,
 }
 
 impl Attack {
@@ -181,17 +181,17 @@ impl Attack {
         let round = self.recording[&slow][..held].iter().filter(|(earlier, _)| *earlier == tag).count();
         let mut faults = Vec::new();
         for (link, &count) in sent.iter().filter(|(link, _)| !self.liars.contains(link.from)) {
-            let steps = || self.recording[link].iter().map(|(tag, _)| tag.step);
+            let steps = || self.recording[link].iter().map(|(tag, _)| tag.topic);
             let openings =
-                steps().take(count).filter(|&sent| must_precede(tag.step, slow.to, sent, link.from));
-            faults.extend(openings.map(|opening| (tag.step, opening)));
+                steps().take(count).filter(|&sent| must_precede(tag.topic, slow.to, sent, link.from));
+            faults.extend(openings.map(|opening| (tag.topic, opening)));
 
-            let Some((coin, channel, waiting)) = coin_of(tag.step) else { continue };
+            let Some((coin, channel, waiting)) = coin_of(tag.topic) else { continue };
             // Each coin of its kind tests one round of the step, and the last tests all that are left.
-            let places = Vec::from_iter((0..).zip(steps()).filter(|&(_, step)| step == coin));
+            let places = Vec::from_iter((0..).zip(steps()).filter(|&(_, topic)| topic == coin));
             let is_out = places.get(round).or(places.last()).is_some_and(|&(place, _)| place < count);
             if is_out && link.channel == channel && (waiting == Waiting::Everyone || link.from == slow.to) {
-                faults.push((tag.step, coin));
+                faults.push((tag.topic, coin));
             }
         }
         faults
@@ -199,7 +199,7 @@ impl Attack {
 }
 
 /// An attack for each two members.
-fn attacks(script: Script, skipped: Option<Step>) -> impl Iterator<Item = Attack> {
+fn attacks(script: Script, skipped: Option<Topic>) -> impl Iterator<Item = Attack> {
     let (members, recording) = (script.harness().committee.members(), script.record());
     let pairs = Pair::all().filter(move |pair| pair.members().iter().all(|liar| members.contains(liar)));
     pairs.map(move |liars| Attack { script, recording: recording.clone(), liars, skipped })

@@ -5,7 +5,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 use std::{fs, thread};
 
-use gridlock_mpc::{Channel, LinkError, Step, Tag, Transport};
+use gridlock_mpc::{Channel, LinkError, Tag, Topic, Transport};
 use gridlock_sharing::ServerId;
 
 /// One direction of one channel between two members.
@@ -23,13 +23,13 @@ pub type Recording = BTreeMap<Link, Vec<(Tag, Vec<u8>)>>;
 pub struct Replay {
     recording: Arc<Recording>,
     /// A step for which nobody waits, as if it had been left out of the protocol.
-    skipped: Option<Step>,
+    skipped: Option<Topic>,
     let_through: Mutex<BTreeMap<Link, usize>>,
     changed: BTreeMap<Link, Condvar>,
 }
 
 impl Replay {
-    pub fn new(recording: Arc<Recording>, skipped: Option<Step>) -> Arc<Self> {
+    pub fn new(recording: Arc<Recording>, skipped: Option<Topic>) -> Arc<Self> {
         let changed = recording.keys().map(|&link| (link, Condvar::new())).collect();
         Arc::new(Self { recording, skipped, let_through: Mutex::default(), changed })
     }
@@ -114,7 +114,7 @@ impl Channel for End {
 
     fn recv(&mut self, from: ServerId, tag: Tag, message: &mut [u8]) -> Result<(), LinkError> {
         let ((link, index), replay) = (self.next(from, self.me), &self.replay);
-        if replay.skipped != Some(tag.step) {
+        if replay.skipped != Some(tag.topic) {
             let is_held = |counts: &mut BTreeMap<_, _>| counts.get(&link).is_none_or(|&count| count <= index);
             drop(replay.changed[&link].wait_while(replay.let_through.lock().unwrap(), is_held).unwrap());
         }

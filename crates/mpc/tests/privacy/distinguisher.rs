@@ -7,7 +7,7 @@
 //! at the positions where the two references differ, and counts with which of them the third run
 //! agrees. If the view hides the input, each position is the toss of a coin.
 
-use gridlock_mpc::{PLANES, Step};
+use gridlock_mpc::{PLANES, Topic};
 use gridlock_sharing::ServerId;
 
 use crate::world::{Move, World};
@@ -18,7 +18,7 @@ pub struct Clue {
     /// In standard deviations. It is positive if it points to the first reference.
     pub score: f64,
     /// Where it was found, unless in a blob.
-    pub step: Option<Step>,
+    pub topic: Option<Topic>,
 }
 
 impl Clue {
@@ -36,7 +36,7 @@ impl Clue {
 pub fn in_blobs(worlds: [&World; 3]) -> Clue {
     let score = |i: usize| best_score(worlds.map(|world| vec![words(&world.blobs[i])]), 1)[0];
     (0..worlds[0].blobs.len())
-        .map(|i| Clue { score: score(i), step: None })
+        .map(|i| Clue { score: score(i), topic: None })
         .fold(Clue::default(), Clue::stronger)
 }
 
@@ -47,17 +47,17 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
     for place in worlds[0].moves.keys().filter(|(member, ..)| coalition.contains(member)) {
         let logs = worlds.map(|world| &world.moves[place]);
         for moves in (0..logs[0].len()).map(|i| logs.map(|log| &log[i])) {
-            let (step, planes) = (moves[0].tag.step, moves.map(planes));
+            let (topic, planes) = (moves[0].tag.topic, moves.map(planes));
             let is_foreign = planes[0].iter().map(|(sender, _)| !coalition.contains(sender));
             let foreign = is_foreign.rfold(0, |set, is_foreign| set << 1 | u32::from(is_foreign));
             let planes = planes.map(|planes| planes.into_iter().map(|(_, plane)| plane).collect::<Vec<_>>());
             // The outcomes of comparing all pairs of n rows are far from independent. By the variance of
             // Kendall's tau, their count strays √(n/3) times as far at most.
             let comparisons = sorted_rows * sorted_rows.saturating_sub(1) / 2;
-            let is_sort = step == Step::OpenShares && planes[0][0].len() == comparisons.div_ceil(64);
+            let is_sort = topic == Topic::OpenShares && planes[0][0].len() == comparisons.div_ceil(64);
             let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
             for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
-                *best = best.stronger(Clue { score: score / spread, step: Some(step) });
+                *best = best.stronger(Clue { score: score / spread, topic: Some(topic) });
             }
         }
     }
@@ -66,8 +66,10 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
 
 /// The planes of a move, with their senders. Of five Shamir shares, three say it all.
 fn planes(Move { tag, payloads }: &Move) -> Vec<(ServerId, Vec<u64>)> {
-    let is_opening =
-        matches!(tag.step, Step::OpenShares | Step::OpenError | Step::ClaimOpening | Step::ExchangeVerdict);
+    let is_opening = matches!(
+        tag.topic,
+        Topic::OpenShares | Topic::OpenError | Topic::ClaimOpening | Topic::ExchangeVerdict
+    );
     let (payloads, count) = if is_opening { (&payloads[..3], PLANES) } else { (&payloads[..], 1) };
     let cut = payloads.iter().map(|(sender, payload)| (*sender, payload.chunks(payload.len() / count)));
     cut.flat_map(|(sender, planes)| planes.map(move |plane| (sender, words(plane)))).collect()

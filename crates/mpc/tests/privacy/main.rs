@@ -17,7 +17,7 @@ use std::sync::LazyLock;
 use std::thread;
 
 use distinguisher::{Clue, in_blobs, in_messages};
-use gridlock_mpc::{Committee, Step, Tag};
+use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
 use nights::{SLOTS, night, squares};
 use world::{Keyring, Kind, World};
@@ -89,7 +89,7 @@ impl Game {
 /// Who received what in which order, and how long it and every blob was.
 fn outline(world: &World) -> impl PartialEq {
     let moves = |log: &Vec<world::Move>| -> Vec<(Tag, usize, usize)> {
-        log.iter().map(|step| (step.tag, step.payloads.len(), step.payloads[0].1.len())).collect()
+        log.iter().map(|topic| (topic.tag, topic.payloads.len(), topic.payloads[0].1.len())).collect()
     };
     let logs: Vec<_> = world.moves.iter().map(|(&place, log)| (place, moves(log))).collect();
     (logs, world.blobs.iter().map(Vec::len).collect::<Vec<_>>())
@@ -149,7 +149,7 @@ fn a_member_and_a_stand_by_cannot_read_what_is_sealed() {
             let clue = game.play(&[member, stand_by], None, draw).best();
             assert!(!clue.is_proof(), "{member} and {stand_by} read a seal of {committee}: {clue:.1?}");
             let clue = game.play(&[member, stand_by], Some(Kind::Blinding), draw).best();
-            assert!(clue.is_proof() && clue.score > 0.0 && clue.step == Some(Step::OpenShares));
+            assert!(clue.is_proof() && clue.score > 0.0 && clue.topic == Some(Topic::OpenShares));
         }
     }
 }

@@ -45,22 +45,22 @@ impl TlsChannel {
     }
 
     /// Queues a message. It waits only if the peer has left a whole window unread.
-    pub fn send(&mut self, to: ServerId, step: u32, message: &[u8]) -> Result<(), Complaint> {
-        self.send_at(self.urgency, to, step, message)
+    pub fn send(&mut self, to: ServerId, topic: u32, message: &[u8]) -> Result<(), Complaint> {
+        self.send_at(self.urgency, to, topic, message)
     }
 
     pub(super) fn send_at(
         &mut self,
         urgency: Urgency,
         to: ServerId,
-        step: u32,
+        topic: u32,
         message: &[u8],
     ) -> Result<(), Complaint> {
         self.charged[to.index()] += charge(message.len());
         let needed = self.charged[to.index()].saturating_sub(WINDOW_BYTES);
         self.wait_for(to, |stream| (stream.taken_by_peer >= needed).then_some(()))?;
 
-        let header = Header::Message { channel: self.index, step, length: message.len() as u64 };
+        let header = Header::Message { channel: self.index, topic, length: message.len() as u64 };
         let (frame, meter) = ([&header.encode(), message].concat(), &self.multiplexer.meter);
         self.messages_sent.fetch_add(1, Ordering::Relaxed);
         meter.count_bytes(frame.len());
@@ -70,10 +70,10 @@ impl TlsChannel {
         }
     }
 
-    /// Receives a message of exactly this step and length.
-    pub fn recv(&mut self, from: ServerId, step: u32, message: &mut [u8]) -> Result<(), Complaint> {
-        let (their_step, theirs, credit) = self.wait_for(from, Stream::take)?;
-        if (their_step, theirs.len()) != (step, message.len()) {
+    /// Receives a message of exactly this topic and length.
+    pub fn recv(&mut self, from: ServerId, topic: u32, message: &mut [u8]) -> Result<(), Complaint> {
+        let (their_topic, theirs, credit) = self.wait_for(from, Stream::take)?;
+        if (their_topic, theirs.len()) != (topic, message.len()) {
             return Err(self.multiplexer.meter.halt(RunFault::CheckFailed.by(from)));
         }
         message.copy_from_slice(&theirs);
@@ -84,11 +84,11 @@ impl TlsChannel {
     }
 
     /// Sends the same message to all four, and returns theirs.
-    pub fn swap(&mut self, step: u32, message: &[u8]) -> Result<Vec<(ServerId, Vec<u8>)>, Complaint> {
+    pub fn swap(&mut self, topic: u32, message: &[u8]) -> Result<Vec<(ServerId, Vec<u8>)>, Complaint> {
         let mut answers: Vec<_> =
             self.peers().into_iter().map(|peer| (peer, vec![0; message.len()])).collect();
-        answers.iter().try_for_each(|(peer, _)| self.send(*peer, step, message))?;
-        answers.iter_mut().try_for_each(|(peer, answer)| self.recv(*peer, step, answer))?;
+        answers.iter().try_for_each(|(peer, _)| self.send(*peer, topic, message))?;
+        answers.iter_mut().try_for_each(|(peer, answer)| self.recv(*peer, topic, answer))?;
         Ok(answers)
     }
 

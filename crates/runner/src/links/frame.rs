@@ -4,7 +4,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Header {
     /// `length` bytes follow.
-    Message { channel: u16, step: u32, length: u64 },
+    Message { channel: u16, topic: u32, length: u64 },
     /// The channel's owner has taken this much in all, counted by [`charge`].
     Credit { channel: u16, taken: u64 },
 }
@@ -19,18 +19,18 @@ impl Header {
     pub const BYTES: usize = 16;
 
     pub fn encode(self) -> [u8; Self::BYTES] {
-        let (kind, channel, step, number) = match self {
-            Self::Message { channel, step, length } => (0, channel, step, length),
+        let (kind, channel, topic, number) = match self {
+            Self::Message { channel, topic, length } => (0, channel, topic, length),
             Self::Credit { channel, taken } => (1, channel, 0, taken),
         };
-        (kind | u128::from(channel) << 16 | u128::from(step) << 32 | u128::from(number) << 64).to_le_bytes()
+        (kind | u128::from(channel) << 16 | u128::from(topic) << 32 | u128::from(number) << 64).to_le_bytes()
     }
 
     pub fn decode(bytes: [u8; Self::BYTES]) -> Option<Self> {
         let all = u128::from_le_bytes(bytes);
-        let (channel, step, number) = ((all >> 16) as u16, (all >> 32) as u32, (all >> 64) as u64);
+        let (channel, topic, number) = ((all >> 16) as u16, (all >> 32) as u32, (all >> 64) as u64);
         let header = match all as u16 {
-            0 => Self::Message { channel, step, length: number },
+            0 => Self::Message { channel, topic, length: number },
             _ => Self::Credit { channel, taken: number },
         };
         (header.encode() == bytes).then_some(header)

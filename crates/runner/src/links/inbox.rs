@@ -29,7 +29,7 @@ pub(super) struct InboxState {
 /// One channel's traffic with one peer. Amounts are totals, counted by [`charge`].
 #[derive(Default)]
 pub(super) struct Stream {
-    /// Steps and contents.
+    /// Topics and contents.
     unread: VecDeque<(u32, Vec<u8>)>,
     arrived: u64,
     taken: u64,
@@ -55,21 +55,21 @@ impl Inbox {
 
 impl Stream {
     /// False if the peer has exceeded its credit.
-    pub fn put(&mut self, step: u32, message: Vec<u8>) -> bool {
+    pub fn put(&mut self, topic: u32, message: Vec<u8>) -> bool {
         self.arrived += charge(message.len());
         self.last_arrival = Some(Instant::now());
-        self.unread.push_back((step, message));
+        self.unread.push_back((topic, message));
         self.arrived <= self.credited + WINDOW_BYTES
     }
 
-    /// The next message with its step, and the credit that is due for it, if any.
+    /// The next message with its topic, and the credit that is due for it, if any.
     pub fn take(&mut self) -> Option<(u32, Vec<u8>, Option<u64>)> {
-        let (step, message) = self.unread.pop_front()?;
+        let (topic, message) = self.unread.pop_front()?;
         self.taken += charge(message.len());
         let is_due = self.taken >= self.credited + CREDIT_BYTES;
         if is_due {
             self.credited = self.taken;
         }
-        Some((step, message, is_due.then_some(self.taken)))
+        Some((topic, message, is_due.then_some(self.taken)))
     }
 }

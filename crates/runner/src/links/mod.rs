@@ -65,7 +65,7 @@ pub(crate) enum ControlMessage {
 }
 
 impl ControlMessage {
-    pub fn step(self) -> u32 {
+    pub fn topic(self) -> u32 {
         self as u32
     }
 }

@@ -157,11 +157,11 @@ impl Multiplexer {
                     *pending = Some(header);
                     return Ok(());
                 }
-                Header::Message { channel, step, length } => {
+                Header::Message { channel, topic, length } => {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
                     self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), Instant::now()));
-                    if !inbox(channel)?.update(peer, |stream| stream.put(step, message)) {
+                    if !inbox(channel)?.update(peer, |stream| stream.put(topic, message)) {
                         return Err(malformed);
                     }
                 }

@@ -9,7 +9,7 @@ use std::{
 
 use gridlock_circuit::Urgency;
 use gridlock_custody::{Purpose, deal};
-use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Step, Transport};
+use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Topic, Transport};
 use gridlock_net::tls;
 use gridlock_protocol::SecretKey;
 
@@ -79,7 +79,7 @@ fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pau
 /// Short messages pass long ones, but only those of other channels.
 #[test]
 fn long_and_short_messages_of_a_channel_arrive_in_order() {
-    let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Step::ExchangeHop.into());
+    let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Topic::ExchangeHop.into());
     let message = |i: usize| vec![i as u8; if i.is_multiple_of(3) { MAX_MESSAGE_BYTES } else { 1 }];
     committee_with(2, |me, links, _| {
         let (peers, mut channel) = (links.control.peers(), links.lanes.channel(1));
@@ -95,9 +95,9 @@ fn long_and_short_messages_of_a_channel_arrive_in_order() {
 
 #[test]
 fn a_wrong_step_or_length_is_laid_at_the_senders_door() {
-    for (step, length) in [(8, 4), (7, 3), (7, 5)] {
+    for (topic, length) in [(8, 4), (7, 3), (7, 5)] {
         let outcomes = committee(|me, Links { control, .. }, _| match me {
-            ONE => control.send(TWO, step, &vec![0; length]),
+            ONE => control.send(TWO, topic, &vec![0; length]),
             TWO => control.recv(ONE, 7, &mut [0; 4]),
             _ => Ok(()),
         });
@@ -131,7 +131,7 @@ fn a_flood_is_held_back_and_a_halt_wakes_both_ends() {
 
 #[test]
 fn a_channel_that_nobody_reads_holds_up_no_other_and_goes_on_once_it_is_read() {
-    let (tag, window) = (Step::ExchangeHop.into(), MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES);
+    let (tag, window) = (Topic::ExchangeHop.into(), MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES);
     committee_with(1, |me, Links { control, lanes, .. }, _| {
         let (mut channel, mut message) = (lanes.channel(0), vec![0; MAX_MESSAGE_BYTES]);
         if me == ONE {
@@ -148,7 +148,7 @@ fn a_channel_that_nobody_reads_holds_up_no_other_and_goes_on_once_it_is_read() {
 #[test]
 fn frames_that_would_take_unbounded_memory_or_make_no_sense_are_laid_at_the_senders_door() {
     let message = |channel, length: usize| {
-        let header = Header::Message { channel, step: 7, length: length as u64 };
+        let header = Header::Message { channel, topic: 7, length: length as u64 };
         [&header.encode()[..], &vec![0; length]].concat()
     };
     let flood = |length| {
@@ -211,8 +211,11 @@ fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
         if me != ONE {
             return crate::compute::agree(control, me.get() <= 3).is_err();
         }
-        for step in [ControlMessage::Preference, ControlMessage::Conclusion].map(ControlMessage::step) {
-            control.peers().into_iter().for_each(|to| control.send(to, step, &[(to == TWO).into()]).unwrap());
+        for topic in [ControlMessage::Preference, ControlMessage::Conclusion].map(ControlMessage::topic) {
+            control
+                .peers()
+                .into_iter()
+                .for_each(|to| control.send(to, topic, &[(to == TWO).into()]).unwrap());
         }
         true
     });
@@ -227,12 +230,12 @@ fn a_two_faced_dealer_is_caught_by_all() {
             return deal(control, me, purpose).err();
         }
         for (_, peer) in ONE.held_pairs().flat_map(|pair| (1..5).map(move |i| (pair, ServerId::ALL[i]))) {
-            control.send(peer, ControlMessage::Deal.step(), &[peer.get(); 32]).unwrap();
+            control.send(peer, ControlMessage::Deal.topic(), &[peer.get(); 32]).unwrap();
         }
         control
             .peers()
             .into_iter()
-            .try_for_each(|to| control.send(to, ControlMessage::CompareDealings.step(), &[0; 32]))
+            .try_for_each(|to| control.send(to, ControlMessage::CompareDealings.topic(), &[0; 32]))
             .err()
     });
     assert!(outcomes[1..].iter().all(|outcome| *outcome == Some(RunFault::CheckFailed.by_someone())));

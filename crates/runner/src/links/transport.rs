@@ -52,7 +52,7 @@ fn link_error(complaint: Complaint) -> LinkError {
     match complaint.fault {
         RunFault::Silent | RunFault::Overdue => LinkError::Silent,
         RunFault::Disconnected => LinkError::Disconnected(complaint.to_string()),
-        RunFault::CheckFailed => LinkError::WrongStep,
+        RunFault::CheckFailed => LinkError::WrongTopic,
         _ => LinkError::Closed,
     }
 }

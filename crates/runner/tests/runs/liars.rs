@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use gridlock_clearing::Mode;
-use gridlock_mpc::Step;
+use gridlock_mpc::Topic;
 use gridlock_protocol::{Digest, ServerId};
 use gridlock_rules::run::{ActiveRun, RunFault, RunStage, Servers, Vote};
 
@@ -33,7 +33,7 @@ fn wrong_shares_only_cost_committees() {
             cooperative.tamper(
                 liar,
                 Arc::new(move |_, tag, message| {
-                    message[0] ^= u8::from(tag.step == Step::And) << liar.get();
+                    message[0] ^= u8::from(tag.topic == Topic::And) << liar.get();
                 }),
             );
         }

@@ -77,7 +77,7 @@ fn a_committee_that_changes_at_every_checkpoint_gives_the_clear_result() {
 }
 
 #[test]
-fn so_it_does_when_the_run_stops_once_it_is_balanced() {
+fn so_it_does_when_the_run_stops_once_it_is_settled() {
     change_committee_at_every_checkpoint(
         &Night::first(FIRMS, Mode::UntilBalanced { max_blocks: 1 }),
         2 * SHORT,

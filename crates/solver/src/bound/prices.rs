@@ -1,7 +1,7 @@
 //! Prices that fit a nearly optimal flow, by plain PDHG from that flow (Pock and Chambolle, 2011).
 //!
-//! The solver's own PDHG shrinks its steps to make the *flow* exact, and its prices then stop travelling. Here
-//! the flow is thrown away. Each account keeps a step of a sixteenth to an eighth of its own capacity, in a
+//! The solver's own PDHG shrinks its strides to make the *flow* exact, and its prices then stop travelling. Here
+//! the flow is thrown away. Each account keeps a stride of a sixteenth to an eighth of its own capacity, in a
 //! unit of its own, so accounts of all sizes take part at once. The result is a moving average of the prices.
 
 use gridlock_book::Side::{self, Payable, Receivable};
@@ -10,10 +10,10 @@ use gridlock_graph::{Graph, Sides};
 
 use crate::pdhg::{FULL_REWARD, GAIN_FRACTION, PRICE_FRACTION, gain};
 
-/// An account's *size* is the power of two above its capacity. Its step is that over 2 to this power.
-const STEP_SHIFT: usize = 4;
+/// An account's *size* is the power of two above its capacity. Its stride is that over 2 to this power.
+const STRIDE_SHIFT: usize = 4;
 /// So in the account's unit, a flow has this many bits, and moves by its gain.
-const FLOW_BITS: usize = STEP_SHIFT + GAIN_FRACTION;
+const FLOW_BITS: usize = STRIDE_SHIFT + GAIN_FRACTION;
 /// The bits of a gain that count, sign included.
 const GAIN_BITS: usize = GAIN_FRACTION + 3;
 /// The bits of a price, sign included.
@@ -140,7 +140,7 @@ impl Prices {
         let bound = 1 << (FLOW_BITS + most);
         self.outflow = (&self.outflow + &change).assume_range(-bound..=bound - 1);
 
-        // The price moves by the extrapolated outflow over a step of the firm's size. That is up to twice what
+        // The price moves by the extrapolated outflow over a stride of the firm's size. That is up to twice what
         // Pock and Chambolle allow, and is stable because about half the flows lie at a bound.
         let wrapped = |price: Int| price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1);
         let shift = most + GAIN_FRACTION - PRICE_FRACTION;

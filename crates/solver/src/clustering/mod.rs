@@ -1,4 +1,4 @@
-//! Cuts the economy into cells that an [attempt](crate::solve) can solve, across little weight.
+//! Cuts the economy into cells that a [solve](crate::solve) can clear, across little weight.
 //!
 //! 1. Cells [`merge`] until they are finished, which cuts whatever is long into short pieces.
 //! 2. Two random walks ([`diffusion`]) find the [`main_cell`], an expander that is one cell however large it is.
@@ -28,12 +28,12 @@ use self::weights::{FRACTION_BITS, Measure, OCTAVE, Weights, logarithm};
 
 /// Needed from [`ClusterStage::Heat`] on: the bit length of how far the first descent moved each payable's flow.
 pub const MOVED: Key<Vector> = Key::new("rough moves");
-/// Likewise: the firms at which an attempt in cells has got stuck.
+/// Likewise: the firms at which a solve in cells has got stuck.
 pub const WAS_STUCK: Key<Vector> = Key::new("stuck firms");
 
 /// The result: a stored [`Partition`].
 pub const CELLS: Key<Vector> = Key::new("cells");
-/// The result: the payables whose flow an attempt in those cells may change.
+/// The result: the payables whose flow a solve in those cells may change.
 pub const IS_INSIDE: Key<Vector> = Key::new("accounts inside cells");
 /// The result: the main cell, which the next partition reads too.
 pub const IS_MAIN: Key<Vector> = Key::new("main cell");
@@ -99,7 +99,7 @@ pub enum ClusterStage {
         /// The level that follows.
         level: usize,
     },
-    /// Heats some pieces of the largest cell. The attempt before must have ended.
+    /// Heats some pieces of the largest cell. The solve before must have ended.
     Heat,
     /// A few steps of the random walk.
     Diffuse {

@@ -185,7 +185,7 @@ fn a_flow_may_change_only_by_what_the_walks_saw() {
 }
 
 #[test]
-fn a_firm_at_which_an_attempt_got_stuck_is_left_out_of_the_main_cell() {
+fn a_firm_at_which_an_solve_got_stuck_is_left_out_of_the_main_cell() {
     let label = cut(MARKET.end, market(&mut fastrand::Rng::with_seed(1)), &[7], 1).label;
     assert_eq!(Vec::from_iter(MARKET.filter(|&firm| label[firm] != label[0])), [7]);
 }

@@ -5,15 +5,15 @@
 //! that is its reduced cost, negated. The 1 is its debtor's *reward*, which a toll may lower.
 //!
 //! In each iteration every flow moves along its gain, within a narrow [`window`], and every firm moves its
-//! price against its imbalance ([`prices`]). Each epoch begins a new window, at a finer scale.
+//! price against its imbalance ([`prices`]). Each stint begins a new window, at a finer scale.
 //!
-//! We depart from the paper in the step sizes. Each account adapts its own step, as in Rprop (Riedmiller and
+//! We depart from the paper in the step sizes. Each account adapts its own stride, as in Rprop (Riedmiller and
 //! Braun, 1993): it doubles while the flow keeps its direction, and else it halves. A firm's is a Newton
-//! step: its imbalance over its diagonal *preconditioner*, the sum of the steps of its accounts that are
+//! stride: its imbalance over its diagonal *preconditioner*, the sum of the strides of its accounts that are
 //! free to move. So prices converge alike for firms whose amounts are orders of magnitude apart.
 
 mod prices;
-mod steps;
+mod strides;
 mod window;
 
 use std::ops::Range;
@@ -25,9 +25,9 @@ use gridlock_graph::{Graph, Partition};
 pub use self::prices::PRICE;
 use self::prices::Prices;
 use self::window::Window;
-use crate::epochs::Epoch;
 use crate::presolve::scale::Scale;
 use crate::schedule::SolveSchedule;
+use crate::stints::Stint;
 
 /// Fraction bits of a flow, of a price, and of a price as the accounts see it.
 pub const FLOW_FRACTION: usize = 4;
@@ -35,10 +35,10 @@ pub const PRICE_FRACTION: usize = 8;
 pub const GAIN_FRACTION: usize = 5;
 /// A gain of 1.
 pub const FULL_REWARD: i128 = 1 << GAIN_FRACTION;
-/// At a gain of 1, the shortest step is 2 to this power units of the window.
-const LEAST_STEP_BITS: usize = 2;
-/// The longest step is 2 to this power times the shortest.
-const STEP_BITS: usize = 11;
+/// At a gain of 1, the shortest stride is 2 to this power units of the window.
+const LEAST_STRIDE_BITS: usize = 2;
+/// The longest stride is 2 to this power times the shortest.
+const STRIDE_BITS: usize = 11;
 
 /// The scale waits for a cell whose largest imbalance has more than this many bits, in units of the next window.
 /// That is half of the window's reach.
@@ -47,7 +47,7 @@ const PENDING_BITS: i128 = 13;
 /// more than one window, and they can remove it together.
 const HUB_ACCOUNTS: usize = 512;
 
-/// The state between epochs. Flows are on the payable side, and may exceed a capacity by a unit.
+/// The state between stints. Flows are on the payable side, and may exceed a capacity by a unit.
 pub struct Pdhg {
     pub capacity: Int,
     pub flow: Int,
@@ -99,7 +99,7 @@ impl Pdhg {
         state.put(machine, &parts)
     }
 
-    /// Ends the window of the epoch before `iteration`, and begins that of its own, if there are such epochs.
+    /// Ends the window of the stint before `iteration`, and begins that of its own, if there are such stints.
     pub fn change_window(
         machine: &mut Machine,
         state: &mut SecretState,
@@ -110,32 +110,32 @@ impl Pdhg {
     ) -> Result<(), Abort> {
         let mut pdhg = Self::load(state, graph);
         let class = (iteration > 0).then(|| Window::load(state, graph).end(state, graph, &mut pdhg));
-        if let Some(epoch) = schedule.epoch_of(iteration) {
+        if let Some(stint) = schedule.stint_of(iteration) {
             machine.schedule_early(pdhg.flow.bits());
             let most_delay = if iteration > 0 { schedule.most_delay_bits } else { 0 };
-            pdhg.unit = pdhg.next_unit(machine, graph, partition, epoch, most_delay)?;
-            Window::begin(machine, state, graph, &pdhg, epoch, class.as_ref())?;
+            pdhg.unit = pdhg.next_unit(machine, graph, partition, stint, most_delay)?;
+            Window::begin(machine, state, graph, &pdhg, stint, class.as_ref())?;
         }
         state.put(machine, &[FLOW.with(&pdhg.flow), INFLOW.with(&pdhg.inflow), UNIT.with(&pdhg.unit)])
     }
 
-    /// Records some iterations of one epoch. They run when their result is stored, or before.
+    /// Records some iterations of one stint. They run when their result is stored, or before.
     pub fn iterate(
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &Graph,
-        epoch: &Epoch,
+        stint: &Stint,
         iterations: Range<usize>,
     ) -> Result<Iterated, Abort> {
         let (mut window, mut prices) = (Window::load(state, graph), Prices::load(state, &graph.firms));
         let reward = state.get(REWARD, &graph.firms);
         for iteration in iterations {
             let gain = gain(machine, graph, &prices.price, &reward)?;
-            let preconditioner = window.iterate(machine, graph, &gain, epoch, iteration)?;
+            let preconditioner = window.iterate(machine, graph, &gain, stint, iteration)?;
             if let Some(preconditioner) = preconditioner {
-                prices.precondition(preconditioner, epoch, iteration);
+                prices.precondition(preconditioner, stint, iteration);
             }
-            prices.iterate(epoch.period(iteration), &window.imbalance());
+            prices.iterate(stint.period(iteration), &window.imbalance());
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));
         }
         Ok(Iterated { window, prices })
@@ -151,7 +151,7 @@ impl Pdhg {
         !(&self.flow >> (FLOW_FRACTION - 1)).is_below(&((&self.capacity >> FLOW_FRACTION) + start))
     }
 
-    /// For each firm, the exponent of its cell's unit in an epoch.
+    /// For each firm, the exponent of its cell's unit in a stint.
     ///
     /// An imbalance that is wider than the window could never be removed. So while there is one, the unit stays
     /// where it is, up to `most_delay` bits above the schedule.
@@ -160,12 +160,12 @@ impl Pdhg {
         machine: &mut Machine,
         graph: &Graph,
         partition: &Partition,
-        epoch: &Epoch,
+        stint: &Stint,
         most_delay: usize,
     ) -> Result<Int, Abort> {
-        let for_largest = self.largest.plus(-epoch.fall - STEP_BITS as i128);
-        let shortest_step = self.typical.plus(epoch.least).max(&for_largest);
-        let scheduled = shortest_step.plus(-(LEAST_STEP_BITS as i128)).positive_part();
+        let for_largest = self.largest.plus(-stint.fall - STRIDE_BITS as i128);
+        let shortest_stride = self.typical.plus(stint.least).max(&for_largest);
+        let scheduled = shortest_stride.plus(-(LEAST_STRIDE_BITS as i128)).positive_part();
         if most_delay == 0 {
             return Ok(scheduled);
         }

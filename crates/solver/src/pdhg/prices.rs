@@ -5,8 +5,8 @@
 
 use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 
-use super::{LEAST_STEP_BITS, PRICE_FRACTION};
-use crate::epochs::{Epoch, PERIOD, Period};
+use super::{LEAST_STRIDE_BITS, PRICE_FRACTION};
+use crate::stints::{PERIOD, Period, Stint};
 
 /// The bits of a price, sign included.
 const PRICE_BITS: usize = 6 + PRICE_FRACTION;
@@ -15,11 +15,11 @@ const PRICE_BITS: usize = 6 + PRICE_FRACTION;
 pub struct Prices {
     pub price: Int,
     /// By how much the last Newton step lowered it.
-    step: Int,
-    /// A moving average of the price. Late epochs pull towards it, which damps slow oscillations.
+    stride: Int,
+    /// A moving average of the price. Late stints pull towards it, which damps slow oscillations.
     average: Int,
     preconditioner: Int,
-    /// The bitwise OR of recent preconditioners, so that the step does not leap when accounts hit their
+    /// The bitwise OR of recent preconditioners, so that the stride does not leap when accounts hit their
     /// bounds. All but the last two halve in each period.
     memory: Int,
     /// What follows from those two, once it has been needed.
@@ -31,7 +31,7 @@ impl Prices {
         let zero = || Int::constant(firms, 0);
         Self {
             price: zero(),
-            step: zero(),
+            stride: zero(),
             average: zero(),
             preconditioner: zero(),
             memory: zero(),
@@ -39,10 +39,10 @@ impl Prices {
         }
     }
 
-    /// Takes a new preconditioner. The first of an epoch is in a new unit, and so starts the memory afresh.
-    pub fn precondition(&mut self, preconditioner: Int, epoch: &Epoch, iteration: usize) {
+    /// Takes a new preconditioner. The first of a stint is in a new unit, and so starts the memory afresh.
+    pub fn precondition(&mut self, preconditioner: Int, stint: &Stint, iteration: usize) {
         let halvings = usize::from(iteration.is_multiple_of(PERIOD));
-        let earlier = |i: usize| match iteration == epoch.iterations.start {
+        let earlier = |i: usize| match iteration == stint.iterations.start {
             true => Bits::constant(preconditioner.span(), false),
             false => self.memory.bit(i + halvings) | self.preconditioner.bit(i),
         };
@@ -53,20 +53,20 @@ impl Prices {
     pub fn iterate(&mut self, period: Period, imbalance: &Int) {
         let extrapolated = self.extrapolate(period);
         let divisor = self.divisor.get_or_insert_with(|| Divisor::new(&self.preconditioner, &self.memory));
-        self.step = divisor.newton_step(imbalance);
-        self.price = wrapped(&(extrapolated - &self.step));
+        self.stride = divisor.newton_stride(imbalance);
+        self.price = wrapped(&(extrapolated - &self.stride));
     }
 
-    /// Where the price would go without a new step. None of this waits for the accounts.
+    /// Where the price would go without a new stride. None of this waits for the accounts.
     fn extrapolate(&mut self, period: Period) -> Int {
         let plus_32nds = |sum: Int, value: &Int, count: usize| {
             (0..5).filter(|bit| count >> bit & 1 == 1).fold(sum, |sum, bit| sum.plus_rounded(value, 5 - bit))
         };
         self.average = wrapped(&self.average.plus_rounded(&(&self.price - &self.average), period.lag));
-        let price = plus_32nds(self.price.clone(), &self.step, period.extrapolation);
+        let price = plus_32nds(self.price.clone(), &self.stride, period.extrapolation);
         let price = plus_32nds(price, &(&self.average - &self.price), period.pull);
 
-        // Stop 1 short of either end of the range, so that no step can wrap around.
+        // Stop 1 short of either end of the range, so that no stride can wrap around.
         let (price, sign) = (wrapped(&price), price.bit(PRICE_BITS - 1));
         let inward: Vec<Bits> = (PRICE_FRACTION..PRICE_BITS - 1).map(|i| !price.bit(i) ^ &sign).collect();
         let is_inside = Bits::any(price.span(), &inward);
@@ -77,30 +77,30 @@ impl Prices {
     }
 
     pub fn load(state: &mut SecretState, firms: &Span) -> Self {
-        let [price, step, average, preconditioner, memory] = PARTS.map(|key| state.get(key, firms));
-        Self { price, step, average, preconditioner, memory, divisor: None }
+        let [price, stride, average, preconditioner, memory] = PARTS.map(|key| state.get(key, firms));
+        Self { price, stride, average, preconditioner, memory, divisor: None }
     }
 
     /// Forgets all but the prices.
     pub fn retire(state: &mut SecretState) {
-        [STEP, AVERAGE, PRECONDITIONER, MEMORY].into_iter().for_each(|key| state.remove(key));
+        [STRIDE, AVERAGE, PRECONDITIONER, MEMORY].into_iter().for_each(|key| state.remove(key));
     }
 
     pub fn parts(&self) -> Vec<Entry<'_>> {
         PARTS
             .into_iter()
-            .zip([&self.price, &self.step, &self.average, &self.preconditioner, &self.memory])
+            .zip([&self.price, &self.stride, &self.average, &self.preconditioner, &self.memory])
             .map(|(key, value)| key.with(value))
             .collect()
     }
 }
 
 pub const PRICE: Key<Vector> = Key::new("descent: prices");
-const STEP: Key<Vector> = Key::new("descent: price steps");
+const STRIDE: Key<Vector> = Key::new("descent: price steps");
 const AVERAGE: Key<Vector> = Key::new("descent: anchors");
 const PRECONDITIONER: Key<Vector> = Key::new("descent: preconditioners");
 const MEMORY: Key<Vector> = Key::new("descent: memories");
-const PARTS: [Key<Vector>; 5] = [PRICE, STEP, AVERAGE, PRECONDITIONER, MEMORY];
+const PARTS: [Key<Vector>; 5] = [PRICE, STRIDE, AVERAGE, PRECONDITIONER, MEMORY];
 
 /// A preconditioner in floating point. If the memory has more bits, its highest bit stands in for the preconditioner.
 struct Divisor {
@@ -121,15 +121,15 @@ impl Divisor {
     }
 
     /// The imbalance over the preconditioner, times about 1.6, and at most 3/4 either way.
-    fn newton_step(&self, imbalance: &Int) -> Int {
+    fn newton_stride(&self, imbalance: &Int) -> Int {
         // The quotient is cut off at a half. It has one more fraction bit than a price, to round by. A number's
         // highest bit that differs from the next gives its size, without waiting for its sign.
-        let halves = imbalance >> (LEAST_STEP_BITS - 1);
+        let halves = imbalance >> (LEAST_STRIDE_BITS - 1);
         let size = |i: usize| halves.bit(i) ^ halves.bit(i + 1);
         // One number has more bits than another if it is the greater even without the bits that both have.
         let own_bits = Int::from_fn(0..=*halves.range().end(), |i| size(i) & !self.half.bit(i));
         let (too_large, sign) = (self.half.is_below(&own_bits), imbalance.is_negative());
-        let fraction = imbalance << (PRICE_FRACTION + 1 - LEAST_STEP_BITS);
+        let fraction = imbalance << (PRICE_FRACTION + 1 - LEAST_STRIDE_BITS);
         let fraction = scaled(&self.exponent, &fraction, PRICE_FRACTION);
         let quotient =
             Int::from_fn(-1 << PRICE_FRACTION..=(1 << PRICE_FRACTION) - 1, |i| match i < PRICE_FRACTION {

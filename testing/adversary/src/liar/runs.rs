@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Mode, Outline};
-use gridlock_mpc::{Step, Tag};
+use gridlock_mpc::{Tag, Topic};
 use gridlock_protocol::{BookId, Digest, EarlyClose, Endorsed, RunId, ScheduleMode, ServerId};
 use gridlock_rules::run::{ActiveRun, Roster, RunEntry, RunFault, RunStage, RunState, Vote};
 use gridlock_runner::{HeldBook, Host};
@@ -138,8 +138,8 @@ pub fn tamper(node: &Node, to: ServerId, tag: Tag, message: &mut [u8]) {
     if let Some(slowdown) = slowdown().filter(|slowdown| slowdown.only_to.is_none_or(|only| only == to)) {
         thread::sleep(slowdown.delay);
     }
-    let left = TRUE_MESSAGES_LEFT.fetch_sub((tag.step == Step::And).into(), Relaxed);
-    let is_wrong = as_a(Lie::WrongShares).is_some() && left <= 0 && tag.step == Step::And && !tag.from_king;
+    let left = TRUE_MESSAGES_LEFT.fetch_sub((tag.topic == Topic::And).into(), Relaxed);
+    let is_wrong = as_a(Lie::WrongShares).is_some() && left <= 0 && tag.topic == Topic::And && !tag.from_king;
     // Kings answer only in exchanges and in wide layers, which a small run does not have.
     let is_two_faced =
         as_a(Lie::TwoFaced).is_some() && left <= 0 && tag.from_king && honest(node).contains(to);

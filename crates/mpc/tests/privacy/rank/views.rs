@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
 use gridlock_kernels::planes::xor;
-use gridlock_mpc::{Committee, Member, PLANES, Step, Tuning};
+use gridlock_mpc::{Committee, Member, PLANES, Topic, Tuning};
 use gridlock_mpc_harness::{And, Exchange, Fate, Harness, KeyUse, Message};
 use gridlock_sharing::{Label, Pair, Seed, ServerId, planes_of};
 
@@ -69,12 +69,12 @@ impl Experiment {
         let keyring = Keyring { coalition: self.coalition.members().into(), leak: self.leak, draw: keys };
         let messages = self.run(&keyring, secrets);
         match self.operation {
-            Operation::Gates(_) => by_position(&messages, &[Step::And]),
+            Operation::Gates(_) => by_position(&messages, &[Topic::And]),
             Operation::CheckOfGates => {
-                last_words(&messages, &[Step::BatchGram, Step::MergeCrossTerm, Step::ShrinkGram])
+                last_words(&messages, &[Topic::BatchGram, Topic::MergeCrossTerm, Topic::ShrinkGram])
             }
             Operation::Opening(_) | Operation::Seal(_) => {
-                by_position(&messages, &[Step::And, Step::OpenShares, Step::OpenWide])
+                by_position(&messages, &[Topic::And, Topic::OpenShares, Topic::OpenWide])
             }
             Operation::Exchange { .. } => by_pass(&messages),
         }
@@ -200,26 +200,26 @@ fn products(member: &mut Member, x: &Column, y: &Column) -> Result<Column, Abort
     Ok(products.remove(0))
 }
 
-fn words<'a>(messages: &'a [Message], steps: &'a [Step]) -> impl Iterator<Item = Vec<u64>> + 'a {
-    let chosen = messages.iter().filter(|message| steps.contains(&message.tag.step));
+fn words<'a>(messages: &'a [Message], steps: &'a [Topic]) -> impl Iterator<Item = Vec<u64>> + 'a {
+    let chosen = messages.iter().filter(|message| steps.contains(&message.tag.topic));
     chosen.map(|message| bytemuck::pod_collect_to_vec(&message.payload))
 }
 
 /// Gates and openings treat all places in a chunk alike and apart, so each place is a sample.
-fn by_position(messages: &[Message], steps: &[Step]) -> Matrix {
+fn by_position(messages: &[Message], steps: &[Topic]) -> Matrix {
     let all: Vec<u64> = words(messages, steps).flatten().collect();
     Matrix(all.chunks(CHUNK_WORDS).map(<[u64]>::to_vec).collect())
 }
 
 /// The sums of a check have many lengths. The last word of each stands for the rest.
-fn last_words(messages: &[Message], steps: &[Step]) -> Matrix {
+fn last_words(messages: &[Message], steps: &[Topic]) -> Matrix {
     Matrix(words(messages, steps).map(|mut words| words.split_off(words.len() - 1)).collect())
 }
 
 /// A permutation mixes the rows of a table, so a sample is a whole pass: the first byte of each of its columns.
 fn by_pass(messages: &[Message]) -> Matrix {
     let is_table = |message: &&Message| {
-        matches!(message.tag.step, Step::ExchangeHop | Step::ExchangeReturn)
+        matches!(message.tag.topic, Topic::ExchangeHop | Topic::ExchangeReturn)
             && message.payload.len() == 8 * TABLE_COLUMNS
     };
     let (messages, mut rows) = (Vec::from_iter(messages.iter().filter(is_table)), Vec::new());

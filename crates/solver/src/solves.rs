@@ -1,7 +1,7 @@
-//! The series of attempts: one on the whole economy, and then some in cells, each on a partition of its own.
+//! The series of solves: one on the whole economy, and then some in cells, each on a partition of its own.
 //!
-//! The clustering is long and narrow, and PDHG is wide. So on the fixed schedule the next attempt's cells are
-//! merged while this attempt's PDHG is still running, in the same layers.
+//! The clustering is long and narrow, and PDHG is wide. So on the fixed schedule the next solve's cells are
+//! merged while this solve's PDHG is still running, in the same layers.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Vector};
@@ -13,11 +13,11 @@ use crate::solve::{self, CAPACITY_BITS, FULL_REACH, Problem, Solve, SolveStage, 
 use crate::stages::{BEST, FELL_BACK, Next, Solver, SolverStage};
 use crate::{pair_netting, rings};
 
-/// The partition of the attempt that is under way.
+/// The partition of the solve that is under way.
 const CELLS: Key<Vector> = Key::new("attempt: cells");
-/// The accounts that could carry flow, and that no attempt has settled.
+/// The accounts that could carry flow, and that no solve has settled.
 const IS_UNSETTLED: Key<Vector> = Key::new("unsettled accounts");
-/// What the attempt on the whole economy leaves for all that follows.
+/// What the solve on the whole economy leaves for all that follows.
 const TIGHT: Key<Vector> = Key::new("tightened capacities");
 const ROUGH: Key<Vector> = Key::new("rough flows");
 const PRICE: Key<Vector> = Key::new("prices");
@@ -38,11 +38,11 @@ impl<'a, 'b> Solver<'a, 'b> {
         let reach = [FULL_REACH; 2].map(|bits| Int::constant(flow.span(), bits));
         let stage =
             Solve::begin(self.machine, self.state, Problem { flow, capacity, is_inside, reward, reach })?;
-        Ok(SolverStage::Attempt { attempt: 0, stage })
+        Ok(SolverStage::Solve { solve: 0, stage })
     }
 
-    /// The clustering has found this attempt's cells.
-    pub(crate) fn begin_in_cells(&mut self, attempt: u32) -> Result<SolverStage, Abort> {
+    /// The clustering has found this solve's cells.
+    pub(crate) fn begin_in_cells(&mut self, solve: u32) -> Result<SolverStage, Abort> {
         let cells = Partition::load(self.machine, self.state, clustering::CELLS, &self.graph.firms)?;
         cells.store(self.machine, self.state, CELLS)?;
         Partition::remove(self.machine, self.state, clustering::CELLS);
@@ -50,43 +50,43 @@ impl<'a, 'b> Solver<'a, 'b> {
         let reward = self.state.take(clustering::REWARD, &self.graph.firms);
         let reach = clustering::REACH.map(|key| self.state.take(key, flow.span()));
         let problem = Problem { flow, capacity, is_inside: is_inside.bit(0), reward, reach };
-        Ok(SolverStage::Attempt { attempt, stage: Solve::begin(self.machine, self.state, problem)? })
+        Ok(SolverStage::Solve { solve, stage: Solve::begin(self.machine, self.state, problem)? })
     }
 
-    pub(crate) fn attempt(&mut self, attempt: u32, stage: SolveStage) -> Result<Next, Abort> {
-        let partition = self.partition(attempt)?;
-        let Some(next) = self.solve(attempt, &partition).step(stage)? else {
-            return self.end_attempt(attempt);
+    pub(crate) fn solve(&mut self, solve: u32, stage: SolveStage) -> Result<Next, Abort> {
+        let partition = self.partition(solve)?;
+        let Some(next) = self.solve_in(solve, &partition).step(stage)? else {
+            return self.end_solve(solve);
         };
         Ok(Next::Continue(match (stage, next) {
             (SolveStage::Window { iteration }, _)
-                if self.schedule.clusters_from(attempt) == Some(iteration) =>
+                if self.schedule.clusters_from(solve) == Some(iteration) =>
             {
-                SolverStage::Weigh { attempt: attempt + 1, beside: Some(next) }
+                SolverStage::Weigh { solve: solve + 1, beside: Some(next) }
             }
             (_, SolveStage::Flood { sweep, pass: 0 })
-                if attempt == 0 && self.schedule.checks.contains(&sweep) =>
+                if solve == 0 && self.schedule.checks.contains(&sweep) =>
             {
                 SolverStage::Check { sweep }
             }
-            _ => SolverStage::Attempt { attempt, stage: next },
+            _ => SolverStage::Solve { solve, stage: next },
         }))
     }
 
     pub(crate) fn check(&mut self, sweep: usize) -> Result<Next, Abort> {
         let partition = self.partition(0)?;
         Ok(Next::Verdict {
-            balanced: self.solve(0, &partition).has_settled()?,
-            conclude: SolverStage::Attempt { attempt: 0, stage: SolveStage::Finish },
-            resume: SolverStage::Attempt { attempt: 0, stage: SolveStage::Flood { sweep, pass: 0 } },
+            settled: self.solve_in(0, &partition).has_settled()?,
+            conclude: SolverStage::Solve { solve: 0, stage: SolveStage::Finish },
+            resume: SolverStage::Solve { solve: 0, stage: SolveStage::Flood { sweep, pass: 0 } },
         })
     }
 
-    fn end_attempt(&mut self, attempt: u32) -> Result<Next, Abort> {
+    fn end_solve(&mut self, solve: u32) -> Result<Next, Abort> {
         let Solved { flow, rough, moved, capacity, price, is_settled, is_stuck } =
             Solved::take(self.state, self.graph);
         Partition::remove(self.machine, self.state, CELLS);
-        let (was_unsettled, was_stuck) = if attempt == 0 {
+        let (was_unsettled, was_stuck) = if solve == 0 {
             let parts = [TIGHT.with(&capacity), ROUGH.with(&rough), MOVED.with(&moved), PRICE.with(&price)];
             self.state.put(self.machine, &parts)?;
             // Where the whole economy got stuck says little: one giant imbalance can keep all others from moving.
@@ -103,79 +103,79 @@ impl<'a, 'b> Solver<'a, 'b> {
         let parts = [BEST.with(&flow), IS_UNSETTLED.with(&is_unsettled), FELL_BACK.with(&fell_back)];
         self.state.put(self.machine, &parts)?;
 
-        let attempts = attempt + 1;
-        let conclude = SolverStage::NetPairs { attempts };
-        if attempts >= self.schedule.most_attempts() {
+        let solves = solve + 1;
+        let conclude = SolverStage::NetPairs { solves };
+        if solves >= self.schedule.most_solves() {
             return Ok(Next::Continue(conclude));
         }
-        let resume = match self.schedule.clusters_from(attempt) {
-            Some(_) => SolverStage::Cluster { attempt: attempts, stage: ClusterStage::Heat, beside: None },
-            None => SolverStage::Weigh { attempt: attempts, beside: None },
+        let resume = match self.schedule.clusters_from(solve) {
+            Some(_) => SolverStage::Cluster { solve: solves, stage: ClusterStage::Heat, beside: None },
+            None => SolverStage::Weigh { solve: solves, beside: None },
         };
-        Ok(Next::Verdict { balanced: !fell_back.bit(0), conclude, resume })
+        Ok(Next::Verdict { settled: !fell_back.bit(0), conclude, resume })
     }
 
     /// Every partition is guided by PDHG's flow on the whole economy, as far as that has come.
-    pub(crate) fn weigh(&mut self, attempt: u32, beside: Option<SolveStage>) -> Result<SolverStage, Abort> {
-        let (flow, capacity) = match (attempt, beside) {
+    pub(crate) fn weigh(&mut self, solve: u32, beside: Option<SolveStage>) -> Result<SolverStage, Abort> {
+        let (flow, capacity) = match (solve, beside) {
             (1, Some(_)) => solve::so_far(self.state, self.graph),
             _ => (self.payables(ROUGH), self.payables(TIGHT)),
         };
-        let was_cut = match attempt {
+        let was_cut = match solve {
             1 => Bits::constant(flow.span(), false),
             _ => !self.payables(clustering::IS_INSIDE).bit(0),
         };
         let guide = Guide { flow, capacity, was_cut };
         let (stage, beside) =
-            self.with_iterations(attempt, beside, 1, |clustering| clustering.begin(&guide))?;
-        Ok(SolverStage::Cluster { attempt, stage, beside })
+            self.with_iterations(solve, beside, 1, |clustering| clustering.begin(&guide))?;
+        Ok(SolverStage::Cluster { solve, stage, beside })
     }
 
     pub(crate) fn cluster(
         &mut self,
-        attempt: u32,
+        solve: u32,
         stage: ClusterStage,
         beside: Option<SolveStage>,
     ) -> Result<SolverStage, Abort> {
         let (next, beside) = match beside {
             Some(window @ SolveStage::Window { .. }) => {
-                let partition = self.partition(attempt - 1)?;
-                (Some(stage), self.solve(attempt - 1, &partition).step(window)?)
+                let partition = self.partition(solve - 1)?;
+                (Some(stage), self.solve_in(solve - 1, &partition).step(window)?)
             }
-            _ => self.with_iterations(attempt, beside, iterations_beside(stage), |clustering| {
+            _ => self.with_iterations(solve, beside, iterations_beside(stage), |clustering| {
                 clustering.step(stage)
             })?,
         };
         Ok(match (next, beside) {
-            (Some(ClusterStage::Heat), Some(stage)) => SolverStage::Attempt { attempt: attempt - 1, stage },
-            (Some(stage), _) => SolverStage::Cluster { attempt, stage, beside },
-            (None, _) => SolverStage::BeginInCells { attempt },
+            (Some(ClusterStage::Heat), Some(stage)) => SolverStage::Solve { solve: solve - 1, stage },
+            (Some(stage), _) => SolverStage::Cluster { solve, stage, beside },
+            (None, _) => SolverStage::BeginInCells { solve },
         })
     }
 
-    /// Does some work of an attempt's clustering, and in its layers up to `most` iterations of the attempt before.
+    /// Does some work of a solve's clustering, and in its layers up to `most` iterations of the solve before.
     /// Also returns where that then stands.
     fn with_iterations<T>(
         &mut self,
-        attempt: u32,
+        solve: u32,
         beside: Option<SolveStage>,
         most: usize,
         work: impl FnOnce(&mut Clustering) -> Result<T, Abort>,
     ) -> Result<(T, Option<SolveStage>), Abort> {
         let Some(SolveStage::Pdhg { iteration }) = beside else {
-            return Ok((work(&mut self.clustering(attempt))?, beside));
+            return Ok((work(&mut self.clustering(solve))?, beside));
         };
-        let (graph, schedule) = (self.graph, self.schedule.attempt(attempt - 1));
+        let (graph, schedule) = (self.graph, self.schedule.solve(solve - 1));
         let (iterated, beside) = self
             .machine
             .defer(|machine| solve::iterate(machine, self.state, graph, schedule, iteration, most))?;
-        let result = work(&mut self.clustering(attempt))?;
+        let result = work(&mut self.clustering(solve))?;
         iterated.store(self.machine, self.state)?;
         Ok((result, Some(beside)))
     }
 
-    /// Takes all that the attempts leave out of the state, and returns PDHG's flow and prices on the whole economy.
-    pub(crate) fn retire_attempts(&mut self) -> (Int, Int) {
+    /// Takes all that the solves leave out of the state, and returns PDHG's flow and prices on the whole economy.
+    pub(crate) fn retire_solves(&mut self) -> (Int, Int) {
         let (rough, price) = (self.payables(ROUGH), self.state.take(PRICE, &self.graph.firms));
         [IS_UNSETTLED, clustering::IS_INSIDE, clustering::IS_MAIN, TIGHT, ROUGH, MOVED, WAS_STUCK]
             .into_iter()
@@ -183,22 +183,22 @@ impl<'a, 'b> Solver<'a, 'b> {
         (rough, price)
     }
 
-    fn partition(&mut self, attempt: u32) -> Result<Partition, Abort> {
-        match attempt {
+    fn partition(&mut self, solve: u32) -> Result<Partition, Abort> {
+        match solve {
             0 => Ok(Partition::whole(&self.graph.firms)),
             _ => Partition::load(self.machine, self.state, CELLS, &self.graph.firms),
         }
     }
 
-    fn solve<'s>(&'s mut self, attempt: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
-        let schedule = self.schedule.attempt(attempt);
+    fn solve_in<'s>(&'s mut self, solve: u32, partition: &'s Partition) -> Solve<'s, 'a, 'b> {
+        let schedule = self.schedule.solve(solve);
         Solve { machine: self.machine, state: self.state, graph: self.graph, partition, schedule }
     }
 
-    fn clustering<'s>(&'s mut self, attempt: u32) -> Clustering<'s, 'a, 'b> {
+    fn clustering<'s>(&'s mut self, solve: u32) -> Clustering<'s, 'a, 'b> {
         let Self { graph, schedule, coins, .. } = *self;
-        let schedule = schedule.clustering(attempt);
-        Clustering { machine: self.machine, state: self.state, graph, schedule, coins, number: attempt }
+        let schedule = schedule.clustering(solve);
+        Clustering { machine: self.machine, state: self.state, graph, schedule, coins, number: solve }
     }
 }
 

@@ -1,18 +1,18 @@
 //! Each account's step size, which adapts to how its flow has moved.
 //!
-//! A flow that is on its way somewhere doubles its step, and one that swings or stands halves it. So an
-//! epoch's scale can fall early, while the few flows that still have far to go keep their speed.
+//! A flow that is on its way somewhere doubles its stride, and one that swings or stands halves it. So a
+//! stint's scale can fall early, while the few flows that still have far to go keep their speed.
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Entry, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::{LEAST_STEP_BITS, STEP_BITS};
-use crate::epochs::{Epoch, PERIOD};
+use super::{LEAST_STRIDE_BITS, STRIDE_BITS};
+use crate::stints::{PERIOD, Stint};
 
-/// Both ends of an account know its step, since both need it for their preconditioners.
-pub struct Steps {
-    /// Thermometers. A step is the shortest times 2 to the power of its class, which is at most `highest`.
+/// Both ends of an account know its stride, since both need it for their preconditioners.
+pub struct Strides {
+    /// Thermometers. A stride is the shortest times 2 to the power of its class, which is at most `highest`.
     class: Sides<Int>,
     highest: Sides<Int>,
     /// For each payable, whether it has been free and gone one way since the end of the last period…
@@ -21,24 +21,24 @@ pub struct Steps {
     fell: Int,
 }
 
-impl Steps {
-    /// The steps in windows of `top` units. Each is as long as at the end of the last epoch, if it may be.
+impl Strides {
+    /// The strides in windows of `top` units. Each is as long as at the end of the last stint, if it may be.
     pub fn begin(
         machine: &mut Machine,
         graph: &Graph,
         top: &Int,
-        epoch: &Epoch,
+        stint: &Stint,
         last_class: Option<&Int>,
     ) -> Result<Self, Abort> {
         // The bits of an empty window's -1 are all set.
-        let strides = &top.plus(-1) >> (LEAST_STEP_BITS + 1 + epoch.stride_bits);
+        let strides = &top.plus(-1) >> (LEAST_STRIDE_BITS + 1 + stint.crossing_bits);
         let size = strides.shallow_thermometer();
         let highest = Vec::from_iter(
-            (0..STEP_BITS).map(|i| size.bit(i.min(size.bits().len() - 1)) ^ strides.is_negative()),
+            (0..STRIDE_BITS).map(|i| size.bit(i.min(size.bits().len() - 1)) ^ strides.is_negative()),
         );
-        let floor = epoch.periods[0].floor.max(epoch.lowered).min(STEP_BITS);
-        let above_floor = Vec::from_iter((floor..STEP_BITS).map(|i| match last_class {
-            Some(class) => &highest[i] & class.bit(i - epoch.lowered),
+        let floor = stint.periods[0].floor.max(stint.lowered).min(STRIDE_BITS);
+        let above_floor = Vec::from_iter((floor..STRIDE_BITS).map(|i| match last_class {
+            Some(class) => &highest[i] & class.bit(i - stint.lowered),
             None => Bits::constant(top.span(), false),
         }));
         let (highest, above_floor) =
@@ -50,7 +50,7 @@ impl Steps {
         Ok(Self { class, highest, is_steady: never.clone(), fell: never })
     }
 
-    /// Each payable's number times its step, in shortest steps.
+    /// Each payable's number times its stride, in shortest strides.
     pub fn times(&self, value: &Int) -> Int {
         let classes = one_hot(&self.class[Payable]);
         let product = Int::select(classes.iter().enumerate().map(|(class, is)| (is, value << class)));
@@ -58,36 +58,36 @@ impl Steps {
         Int::from_fn(product.range(), |i| if i < sign { product.bit(i) } else { value.is_negative() })
     }
 
-    /// Each firm's sum of the steps of its free accounts on one side.
+    /// Each firm's sum of the strides of its free accounts on one side.
     ///
     /// Two powers of two add up in one gate a bit: either they are equal, or their sum is their XOR.
     pub fn sum(&self, graph: &Graph, side: Side, is_free: &Bits) -> Int {
         let pairs = graph.pairs(side);
-        let steps = pairs.split(&Int::unsigned(&one_hot(&self.class[side])));
+        let strides = pairs.split(&Int::unsigned(&one_hot(&self.class[side])));
         let is_free = Vec::from_iter(pairs.split(&is_free.into()).iter().map(|is| is.bit(0)));
-        let twice = are_equal(steps[0].bits(), steps[1].bits()) & &is_free[0] & &is_free[1];
-        let once = |place: usize| steps[place].when(&(&is_free[place] ^ &twice));
-        let sum = once(0).xor(&once(1)).xor(&(&steps[0].when(&twice) << 1));
-        pairs.by_segment().sum(&sum.assume_range(0..=2 << STEP_BITS))
+        let twice = are_equal(strides[0].bits(), strides[1].bits()) & &is_free[0] & &is_free[1];
+        let once = |place: usize| strides[place].when(&(&is_free[place] ^ &twice));
+        let sum = once(0).xor(&once(1)).xor(&(&strides[0].when(&twice) << 1));
+        pairs.by_segment().sum(&sum.assume_range(0..=2 << STRIDE_BITS))
     }
 
-    /// Notes how the payables moved in an iteration, and changes the steps if that ends a period.
+    /// Notes how the payables moved in an iteration, and changes the strides if that ends a period.
     pub fn adapt(
         &mut self,
         machine: &mut Machine,
         graph: &Graph,
         gain: &Int,
         is_free: &Bits,
-        epoch: &Epoch,
+        stint: &Stint,
         iteration: usize,
     ) -> Result<(), Abort> {
         let falls = gain.is_negative();
         let mut is_steady = is_free.clone();
-        if iteration != epoch.iterations.start {
+        if iteration != stint.iterations.start {
             is_steady = self.is_steady.bit(0) & !(&falls ^ self.fell.bit(0)) & is_free;
         }
         if iteration % PERIOD == PERIOD - 1 {
-            self.change(machine, graph, gain, &is_steady, epoch, iteration)?;
+            self.change(machine, graph, gain, &is_steady, stint, iteration)?;
             is_steady = is_free.clone();
         }
         (self.is_steady, self.fell) = (Int::from(&is_steady), Int::from(&falls));
@@ -101,10 +101,10 @@ impl Steps {
         graph: &Graph,
         gain: &Int,
         is_steady: &Bits,
-        epoch: &Epoch,
+        stint: &Stint,
         iteration: usize,
     ) -> Result<(), Abort> {
-        let (period, floor) = (epoch.period(iteration), epoch.period(iteration + 1).floor);
+        let (period, floor) = (stint.period(iteration), stint.period(iteration + 1).floor);
         let size = Int::from_fn(0..=*gain.range().end(), |i| gain.bit(i) ^ gain.is_negative()).thermometer();
         let is_highest = are_equal(&one_hot(&self.class[Payable]), &one_hot(&self.highest[Payable]));
         let doubles = is_steady & (size.bit(period.doubles) & !is_highest);
@@ -133,7 +133,7 @@ impl Steps {
         Self { class, highest, is_steady, fell }
     }
 
-    /// What stays the same through an epoch.
+    /// What stays the same through a stint.
     pub fn fixed_parts(&self) -> [Entry<'_>; 2] {
         Side::BOTH.map(|side| HIGHEST[side].with(&self.highest[side]))
     }
@@ -143,7 +143,7 @@ impl Steps {
         [class(Payable), class(Receivable), IS_STEADY.with(&self.is_steady), FELL.with(&self.fell)]
     }
 
-    /// Takes the steps out of the state, and returns the payables' classes.
+    /// Takes the strides out of the state, and returns the payables' classes.
     pub fn end(self, state: &mut SecretState) -> Int {
         [CLASS.0, HIGHEST.0, [IS_STEADY, FELL]].into_iter().flatten().for_each(|key| state.remove(key));
         self.class[Payable].clone()

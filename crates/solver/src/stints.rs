@@ -2,26 +2,26 @@
 
 use std::ops::Range;
 
-/// The iterations between two changes of the accounts' steps.
+/// The iterations between two changes of the accounts' strides.
 pub const PERIOD: usize = 3;
 
 /// PDHG at one scale.
 #[derive(Clone)]
-pub struct Epoch {
-    /// The shortest step, as a power of two times the typical account.
+pub struct Stint {
+    /// The shortest stride, as a power of two times the typical account.
     pub least: i128,
-    /// By how much that is less than in the epoch before.
+    /// By how much that is less than in the stint before.
     pub lowered: usize,
-    /// An account takes at least 2 to this power steps to cross its window, unless they are the shortest.
-    pub stride_bits: usize,
-    /// The longest step is at least the largest account over 2 to this power.
+    /// An account takes at least 2 to this power strides to cross its window, unless they are the shortest.
+    pub crossing_bits: usize,
+    /// The longest stride is at least the largest account over 2 to this power.
     pub fall: i128,
     /// Whether residual capacities are rounded up to whole units, so that the smallest accounts take part. In
-    /// the early epochs a unit may be far above them, and millions of them would outweigh the large ones.
+    /// the early stints a unit may be far above them, and millions of them would outweigh the large ones.
     pub rounds_up: bool,
     /// The iterations for which one measure of the preconditioners serves. It divides [`PERIOD`].
     pub measures_every: usize,
-    /// Iterations are numbered across all epochs.
+    /// Iterations are numbered across all stints.
     pub iterations: Range<usize>,
     /// The constants of its iterations.
     pub periods: Vec<Period>,
@@ -30,15 +30,15 @@ pub struct Epoch {
 /// The constants of three iterations.
 #[derive(Clone, Copy)]
 pub struct Period {
-    /// An account's step is at least the shortest times 2 to this power, if its window is wide enough.
+    /// An account's stride is at least the shortest times 2 to this power, if its window is wide enough.
     pub floor: usize,
-    /// A flow that kept its direction doubles its step if its gain has more than this many bits…
+    /// A flow that kept its direction doubles its stride if its gain has more than this many bits…
     pub doubles: usize,
     /// …and else keeps it, if its gain has more than this many.
     pub keeps: Option<usize>,
-    /// Any other flow halves its step so many times.
+    /// Any other flow halves its stride so many times.
     pub halvings: usize,
-    /// PDHG's extrapolation: a price takes back so many 32nds of its last step.
+    /// PDHG's extrapolation: a price takes back so many 32nds of its last stride.
     pub extrapolation: usize,
     /// A price goes so many 32nds of the way to its moving average.
     pub pull: usize,
@@ -46,20 +46,20 @@ pub struct Period {
     pub lag: usize,
 }
 
-impl Epoch {
+impl Stint {
     /// An iteration's period, or the last.
     pub fn period(&self, iteration: usize) -> Period {
         self.periods[((iteration - self.iterations.start) / PERIOD).min(self.periods.len() - 1)]
     }
 }
 
-/// An epoch's `least`, `stride_bits` and `fall`. Then each period's `floor`, `doubles`, `keeps` or -1,
+/// A stint's `least`, `crossing_bits` and `fall`. Then each period's `floor`, `doubles`, `keeps` or -1,
 /// `extrapolation`, `pull`, `lag` and `halvings`.
-type EpochRow = ([i8; 3], &'static [[i8; 7]]);
+type StintRow = ([i8; 3], &'static [[i8; 7]]);
 
 /// Found by an evolution strategy (`journal/adaptive-steps.md`).
 #[rustfmt::skip]
-const STANDARD: &[EpochRow] = &[
+const STANDARD: &[StintRow] = &[
     ([-5, 1, 0], &[[9, 5, 4, 1, 2, 3, 2], [8, 4, 4, 1, 1, 3, 3], [8, 3, 3, 1, 1, 3, 2], [7, 3, 3, 1, 0, 3, 3],
         [6, 2, 2, 1, 0, 3, 2], [6, 1, 1, 1, 0, 3, 2], [5, 1, 1, 1, 0, 3, 2]]),
     ([-7, 1, 2], &[[7, 0, 0, 2, 0, 3, 2], [6, 0, 0, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 2], [6, 0, -1, 2, 0, 3, 1],
@@ -78,7 +78,7 @@ const STANDARD: &[EpochRow] = &[
 
 /// The same search, for cells of up to a few thousand firms.
 #[rustfmt::skip]
-const SHORT: &[EpochRow] = &[
+const SHORT: &[StintRow] = &[
     ([-7, 2, 0], &[[8, 4, 6, 4, 0, 4, 1], [8, 4, 6, 4, 0, 4, 1], [7, 3, 5, 4, 0, 4, 1], [7, 3, 4, 4, 0, 4, 1]]),
     ([-9, 1, 2], &[[8, 2, 3, 3, 0, 4, 1], [7, 2, 2, 3, 0, 4, 1], [6, 2, 2, 3, 0, 4, 1], [5, 1, 1, 3, 0, 4, 1]]),
     ([-12, 1, 6], &[[7, 1, 0, 3, 0, 4, 1], [6, 1, 0, 3, 0, 4, 1], [5, 1, 0, 3, 0, 4, 1], [3, 1, 0, 3, 0, 4, 1]]),
@@ -86,27 +86,27 @@ const SHORT: &[EpochRow] = &[
     ([-14, 2, 18], &[[4, 3, 0, 5, 4, 7, 1], [4, 4, 0, 5, 4, 7, 1], [4, 4, 0, 5, 5, 7, 1], [4, 4, 0, 5, 6, 7, 1]]),
 ];
 
-/// Five epochs of so many periods. With four, they lose about 1e-3.
-pub fn short(periods: usize) -> Vec<Epoch> {
-    epochs(SHORT, periods, 0)
+/// Five stints of so many periods. With four, they lose about 1e-3.
+pub fn short(periods: usize) -> Vec<Stint> {
+    stints(SHORT, periods, 0)
 }
 
-/// Seven epochs of so many periods. With seven, they lose a few millionths on a market.
-pub fn standard(periods: usize) -> Vec<Epoch> {
-    epochs(STANDARD, periods, 4)
+/// Seven stints of so many periods. With seven, they lose a few millionths on a market.
+pub fn standard(periods: usize) -> Vec<Stint> {
+    stints(STANDARD, periods, 4)
 }
 
-/// The standard epochs and two more, so that the last are finer. They have 11 periods each.
-pub fn long() -> Vec<Epoch> {
+/// The standard stints and two more, so that the last are finer. They have 11 periods each.
+pub fn long() -> Vec<Stint> {
     let finer = |row: usize, bits: i8| {
-        let ([least, stride_bits, fall], periods) = STANDARD[row];
-        ([least - bits, stride_bits, fall + bits], periods)
+        let ([least, crossing_bits, fall], periods) = STANDARD[row];
+        ([least - bits, crossing_bits, fall + bits], periods)
     };
-    epochs(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), 11, 6)
+    stints(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), 11, 6)
 }
 
-/// Stretches every row to `length` periods. The first few epochs round down.
-fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> {
+/// Stretches every row to `length` periods. The first few stints round down.
+fn stints(rows: &[StintRow], length: usize, rounding_down: usize) -> Vec<Stint> {
     let period = |&[floor, doubles, keeps, extrapolation, pull, lag, halvings]: &[i8; 7]| Period {
         floor: floor as usize,
         doubles: doubles as usize,
@@ -116,15 +116,15 @@ fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> 
         pull: pull as usize,
         lag: lag as usize,
     };
-    let mut epochs: Vec<Epoch> = Vec::new();
-    for &([least, stride_bits, fall], periods) in rows {
-        let (least, start) = (i128::from(least), epochs.last().map_or(0, |last| last.iterations.end));
-        epochs.push(Epoch {
+    let mut stints: Vec<Stint> = Vec::new();
+    for &([least, crossing_bits, fall], periods) in rows {
+        let (least, start) = (i128::from(least), stints.last().map_or(0, |last| last.iterations.end));
+        stints.push(Stint {
             least,
-            lowered: epochs.last().map_or(0, |last| (last.least - least) as usize),
-            stride_bits: stride_bits as usize,
+            lowered: stints.last().map_or(0, |last| (last.least - least) as usize),
+            crossing_bits: crossing_bits as usize,
             fall: fall.into(),
-            rounds_up: epochs.len() >= rounding_down,
+            rounds_up: stints.len() >= rounding_down,
             measures_every: 1,
             iterations: start..start + PERIOD * length,
             periods: (0..length)
@@ -132,5 +132,5 @@ fn epochs(rows: &[EpochRow], length: usize, rounding_down: usize) -> Vec<Epoch> 
                 .collect(),
         });
     }
-    epochs
+    stints
 }
