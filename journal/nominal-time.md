@@ -36,6 +36,9 @@ The circuit now announces its layers as they begin, and messages earn credit onl
 **A strict run replaced the honest five, with no attack at all.** We had let a strict committee be only 5 s behind. At full size the honest five took over at the shuffle and lost 7 s there. They lost 4 s more in the sort, because the stand-bys were copying each checkpoint from them:
 its levels took 7 s and not 4.3. So the tolerated lag is now 15 s always, and a member sends files only in the gaps that the circuit leaves. The tight limit had gained nothing against the worst liars, who log no checkpoint at all.
 
+After that change the honest five took over at the shuffle of a strict full-size run and stayed. The watchdog then gave 1.74 nominal times, and now gives 1.63. By their logged work that would have left them 10 s, but one
+with the fastest processors that we saw, in a seat that sends little, would have been a second short. We have not run it.
+
 **A server believed in a link eight times too fast.** It had used up its peers' allowance for probes between runs, the measurement at the start failed, and an old figure stood. In a strict run it would have aborted every committee.
 It now saves up for that measurement, tries twice, and else halves the old figure.
 
