@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{
-    Abort, Backend, Clear, Column, Int, Lane, Leak, Opener, PermutationQueue, RouteId, Segments, Span, Ways,
-};
+use gridlock_circuit::{Abort, Backend, Clear, Int, Leak, Opener, Segments, Span};
 use gridlock_graph::{Forest, Graph, Oblivious, Sides};
+
+mod eavesdropper;
+use eavesdropper::Eavesdropper;
 
 /// The arguments of a forest, in the clear.
 struct Case {
@@ -108,37 +109,6 @@ fn a_lone_firm_is_a_root_even_if_it_marks_an_account_to_itself() {
     (1..4).for_each(|lanes| assert_eq!(case.sums(&mut Clear::new(lanes)).unwrap(), [0]));
 }
 
-/// A clear backend that keeps the first thing that it opens.
-struct FirstOpening {
-    clear: Clear,
-    opened: Option<Vec<u64>>,
-}
-
-impl Backend for FirstOpening {
-    fn planes(&self) -> usize {
-        1
-    }
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
-        self.clear.engines()
-    }
-    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        self.clear.shuffle(table)
-    }
-    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
-        self.clear.route(destination, ways)
-    }
-    fn forget(&mut self, route: RouteId) {
-        self.clear.forget(route);
-    }
-    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        self.opened.get_or_insert_with(|| column.words().to_vec());
-        self.clear.open(column)
-    }
-    fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.clear.coin()
-    }
-}
-
 /// Two firms have four stops, so there are 24 orders of the names times 24 of the rows.
 #[test]
 fn the_opened_tour_is_uniform_whatever_the_forest() {
@@ -155,9 +125,9 @@ fn the_opened_tour_is_uniform_whatever_the_forest() {
             height: height.into(),
         };
         for seed in number * DRAWS..(number + 1) * DRAWS {
-            let mut backend = FirstOpening { clear: Clear::with_seed(1, seed as u64), opened: None };
+            let mut backend = Eavesdropper { clear: Clear::with_seed(1, seed as u64), opened: Vec::new() };
             case.sums(&mut backend).unwrap();
-            tables.entry(backend.opened.unwrap()).or_insert([0.0; 3])[number] += 1.0;
+            tables.entry(backend.opened.swap_remove(0)).or_insert([0.0; 3])[number] += 1.0;
         }
     }
     assert_eq!(tables.len(), TABLES);

@@ -1,13 +1,13 @@
 //! Reductions within cells agree with plain loops.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{
-    Abort, Backend, Clear, Column, Int, Lane, Opener, PermutationQueue, Reduction, RouteId, Span, Ways,
-};
+use gridlock_circuit::{Clear, Int, Opener, Reduction, Span};
 use gridlock_graph::{Oblivious, Partition};
 
 mod common;
+mod eavesdropper;
 use common::{graph, read, secret};
+use eavesdropper::Eavesdropper;
 
 #[test]
 fn reductions_agree_with_plain_loops() {
@@ -95,36 +95,5 @@ fn the_sorts_outcomes_are_those_of_a_random_order() {
         }
         let chi_squared: f64 = seen.values().map(|count: &f64| (count - 100.0).powi(2) / 100.0).sum();
         assert!(seen.len() == 6 && chi_squared < 25.0, "{labels:?}: {seen:?}");
-    }
-}
-
-/// A clear backend that keeps all that is opened.
-struct Eavesdropper {
-    clear: Clear,
-    opened: Vec<u64>,
-}
-
-impl Backend for Eavesdropper {
-    fn planes(&self) -> usize {
-        1
-    }
-    fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
-        self.clear.engines()
-    }
-    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        self.clear.shuffle(table)
-    }
-    fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
-        self.clear.route(destination, ways)
-    }
-    fn forget(&mut self, route: RouteId) {
-        self.clear.forget(route);
-    }
-    fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
-        self.opened.extend(column.words());
-        self.clear.open(column)
-    }
-    fn coin(&mut self) -> Result<[u8; 32], Abort> {
-        self.clear.coin()
     }
 }
