@@ -43,10 +43,10 @@ We planted mistakes, one at a time, and ran the first seeds of `nights`.
 | Old seeds are not overwritten | 4 of 4 | The disks at rest |
 | A refresh does not wait for a book that leaves out a run | 14 of 40 | The roster |
 | A server signs a result that it lacks | 2 of 8 | Its files |
-| A fetched blob is not checked | 0 of 40, and 0 of 8 once signatures were checked | |
+| A fetched blob is not checked | 0 of 40 at first; 11 of 48 since | We added the check of a signer's files for it |
 | Fetched seeds are not checked | 0 of 8 | |
 
-Every file is checked again whenever it is read, and fetched again if it fails, which would hide the last two. The first is in `tools/planted-mistakes.toml`, with a scenario of its own.
+Seeds are checked again whenever they are read, and fetched again if they fail, which would hide the last. The first is in `tools/planted-mistakes.toml`, with a scenario of its own.
 
 **The worst bug was not caught at first**, in 60 seeds. A crash closed the member's connections, the others complained at once, and the attempt was over before it came back. And our liars let go of their votes when
 it restarted, which is before it has caught up and erases anything. A power cut is now silent half the time, and the liars wait. The check is an invariant, that a vote's files exist while the vote can count.
