@@ -1,5 +1,5 @@
 //! What a server should say and keep, given the log. These are the decisions of the worker and the file sync
-//! without their clocks, files and threads, so that the server's simulator runs them too.
+//! without their clocks, files and threads, so that a model checker can search them.
 
 use std::time::Duration;
 
