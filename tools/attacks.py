@@ -35,6 +35,10 @@ class Ledger:
     def owe(self, debtors, creditors, times_ordinary):
         debtors, creditors = np.broadcast_arrays(debtors, creditors)
         cents = ORDINARY_CENTS * times_ordinary * self.random.uniform(0.5, 1.5, len(debtors))
+        self.owe_exactly(debtors, creditors, cents)
+
+    def owe_exactly(self, debtors, creditors, cents):
+        debtors, creditors, cents = np.broadcast_arrays(debtors, creditors, cents)
         cents = cents.clip(1, MOST_CENTS).astype(np.int64)
         invoices = pd.DataFrame({"debtor": debtors, "creditor": creditors, "amount_cents": cents})
         self.added.append(invoices[debtors != creditors])
@@ -62,6 +66,12 @@ class Ledger:
         """A band of small debts, whose members each owe two honest firms."""
         self.forward(firms, 2, 2, 0.25)
         self.owe(firms.repeat(2), self.busy("debtor", 2 * len(firms)), 1)
+
+    def comb(self, firms):
+        """See `comb`. The first firm is the hub."""
+        self.owing_band(firms[1:])
+        self.owe(firms[0], firms[1:], 1)
+        self.owe(self.busy("creditor", 4), firms[0], 0.25)
 
     def table(self):
         table = pd.concat([self.base, *self.added], ignore_index=True)
@@ -108,14 +118,7 @@ def comb(count):
     Its members owe honest firms, and are owed by a hub that is itself owed little. So each looks well tied
     both ways, but hardly any debt can enter the band, and a shortfall must travel its whole length.
     """
-
-    def attack(ledger):
-        hub, band = np.split(ledger.newcomers(count), [1])
-        ledger.owing_band(band)
-        ledger.owe(hub, band, 1)
-        ledger.owe(ledger.busy("creditor", 4), hub, 0.25)
-
-    return attack
+    return lambda ledger: ledger.comb(ledger.newcomers(count))
 
 
 def comb_with_tree(ledger):
@@ -221,10 +224,91 @@ def mutual_giants(ledger):
     chain, firms = np.split(ledger.newcomers(), [300])
     for path in np.array_split(firms, 4):
         cents = ORDINARY_CENTS * 10_000 * (1 + np.arange(len(path) - 1) % 2)
-        for debtors, creditors, amounts in ((path[:-1], path[1:], cents), (path[1:], path[:-1], 3 * cents[0] - cents)):
-            ledger.added.append(pd.DataFrame({"debtor": debtors, "creditor": creditors, "amount_cents": amounts}))
+        ledger.owe_exactly(path[:-1], path[1:], cents)
+        ledger.owe_exactly(path[1:], path[:-1], 3 * cents[0] - cents)
     ledger.tie(firms, 0.7)
     ledger.chain(chain)
+
+
+def wide_layers(depth, tie, excess_cents):
+    """`mutual_giants` with ordinary debts: each firm of a layer owes each of the next, and is owed nearly as much back.
+
+    A firm's hundreds of accounts can swing together, by far more than its two ties carry, and a sweep undoes only one.
+    """
+
+    def attack(ledger):
+        width, cents = 200, 2 * ORDINARY_CENTS
+        chain, firms = np.split(ledger.newcomers(300 + 2 * depth * width), [300])
+        for layers in firms.reshape(2, depth, width):
+            for number, (one, other) in enumerate(zip(layers, layers[1:])):
+                debtors, creditors = (other, one) if number % 2 == 0 else (one, other)
+                debtors, creditors = debtors.repeat(width), np.tile(creditors, width)
+                ledger.owe_exactly(debtors, creditors, cents + excess_cents)
+                ledger.owe_exactly(creditors, debtors, cents)
+        ledger.tie(firms, tie)
+        ledger.chain(chain)
+
+    return attack
+
+
+def dense_band(width):
+    """Layers in which each firm owes each of the next. A layer carries only six times its ties, so the walks admit it.
+
+    A short descent leaves a firm an excess of many accounts, and a sweep empties only one of them.
+    """
+
+    def attack(ledger):
+        chain, firms = np.split(ledger.newcomers(300 + 1700 // width * width), [300])
+        layers = firms.reshape(-1, width)
+        for debtors, creditors in zip(layers, layers[1:]):
+            ledger.owe(debtors.repeat(width), np.tile(creditors, width), 6 * 2 / width)
+        ledger.tie(firms, 2)
+        ledger.chain(chain)
+
+    return attack
+
+
+def dust(ledger):
+    """Hubs with hundreds of debts of one cent, which a short descent rounds up. Only thin accounts can undo that.
+
+    A few wider ones come first, so that what is left does not look like a lump to spill.
+    """
+    hubs, chain, others = np.split(ledger.newcomers(), [400, 700])
+    for hub in hubs:
+        heavy, thin = np.exp(ledger.random.uniform(np.log([4000, 3]), np.log([40_000, 300])))
+        creditors, debtors = np.split(ledger.random.permutation(others), 2)
+        ledger.owe_exactly(hub, ledger.busy("debtor", 1), heavy)
+        ledger.owe_exactly(hub, creditors, 1)
+        ledger.owe_exactly(debtors, hub, thin)
+        ledger.owe_exactly(ledger.busy("creditor", 3), hub, heavy * ledger.random.uniform(0.05, 0.7))
+    ledger.tie(others, 0.5)
+    ledger.chain(chain)
+
+
+def heat_sink(ledger):
+    """A heavy group with 4,000 ties each way draws off the walks' heat, so that they cannot tell a comb from the market."""
+    group, firms = np.split(ledger.newcomers(), [100])
+    ledger.forward(group, 3, 3, 300)
+    for _ in range(3):
+        ledger.owe(group, ledger.random.permutation(group), 3000)
+    ledger.tie(group.repeat(40), 1)
+    ledger.comb(firms)
+
+
+def giants_and_comb(ledger):
+    """A ring of the largest debts, without any tie, leaves the first descent little time for the flow that the walks follow."""
+    giants, firms = np.split(ledger.newcomers(), [900])
+    ledger.forward(giants, 16, 24, 1e7)
+    ledger.owe(giants[-24:], giants[:24], 1e7)
+    ledger.comb(firms)
+
+
+def star_and_comb(ledger):
+    """In a small cooperative, a star of giants is the largest cell. Then nothing keeps a comb out of the market's cell."""
+    hub, rays, firms = np.split(ledger.newcomers(), [1, 800])
+    for debtors, creditors in ((hub, rays), (rays, hub), (rays, ledger.random.permutation(rays))):
+        ledger.owe(debtors, creditors, 1e6)
+    ledger.comb(firms)
 
 
 ATTACKS = {
@@ -247,6 +331,14 @@ ATTACKS = {
     "ballast": ballast,
     "drawn": drawn,
     "mutual-giants": mutual_giants,
+    "wide-layers": wide_layers(4, 0.3, 450),
+    "wide-tied-layers": wide_layers(3, 2, 7500),
+    "dense-band": dense_band(100),
+    "wide-band": dense_band(200),
+    "dust": dust,
+    "heat-sink": heat_sink,
+    "giants-and-comb": giants_and_comb,
+    "star-and-comb": star_and_comb,
 }
 
 
