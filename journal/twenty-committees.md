@@ -1,7 +1,7 @@
 # Twenty committees
 
 **The problem.** Two liars were to add at most 7 minutes to a night, on a first night too. By calculation they could add 35 to a later night, and a first night had no useful bound.
-**We did not get there.** They add about 33 minutes to one later night, or 40 to a first one. This page says why, so that the next attempt can start elsewhere.
+**We did not get there.** They add about 36 minutes to one later night, or 43 to a first one. This page says why, so that the next attempt can start elsewhere.
 
 ## Where their time comes from
 

@@ -318,7 +318,7 @@ mod tests {
     #[test]
     fn no_traffic_takes_a_step_past_the_time_of_its_layers() {
         let one_lane_after_another = |meter: &Meter, _| meter.message_counter().store(3, Ordering::Relaxed);
-        assert_eq!(seconds_until_overdue(Tolerance::STRICT, 400, one_lane_after_another), 21);
+        assert_eq!(seconds_until_overdue(Tolerance::STRICT, 400, one_lane_after_another), 24);
         assert_eq!(seconds_until_overdue(Tolerance::STRICT, 400, |_, _| {}), 5);
     }
 

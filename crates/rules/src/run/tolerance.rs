@@ -26,7 +26,7 @@ impl Tolerance {
     pub const SMALL: Self = Self { patience: 3.4, ..Self::USUAL };
     /// That still outlasts the pauses which a run must survive. The patience is what the join's shuffle needs, in which
     /// some members send less than others.
-    pub const STRICT: Self = Self { head_start: 3, delay: FIRST_TIMEOUT, patience: 1.25 };
+    pub const STRICT: Self = Self { head_start: 3, delay: FIRST_TIMEOUT, patience: 1.45 };
 }
 
 impl ActiveRun {
