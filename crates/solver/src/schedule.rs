@@ -207,18 +207,14 @@ impl Schedule {
                 }
                 (series(first, 5, in_cells(4, short(6), 12, 44, 6).with_spills()), vec![cut])
             }
-            // Here every gate counts. The last solve has small cells, to win back the borders, and the main cell again.
+            // Here every gate counts. The last solve only wins back the borders, in cells that are very small.
             _ => {
-                let lean = |tightenings, sweeps| SolveSchedule {
-                    clip_bits: LEAN_CLIP_BITS,
-                    ..in_cells(tightenings, short(4), sweeps, 36, 5).with_spills()
-                };
-                let mut solves = series(lean_first_solve(census), 3, lean(1, 13));
-                solves[2] = lean(0, 10);
+                let mut solves =
+                    series(lean_first_solve(census), 3, in_cells(1, short(4), 13, 36, 5).with_spills());
+                solves[1].clip_bits = LEAN_CLIP_BITS;
+                solves[2] = in_cells(0, short(2), 6, 20, 3);
                 let first_cut = ClusterSchedule { passes: 16, rounds: 1, ..cut };
-                let second_cut =
-                    ClusterSchedule { levels: 5, retention: 25, passes: 16, rounds: 0, reuses_main: true };
-                (solves, vec![first_cut, second_cut])
+                (solves, vec![first_cut, ClusterSchedule { levels: 4, retention: 25, passes: 0, rounds: 0 }])
             }
         };
         Self {

@@ -72,8 +72,6 @@ pub struct ClusterSchedule {
     pub passes: usize,
     /// Rounds of label propagation.
     pub rounds: usize,
-    /// Whether the last cut's main cell stands in for the largest cell, since too few levels would not find a market.
-    pub reuses_main: bool,
 }
 
 impl ClusterSchedule {
@@ -84,7 +82,7 @@ impl ClusterSchedule {
             256..=2047 => (6, 16, 1),
             _ => (8, 20, 2),
         };
-        Self { levels, retention: 29, passes, rounds, reuses_main: false }
+        Self { levels, retention: 29, passes, rounds }
     }
 }
 

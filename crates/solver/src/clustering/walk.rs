@@ -36,10 +36,7 @@ impl Clustering<'_, '_, '_> {
         let (firms, payables) = (&self.graph.firms, self.graph.accounts(Payable).inner());
         let [size, piece] = [SIZE, PIECE].map(|key| self.state.take(key, firms));
         let (label, all) = (self.firms(LABEL), Bits::constant(firms, true));
-        let is_in_largest = match self.schedule.reuses_main {
-            true => self.firms(IS_MAIN).bit(0),
-            false => diffusion::with_highest(self.machine, &label, &all, &[size])?,
-        };
+        let is_in_largest = diffusion::with_highest(self.machine, &label, &all, &[size])?;
         if self.schedule.passes == 0 {
             return self.set_main(
                 MainCell::untolled(is_in_largest),
