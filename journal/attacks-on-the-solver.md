@@ -4,7 +4,7 @@
 So somebody who had written none of it read the code, and had 45 minutes to break it.
 
 **It broke.** Two thousand new firms leave a market nothing but pair netting, in every draw of the coins that we tried and in all three modes. We mended the first such attack, and a second was found within five minutes.
-**That one, `stranded-comb`, is open.** No result was invalid, and the floor held in every run.
+That one, `stranded-comb`, led to [a new way of finding the main cell](tolls.md). This page is about the solver before that. No result was invalid, and the floor held in every run.
 
 ## The rules
 

@@ -71,3 +71,23 @@ and millions of accounts of 40.00 each counted as that much. The flow was then 3
 
 The scale [waits for a cell's imbalance](adaptive-steps.md), which cost nothing at 10,000 or 20,000 firms. At 400,000 it took `market` from a loss of 2e-7 to 5e-5. The small errors of a hub's thousands of accounts
 add up to more than one window, so the scale waited in epoch after epoch. Hubs are now left out of that test, and a large run's first attempt does not wait.
+
+## Winning back the planes
+
+Once the parts had become cheaper, we looked again at what the large schedule's last attempt buys. These are per cent of the optimum on four planes of 40,000 firms, with the first attempt left out.
+
+| The second cut and its attempt | Kept | Further minutes, estimated |
+|---|---|---|
+| None | 88.3 (one run) | −6 |
+| 4 levels, finished at 4; 30 iterations, 4 sweeps | 92.5 to 92.9 | |
+| Finished at 9, without tightening | 92.5 to 94.0 | None |
+| **The same with 6 sweeps** | 94.8 to 96.0 | 0.8 |
+| 5 levels; 45 iterations, 6 sweeps | 95.7 to 96.5 | 2 |
+| 6 levels; 60 iterations, 8 sweeps | 96.9 to 97.5 | 4.5 |
+
+Larger cells in the *first* cut lost up to 40 points, as they stopped balancing, and so did up to 4 with three sweeps fewer there. Weighing the old borders 3 or 32 times in place of 8 lost one or two.
+
+A level of merging has room for 11 iterations of PDHG in its layers, where we had put 6. That saved 2,500 layers and changed no result. The walks now wait for the attempt before to end, which costs about as much.
+
+We looked for a night with two sets of sweeps in place of three. An easy night needs only the first attempt's and a hard one only the others', so a secret choice could give one set to either. But it needs a forecast of whether the uncut graph will balance, and an ordinary night that
+was misjudged would lose a thousand times what it may. We did not build it.

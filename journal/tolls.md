@@ -3,7 +3,7 @@
 **The problem.** 2,000 colluders [left a market 1 to 2.5% of its optimum](attacks-on-the-solver.md), in every mode and whatever the coins. One cent of imbalance discards the main cell, and each filter in front of that cell had fallen
 to the next structure within minutes. We wanted a mechanism that does not have to foresee the structure. [How it works now](../docs/clustering.md#the-main-cell).
 
-Figures are from the circuit itself, in the clear, on the seeds that we tuned on. Unless we say otherwise they are for 10,000 honest firms and *one* attempt in cells with the counts of the large schedule, which is the hardest case.
+Figures are from the circuit itself, in the clear, on the seeds that we tuned on. Unless we say otherwise they are for 10,000 honest firms and *one* solve in cells with the counts of the large schedule, which is the hardest case.
 [How much it clears](../docs/quality.md) has fresh seeds.
 
 ## Why every filter lost
@@ -13,7 +13,7 @@ Any rule with a threshold has such a hub. We went through these on paper, asking
 
 | Option | How it falls |
 |---|---|
-| Filter again inside the main cell, or cut round the firms that were seen not to balance | Nest the hubs: dropping the first strands the second. Each round costs us a walk or an attempt, and them some 50 firms. |
+| Filter again inside the main cell, or cut round the firms that were seen not to balance | Nest the hubs: dropping the first strands the second. Each round costs us a walk or a solve, and them some 50 firms. |
 | Expel a ball round the stuck firms, and repair the failed flow | The ball's border cuts the band's whole flow, which is far more than was stuck |
 | Keep the round-trip ball about the root in the residual graph | It is closed under its own shortest paths, but knows nothing of capacity: ties of a cent bring anything in |
 | An undirected walk along the flow, whose level sets are expanders | They are so as undirected graphs. All of a band's inflow may still come from outside. |
@@ -36,37 +36,64 @@ on `market`, 90% of the firms end within 3% of the median, where capacities gave
 | What went wrong | Honest firms kept | Mended by |
 |---|---|---|
 | PDHG rounds capacities up to its unit, so ties of a cent looked as wide as a band of 22 cents | 5% | Weighing no more than the capacity |
-| A band of giants made the sweeps' unit coarser than an honest invoice, and we read the flow after that rounding | 94% | Reading it before. The descent itself was not blind, so the first attempt need not ignore giants. |
-| Bands of a few hundred cents are resolved only in PDHG's last two epochs, tolled or not | 4% on `nightly` | Light firms hold no heat |
+| A band of giants made the sweeps' unit coarser than an honest invoice, and we read the flow after that rounding | 94% | Reading it before. The descent itself was not blind, so the first solve need not ignore giants. |
+| Bands of a few hundred cents are resolved only in PDHG's last two stints, tolled or not | 4% on `nightly` | Light firms hold no heat |
 | The heaviest piece was a source, and was a recruit's | 20% on `regions` | Random sources only, of ordinary weight |
-| In `regions` distant towns are as cold as a band, so a lenient limit let bands in | 16 to 21% in 8 of 24 runs | An unmixed walk adds nobody to the largest cell |
+| In `regions` distant towns are as cold as a band, so a lenient limit let bands in | 16 to 24% in 10 of 36 runs | An unmixed walk adds nobody to the largest cell |
 | Recruits in `nightly` carry a hundred times the honest flow, and absorb half of the heat in each step | 55 to 91% after both cuts | The second cut is bold if the first balanced: 93 to 99.9% |
-| Well-tied firms owe each other giant sums both ways. After pair netting these gain nothing, so the walks miss them, but they swing freely (`mutual-giants`). | 3 to 7% on `market`, with all three attempts | A flow may change only by about what the walks saw at its firms |
 
-We had foreseen that hole, tried to get through it with idle bands of giants, failed in 12 runs, and left it. An independent attacker got through in ten minutes.
+The last is inherent. With the recruits' band, the best circles really do pass through it, and the flow says nothing of the market without it. Mixing a sixteenth of the capacities into the weights did not help.
 
-The recruits' case is inherent. With the recruits' band, the best circles really do pass through it, and the flow says nothing of the market without it. Mixing a sixteenth of the capacities into the weights did not help.
+To find such failures we wrote `drawn`, a band of random shape and scale that is tied about as thickly as the walks require. None of 104 such bands beat `market`. On `nightly`, which mixes more slowly, 6 of the first 24 did.
 
-| How strict | `nightly` under a chain | Of eight hard runs, failed |
+| A warm firm lags by at most 1.4 and | `nightly` under a chain | Failures in six runs of the three worst bands |
 |---|---|---|
-| Warm within 1.4 and four median deviations | 99.1% | 6 |
-| Two | 99.1% | 4 |
-| **One** | 98.3% | 2 |
+| Four median deviations | 99.0% | 5 |
+| Two | 99.1% | 2 |
+| **One,** and a limit for light firms that is twice as high | 98.3% | 0 |
 
-We had expected leaves to matter, and kept them at first. With tolls they were worth 0.0 to 0.2 points, so they went. A toll of 2 at once in place of one that rises from 1 cost up to a point, and saved no run.
+We had expected leaves to matter, and kept them at first. With tolls they were worth under half a point in all runs but one, so they went. Starting the toll at 3 in place of 1 cost up to a point, and saved no run.
 
 ## Letting a lump spill
 
 The first trace with tolls ended with one colluding hub that had 62,062 cents too many, and 1,500 thin accounts to shed them by. A forest gives it one a sweep. So after a sweep's forest, a firm may now fill all its arcs that do not lead away from the sinks.
 
-We thought that this would speed up every attempt. It does the opposite: at 400,000 firms the main cell took 8, 10 and 11 sweeps with a spill in each, and 8, 8 and 7 without, since the pieces of a lump end up behind thin arcs. And a spill costs half a sweep's gates.
+We thought that this would speed up every solve. It does the opposite: at 400,000 firms the main cell took 8, 10 and 11 sweeps with a spill in each from the third on, and 8, 8 and 7 without, since the pieces of a lump end up behind thin arcs. And a spill costs half a sweep's gates.
 So only lumps of over four times their arc spill, and only in the fifth and sixth sweeps. Without those two, `nightly/stranded-comb` fails. With two more in the ninth and tenth, another attack won, as the pieces had no time left.
 
-Shorter waits, floods of 60 passes and five looks each saved one run of `regions`, and none of `nightly`.
+Shorter waits and five looks each saved one cell of `regions`, floods of 60 passes none, and nothing saved a run of `nightly`.
+
+## What the walks did not see
+
+We had foreseen that debts which the first descent leaves alone would come in unweighed. We tried to get through that hole with idle bands of giants, failed in 12 runs, and left it. [An independent attacker](more-attacks.md) got through in ten minutes, and we traded blows for twenty more.
+
+| Attack | Honest firms kept | Answer | `market` under a chain |
+|---|---|---|---|
+| Well-tied firms owe each other giant sums both ways. After pair netting these gain nothing, but they swing freely. | 3 to 7% | No flow may change by much more than the heaviest weight at its firms | 99.9% |
+| The same with hundreds of small debts a firm | 3% | A firm's accounts share that reach | 99.6%, since honest netted pairs could no longer be undone |
+| | | A flow that fell in the first descent weighs too | 99.95% |
+| The same, with enough real flow to raise the mean | 3% | A flow falls only by its own weight | 99.95% |
+| Hubs with hundreds of one-cent accounts, which PDHG rounds up | 4 to 5% in 2 runs of 8 | Dust keeps its flow. Earlier spills, and rounding down, did not help. | |
+| A heavy expander with 4,000 ties soaks up the heat, and a plain comb rides in the largest cell | 3% on `nightly` | 20 bits of heat in place of 14: 92 to 94% | |
+
+The first answer mattered beyond its attack. At 400,000 firms, two colluders with giant mutual debts beside a chain had coarsened the main cell's scale until `nightly` no longer balanced. At 10,000 firms we had seen nothing of that.
 
 ## What still fails
 
-`tools/attacks.py` now has `drawn`, a band of random shape and scale that is tied about as thickly as the walks require, directly or through hubs. It found every failure above but one.
+**A band can meet the bound and still be too hard.** Seventeen layers of a hundred firms, each owing all of the next layer three to six times its ties, are as well tied as honest firms. A short PDHG leaves each of them dozens of accounts out of balance, and a sweep empties one.
+So the proof is about the right quantity for long structures, and is still no bound on the solver's work.
+
+| On `market`, with the large schedule's counts | Unbalanced firms after the last sweep |
+|---|---|
+| As it is | 303 |
+| A spill in every sweep; also of small lumps | 387; 177 |
+| 12 steps of the walks in place of 16 | 174 |
+| Twice the iterations | 20 |
+
+Up to 75,000 firms, and under `until-balanced`, the next cut shuns the stuck firms and usually saves most of the night. We built that second try for the large schedule too (`@@LOSER@@`). It left `market` 76%, 64% and 5% under three such bands, and `regions` 21%.
+It adds 30 iterations, 4 sweeps, a level and two walks, which we estimate at over four minutes of a far night. Since the attacker need only choose the third band, we took it out again.
+
+**What to try next.** Start the main cell from the first descent's flow and prices: its reach already keeps it near them, and that descent had 147 iterations for the band. Or end with passes that scale all of a firm's accounts at once.
 
 ## The scale, and what it shows
 
@@ -78,9 +105,11 @@ Colluders could [read the size of the largest debt](attacks-on-the-solver.md#rea
 | Always at 2¹² typical ones, and clips there | 3e-6, 5e-6, **34%** | None |
 | Always at 2¹⁴ | 1e-5, 1e-5, **9%**; 2e-5 | None |
 | Always at 2²⁰, with twice the iterations | 2e-6, 9e-6, 3e-8; **6e-4** | None |
-| **At 2⁸, 2¹¹, 2¹⁴ or 2²⁰, whichever is the first to suffice** | See [the figures](../docs/quality.md) | Four ranges |
+| At 2⁸, 2¹¹, 2¹⁴ or 2²⁰, whichever is the first to suffice | At 400,000 firms, 7e-6 on both `regions` and `nightly`. One bit more on one account would jump to 2¹⁴. | Four ranges |
+| **At 2⁹, 2¹¹, 2¹², 2¹⁴ or 2²⁰** | See [the figures](../docs/quality.md) | Five ranges |
 
-The solver before the cells told apart every power of two up to 2¹⁴, though blurred. The four ranges are unions of its classes. To blur them too would take coins that the firms never learn, and then nobody could repeat a run.
+The solver before the cells told apart every power of two up to 2¹⁴, though blurred. The five ranges are unions of its classes, but a probe reads them clearly. To blur them would take coins that the firms never learn, and then nobody could repeat a run.
+We did not expect the start to matter so much: a few bits too many cost `regions` a thousand times its loss.
 
 ## Ballast
 
