@@ -193,7 +193,7 @@ impl Schedule {
         let firms = census.firms;
         let cut = ClusterSchedule::for_firms(firms);
         let (solves, clusterings) = match firms {
-            0..=8 => (vec![solve(firms, 4, standard(3), 6)], vec![cut]),
+            0..=8 => (vec![solve(firms, 4, standard(4), 6)], vec![cut]),
             9..=16 => (vec![solve(firms, 4, standard(7), 6)], vec![cut]),
             17..=63 => (vec![solve(firms, 8, standard(7), 10)], vec![cut]),
             64..=SMALL => {

@@ -42,6 +42,14 @@ fn small_sparse_economies_come_within_a_thousandth() {
     }
 }
 
+/// With three periods a stint, these lost from 2e-5 to 5e-4.
+#[test]
+fn the_short_descent_of_eight_firms_loses_no_more_than_a_long_one() {
+    for seed in [192, 645, 1181] {
+        assert!(loss(&sparse(&(3..=8), seed)) < 1e-5, "seed {seed}");
+    }
+}
+
 #[test]
 #[ignore = "prints the table in docs/clearing.md, which takes minutes"]
 fn sweep() {
