@@ -10,5 +10,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 | A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md) |
 | The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
 | The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md) |
-| Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
+| Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
 | Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |

@@ -120,6 +120,16 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_part_is_masked_up_to_its_last_bit_and_no_further() {
+        let (seeds, part) = (Seeds::deal().held_by(ServerId::ALL[0]), shares::zeros(3));
+        let mask = |sealing| {
+            let label = label(&PartId { name: "a".into(), step: 1 }, sealing);
+            prepare(&Vec::from_iter(tasks(&part, &label)), &seeds).plane(0)[0]
+        };
+        assert_eq!((0..64).map(mask).fold(0, |all, mask| all | mask), 0b111);
+    }
+
     /// A repeated mask unseals as well as any other, so no run would show it.
     #[test]
     fn no_mask_repeats_between_pieces_parts_or_checkpoints() {

@@ -1,0 +1,56 @@
+# Fuzzing and mutants
+
+**The problem.** Our decoders had met only random bytes, which rarely get past a first field. And [planted mistakes](planted-mistakes.md) show only
+that the tests catch what somebody thought of.
+
+## Fuzzing
+
+`tools/fuzz` runs 22 targets under libFuzzer. `cargo fuzz` wants a nightly compiler for its sanitizers, but coverage needs only flags that the stable one passes
+to LLVM. So there is no AddressSanitizer, and the targets check other things: no panic or overflow, a bound on memory in proportion to the input, and that what is
+decoded survives being written again.
+
+A fuzzer cannot forge a signature, so bare decoders would stop at the first one. Most targets therefore play a part that has keys.
+
+| Targets | The input is |
+|---|---|
+| `request`, `response`, `notice`, `charter`, `book`, `snapshot` | One message or file |
+| `commands` | What two liars log, between the steps of five honest servers |
+| `server`, `restart` | What a running server hears from a stranger or a liar; a starting server's disk, and its peers' answers |
+| `handshake`, `calls`, `answers`, `run-port`, `committee` | Bytes on a real socket: before TLS, with HTTP and WebSockets, or inside it |
+| `run-files`, `firm` | A runner's files; a firm's, and a book and statement with any contents, sealed and certified |
+| `table`, `einvoice`, `workbook`, `sheet`, `pdf`, `partner-list` | What a bookkeeper imports |
+
+@FUZZ@
+
+**What did find something was reading the libraries, and writing large inputs by hand.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
+
+| A supplier's file | Took | Now |
+|---|---|---|
+| A PDF of 1.9 kB whose table of objects is compressed twice | 1.6 GB | Refused |
+| An e-invoice with 60,000 attributes on one element, or 20,000 namespaces | Over 15 s, and up to 1.1 GB | Refused beyond 256 and 64 |
+| A PDF of 0.9 MB, or a workbook of 1.2 MB, compressed once | 2 GB; over 0.5 GB and 15 s | **Not fixed** |
+
+Neither library takes a limit on what it inflates. `lopdf` has one for each stream, but opens all of them. Such a file can stop one firm's import, and reaches no server.
+
+No target covers an operator's own list of firms, the requests of the firm's page to its own program, or the manifests of archives and refreshes, which are checked by their hash first.
+
+## Mutants
+
+`tools/mutants` takes the mutants of `cargo-mutants` for the functions in `tools/mutants.toml`: the checks, signatures, quorums and syncs of the trusted core, and the
+quorums of the replicated state. We run them ourselves, for two reasons. That tool never removes a statement, and most checks and syncs are one. And it has one test
+command, whereas a mutant should meet the cheapest tests first and stop at the first failure. A mutant of `mpc` that meets all its tests costs about five minutes of one core.
+
+Only tests near a mutant count. Many survivors would have failed a test of whole servers, but at a minute or more of several cores each we could not ask.
+
+@MUTANTS@
+
+These survived at first, and now fail a test:
+
+- **The circuit's last check had no test at all.** It could have let through setoffs above an invoice's amount, since the real solver never proposes any.
+- A client that believed an operator's command on no confirmation, took another firm's statement or another run's audit, or sent its seeds without five servers confirming the charter.
+- A book's header whose signature was not verified, and a firm's record that followed any other.
+- A notice whose second line nobody had signed.
+- Constants in place of `random_bytes` and of a key's derived secrets.
+- Every sync of seeds, keys and a firm's files. `testing/syncs` now tells a unit test what a power cut would leave.
+
+The survivors that are left are explained in `tools/mutants.toml`. Most change only a time, an amount of memory or an unused keystream. @REST@
