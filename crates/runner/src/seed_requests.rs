@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A server whose log has not caught up, so that its runner only serves files.
-struct NoLog;
+pub(crate) struct NoLog;
 
 impl Host for NoLog {
     fn state(&self) -> Option<Arc<RunState>> {

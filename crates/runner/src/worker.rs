@@ -179,3 +179,33 @@ fn release_to_log(cx: &Context, active: &ActiveRun, release: &Release) -> io::Re
 fn require(cx: &Context, artifact: &Artifact, otherwise: &str) -> io::Result<()> {
     if artifact.is_complete(&cx.store) { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, otherwise)) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpListener, sync::Arc};
+
+    use gridlock_protocol::encode;
+    use gridlock_rules::run::BlobRef;
+    use gridlock_sharing::ServerId;
+
+    use super::*;
+    use crate::{Config, Runner, seed_requests::NoLog, testing};
+
+    #[test]
+    fn what_is_required_must_be_on_the_disk() {
+        let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let charter = testing::charter(ServerId::ALL.map(|server| format!("nowhere:{server}")));
+        let config = Config {
+            charter,
+            key: testing::key(ServerId::ALL[0]),
+            listener,
+            dir: dir.path().into(),
+            interval: None,
+        };
+        let (runner, no_parts) = (Runner::start(config, Arc::new(NoLog)).unwrap(), encode(&Vec::<u8>::new()));
+        let is_there = || require(&runner.cx, &Artifact::Archive(BlobRef::of(&no_parts)), "missing").is_ok();
+        assert!(!is_there());
+        runner.cx.store.pin().write_blob(&no_parts).unwrap();
+        assert!(is_there());
+    }
+}
