@@ -159,6 +159,9 @@ fn bad_charters_say_what_is_wrong() {
         let error = Charter::from_toml(&sample().replacen(from, to, 1)).unwrap_err().to_string();
         assert!(error.contains(complaint), "{error}");
     }
+    assert!(
+        Charter::new(Terms { auditor: "0".repeat(64).parse().ok(), ..charter().terms().clone() }).is_err()
+    );
 }
 
 #[test]

@@ -184,28 +184,62 @@ fn require(cx: &Context, artifact: &Artifact, otherwise: &str) -> io::Result<()>
 mod tests {
     use std::{net::TcpListener, sync::Arc};
 
-    use gridlock_protocol::encode;
-    use gridlock_rules::run::BlobRef;
-    use gridlock_sharing::ServerId;
+    use gridlock_protocol::{Digest, Publication, RunId, SealedAudit, decode, encode};
+    use gridlock_rules::run::{BlobRef, Outcome};
+    use gridlock_sharing::{Seeds, ServerId};
 
     use super::*;
-    use crate::{Config, Runner, seed_requests::NoLog, testing};
+    use crate::{Config, ResultManifest, Runner, seed_requests::NoLog, testing};
 
     #[test]
-    fn what_is_required_must_be_on_the_disk() {
-        let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let charter = testing::charter(ServerId::ALL.map(|server| format!("nowhere:{server}")));
-        let config = Config {
-            charter,
-            key: testing::key(ServerId::ALL[0]),
-            listener,
-            dir: dir.path().into(),
-            interval: None,
+    fn a_result_is_signed_only_with_all_its_files_and_old_statements_on_the_disk() {
+        let (run, seeds, me, none) = (RunId::FIRST, Seeds::deal(), ServerId::ALL[0], Digest([0; 32]));
+        let [release, commitments] = [Publication::release_context(run), Publication::audit_context(run)]
+            .map(|(owner, object)| seeds.commit(owner, &object));
+        let (part, no_old_statements) = (b"part".to_vec(), encode(&Vec::<u8>::new()));
+        let ([index, tree, slices], audit) =
+            ([BlobRef::of(&part); 3], SealedAudit { commitments, blob: Vec::new() });
+        let manifest: ResultManifest = decode(&encode(&(index, tree, slices, audit))).unwrap();
+        let (cutoff, attempt, firms, blocks, certified) = Default::default();
+        let publication = Publication {
+            run,
+            cutoff,
+            attempt,
+            root: none,
+            firms,
+            release,
+            audit: none,
+            seed: none,
+            blocks,
+            certified,
         };
-        let (runner, no_parts) = (Runner::start(config, Arc::new(NoLog)).unwrap(), encode(&Vec::<u8>::new()));
-        let is_there = || require(&runner.cx, &Artifact::Archive(BlobRef::of(&no_parts)), "missing").is_ok();
-        assert!(!is_there());
-        runner.cx.store.pin().write_blob(&no_parts).unwrap();
-        assert!(is_there());
+        let dealings = [manifest.audit_seeds(run), ResultManifest::release_seeds(&publication)];
+        let (manifest, archive) = (encode(&manifest), Some(BlobRef::of(&no_old_statements)));
+        let outcome = Outcome {
+            publication,
+            manifest: BlobRef::of(&manifest),
+            archive,
+            refresh: None,
+            and_gates: 0,
+            layers: 0,
+        };
+        let release =
+            Release { outcome: outcome.into(), signatures: Default::default(), seeds: Default::default() };
+        let mut state = RunState::default();
+        state.begin(run);
+
+        let signs_with = |blobs: &[&Vec<u8>]| {
+            let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+            let charter = testing::charter(ServerId::ALL.map(|server| format!("nowhere:{server}")));
+            let config =
+                Config { charter, key: testing::key(me), listener, dir: dir.path().into(), interval: None };
+            let runner = Runner::start(config, Arc::new(NoLog)).unwrap();
+            let mut pin = runner.cx.store.pin();
+            dealings.iter().for_each(|keys| pin.write_seeds(keys, &seeds.held_by(me)).unwrap());
+            blobs.iter().chain([&&manifest]).for_each(|blob| _ = pin.write_blob(blob).unwrap());
+            release_to_log(&runner.cx, state.active().unwrap(), &release).is_ok()
+        };
+        assert!(signs_with(&[&part, &no_old_statements]));
+        assert!(!signs_with(&[&part]) && !signs_with(&[&no_old_statements]));
     }
 }
