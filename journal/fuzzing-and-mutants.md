@@ -20,7 +20,9 @@ A fuzzer cannot forge a signature, so bare decoders would stop at the first one.
 | `run-files`, `firm` | A runner's files; a firm's, and a book and statement with any contents, sealed and certified |
 | `table`, `einvoice`, `workbook`, `sheet`, `pdf`, `partner-list` | What a bookkeeper imports |
 
-@FUZZ@
+**Two campaigns of 20 minutes a target found nothing.** The second went on from the first's inputs, on b8883c4, and ran 148 million. The targets are
+far from equal: `request` had 27 million inputs, `commands` 140,000, and `committee`, which makes twelve TLS connections for each, 12,000. `notice` was only in the second,
+and in the first two targets died of our own mistake with SIGPIPE.
 
 **What did find something was reading the libraries, and writing large inputs by hand.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
 
@@ -42,15 +44,24 @@ command, whereas a mutant should meet the cheapest tests first and stop at the f
 
 Only tests near a mutant count. Many survivors would have failed a test of whole servers, but at a minute or more of several cores each we could not ask.
 
-@MUTANTS@
+| Of 1,169 mutants | |
+|---|---|
+| Do not compile | 181 |
+| Fail a test | 848 |
+| Make a test hang | 89 |
+| Survive, and are explained | 51 |
 
-These survived at first, and now fail a test:
+These add up several passes over a changing tree, in which what had been caught was not run again. They took 60 core-hours, much of it on survivors and false starts.
+No single pass has been made over the final code. Five of the 848 were tried by hand. Four of the 51 were only reasoned about, since their tests were not run to the end.
 
-- **The circuit's last check had no test at all.** It could have let through setoffs above an invoice's amount, since the real solver never proposes any.
+About 200 survived at first and now fail a test. The worst were:
+
+- **No test gave the circuit's last check anything to refuse.** It could have let through setoffs above an invoice's amount, since the real solver never proposes any.
 - A client that believed an operator's command on no confirmation, took another firm's statement or another run's audit, or sent its seeds without five servers confirming the charter.
 - A book's header whose signature was not verified, and a firm's record that followed any other.
 - A notice whose second line nobody had signed.
 - Constants in place of `random_bytes` and of a key's derived secrets.
 - Every sync of seeds, keys and a firm's files. `testing/syncs` now tells a unit test what a power cut would leave.
 
-The survivors that are left are explained in `tools/mutants.toml`. Most change only a time, an amount of memory or an unused keystream. @REST@
+The survivors that are left are explained in `tools/mutants.toml`. Most change only a wait or an unused keystream. Three things among them matter, and no test that runs by default
+reaches them: the cap on the verdicts that a wrong solver could have opened, the bound on a lane's unchecked batches, and the check of tables beyond 2²³ rows, for which there are ignored tests.
