@@ -17,7 +17,7 @@ mod cooperative_status;
 mod failure;
 mod modes;
 mod notice;
-mod page;
+pub mod page;
 mod partner_list;
 mod process;
 mod session;

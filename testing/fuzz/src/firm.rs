@@ -1,12 +1,15 @@
-//! A firm's own files, and the list that a partner sends it.
+//! A firm's own files, the list that a partner sends it, and the requests of its page.
 
 use std::{fs, sync::LazyLock};
 
+use futures::FutureExt;
 use gridlock_book::{Book, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
 use gridlock_client::{Basis, Choices, Draft, Firm, Listed, SealedBook};
+use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{MemberPrefix, RunId, encode};
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::messages::{COOPERATIVE, notice, saved, statement};
@@ -60,21 +63,25 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
     let backup = miniz_oxide::deflate::compress_to_vec(&contents[BACKUP], 1);
     let draft = Draft { sequence: 1, accounts_for: Some(RunId(1)), shape, slots, backup };
     let book = SealedBook::seal(&COOPERATIVE, &owner, draft);
-    let json = |contents| serde_json::json!({ "version": 1, "contents": contents }).to_string().into_bytes();
+    let json = |contents| json!({ "version": 1, "contents": contents }).to_string().into_bytes();
     vec![
         (format!("books/{}.book", book.id()), encode(&book)),
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
-        ("receipts/1.json".into(), json(serde_json::json!(saved(&book)))),
-        ("invoices.json".into(), json(serde_json::json!(list()))),
+        ("receipts/1.json".into(), json(json!(saved(&book)))),
+        ("invoices.json".into(), json(json!(list()))),
         ("members.bin".into(), encode(&vec![MemberPrefix::of(owner.tag)])),
         ("attestations/3.bin".into(), ATTESTED.clone()),
         (
             "firm.json".into(),
-            json(
-                serde_json::json!({ "id": member.id, "padding": Padding::default(), "choices": Choices::default() }),
-            ),
+            json(json!({ "id": member.id, "padding": Padding::default(), "choices": Choices::default() })),
         ),
     ]
+}
+
+fn new_firm() -> TempDir {
+    let (dir, (member, owner)) = (tempfile::tempdir().unwrap(), fixtures::firm(0, 0));
+    Firm::create(dir.path(), &COOPERATIVE, member.id, &owner.key).unwrap();
+    dir
 }
 
 pub const DIRECTORY: Target = Target {
@@ -84,11 +91,7 @@ pub const DIRECTORY: Target = Target {
         (0..).zip(all).map(|(kind, bytes)| records::one(kind, &bytes)).collect()
     },
     run: |input| {
-        static DIR: LazyLock<TempDir> = LazyLock::new(|| {
-            let (dir, (member, owner)) = (tempfile::tempdir().unwrap(), fixtures::firm(0, 0));
-            Firm::create(dir.path(), &COOPERATIVE, member.id, &owner.key).unwrap();
-            dir
-        });
+        static DIR: LazyLock<TempDir> = LazyLock::new(new_firm);
         let given = |place: usize| records::split(input).find(|(kind, _)| usize::from(*kind) == place);
         let or_given = |place, bytes: Vec<u8>| given(place).map_or(bytes, |(_, given)| given.into());
         let contents: Vec<_> = (0..).zip(contents()).map(|(place, bytes)| or_given(place, bytes)).collect();
@@ -114,4 +117,64 @@ pub const PARTNER_LIST: Target = Target {
         Differences::between(invoices(), theirs).take_renumbered();
     },
     memory: (1, 100),
+};
+
+/// Method, path, name and body.
+fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
+    let text = |value: serde_json::Value| value.to_string().into_bytes();
+    let proof: String = encode(&notice()).iter().map(|byte| format!("{byte:02x}")).collect();
+    let order = json!({"revision": 0, "despite_errors": true, "hide_partners": false});
+    let columns = json!({"columns": {"name": "Name", "number": "Beleg", "amount": "Offen"}});
+    vec![
+        ("GET", "firm", "", Vec::new()),
+        ("GET", "book", "", Vec::new()),
+        ("GET", "statement", "3.html", Vec::new()),
+        ("GET", "details", "3", Vec::new()),
+        ("POST", "notice", "", text(json!([3, "F1"]))),
+        ("POST", "charter", "", COOPERATIVE.to_toml().into()),
+        ("PUT", "charter", "", COOPERATIVE.to_toml().into()),
+        ("PUT", "file", "notice", format!("NOTICE\n----- Proof -----\n{proof}").into()),
+        ("PUT", "file", "list", text(json!({"from": "F1", "to": "F0", "invoices": invoices()}))),
+        ("PUT", "file", "contacts", b"Name,VAT ID\nMiller,DE811111111\n".into()),
+        ("DELETE", "file", "list", Vec::new()),
+        ("POST", "side", "", text(json!({"name": "list", "side": Side::Payable}))),
+        ("POST", "mapping", "", text(columns)),
+        ("POST", "encoding", "", text(json!("windows-1250"))),
+        ("POST", "meaning", "", text(json!([{"among": "payables", "column": "Art", "value": "RE"}, true]))),
+        ("POST", "contacts", "", text(json!([["Miller", "F1"], ["Other", null]]))),
+        ("DELETE", "contact", "Miller", Vec::new()),
+        ("POST", "choices", "", text(json!(Choices::default()))),
+        ("POST", "pay-day", "", text(json!([invoices()[0], "2026-02-01"]))),
+        ("POST", "withdraw", "", text(json!(invoices()[0]))),
+        ("POST", "send", "", text(order)),
+    ]
+}
+
+/// Requests, each a name and a body on two lines. No server answers, so a request is dropped where it would wait.
+pub const PAGE: Target = Target {
+    name: "page",
+    seeds: || {
+        let record = |(kind, (_, _, name, body)): (u8, (_, _, &str, Vec<u8>))| {
+            records::one(kind, &[name.as_bytes(), &body].join(&b'\n'))
+        };
+        (0..).zip(calls()).map(record).collect()
+    },
+    run: |input| {
+        static ROUTES: LazyLock<Vec<(&str, &str)>> =
+            LazyLock::new(|| calls().into_iter().map(|(method, path, ..)| (method, path)).collect());
+        static FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| files(&contents()));
+        let dir = new_firm();
+        FILES.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _entered = runtime.enter();
+        let program = Program::open(dir.path().into()).unwrap();
+        for (kind, record) in records::split(input).take(8) {
+            let (method, path) = ROUTES[usize::from(kind) % ROUTES.len()];
+            let mut lines = record.splitn(2, |&byte| byte == b'\n');
+            let name = String::from_utf8_lossy(lines.next().unwrap_or_default()).into();
+            let body = lines.next().unwrap_or_default().into();
+            program.answer(Call { method, path, name, body }).now_or_never();
+        }
+    },
+    memory: (16, 1000),
 };

@@ -1,4 +1,4 @@
-//! A firm's exports, and the e-invoices and PDFs that other firms write to it.
+//! A firm's exports, the e-invoices and PDFs that other firms write to it, and an operator's list of firms.
 
 use std::io::{Cursor, Write};
 
@@ -41,6 +41,20 @@ pub const TABLE: Target = Target {
         read(Source { side, ..Source::new("file", file.into()) }, &settings.unwrap_or_default());
     },
     memory: (4, 1000),
+};
+
+pub const FIRM_LIST: Target = Target {
+    name: "firm-list",
+    seeds: || {
+        let [a, b] = [0, 1].map(|number| gridlock_fixtures::firm(number, 0).0.key);
+        vec![format!("id,key,max_slots\nDE 811 111 111,{a},64\nF1,{b}\n").into()]
+    },
+    run: |input| {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(input).unwrap();
+        _ = crate::firm_list::read_firms(file.path(), 64).inspect(crate::messages::round_trip);
+    },
+    memory: (1, 200),
 };
 
 pub const EINVOICE: Target = Target {

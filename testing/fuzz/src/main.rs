@@ -6,6 +6,8 @@
 #![cfg_attr(fuzzing, no_main)]
 
 mod firm;
+#[path = "../../../bin/gridlock/src/charter/firm_list.rs"]
+mod firm_list;
 mod imports;
 mod messages;
 mod records;
@@ -46,8 +48,11 @@ const TARGETS: &[Target] = &[
     sockets::RUN_PORT,
     sockets::COMMITTEE,
     run_files::TARGET,
+    run_files::MANIFESTS,
     firm::DIRECTORY,
     firm::PARTNER_LIST,
+    firm::PAGE,
+    imports::FIRM_LIST,
     imports::TABLE,
     imports::EINVOICE,
     imports::WORKBOOK,

@@ -6,10 +6,10 @@ use std::{fs, io, net::TcpListener, path::Path};
 
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Coins, Job, Mode, Run};
-use gridlock_custody::BookSeedFile;
+use gridlock_custody::{BookSeedFile, Purpose, SeedsRef};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::*;
-use gridlock_rules::run::{BlobRef, Roster, RunEntry, RunState, Vote};
+use gridlock_rules::run::{BlobRef, Outcome, Roster, RunEntry, RunState, Vote};
 use gridlock_runner::{CheckpointManifest, Config, HeldBook, Host, ResultManifest, Runner};
 use gridlock_sharing::{Label, Seed, Seeds};
 use tempfile::TempDir;
@@ -55,6 +55,29 @@ pub const TARGET: Target = Target {
     memory: (4, 400),
 };
 
+/// The list of an archive's parts and the manifest of a refresh, as if the log had named any bytes as those.
+pub const MANIFESTS: Target = Target {
+    name: "manifests",
+    seeds: || {
+        let (blob, firm, run) = (BlobRef::of(b"part"), FirmTag(1), RunId::FIRST);
+        let (owner, object) = Publication::audit_context(run);
+        let seeds =
+            SeedsRef { purpose: Purpose::Refresh(run), commitments: Seeds::deal().commit(owner, &object) };
+        let refresh = (seeds, vec![((firm, BookId([0; 32])), blob)], vec![(run, vec![0u8; 32])]);
+        vec![encode(&vec![((run, firm), 1usize, blob)]), encode(&refresh)]
+    },
+    run: |input| {
+        let Stored { runner, dir, .. } = &*STORED;
+        let file = dir.path().join(format!("blobs/{}", Digest::of_bytes(input)));
+        fs::write(&file, input).unwrap();
+        let mut outcome = fixtures::outcome(RunId::FIRST, Digest([0; 32]));
+        (outcome.archive, outcome.refresh) = (Some(BlobRef::of(input)), Some(BlobRef::of(input)));
+        runner.files(&after_publishing(outcome));
+        _ = fs::remove_file(file);
+    },
+    memory: (4, 400),
+};
+
 /// A runner with one published run, whose files are written again for each input.
 struct Stored {
     runner: Runner,
@@ -88,6 +111,23 @@ static STORED: LazyLock<Stored> = LazyLock::new(|| {
     let mut outcome = fixtures::outcome(run, tree.root());
     (outcome.manifest, outcome.publication.audit) = (BlobRef::of(&manifest), audit.digest());
 
+    let blobs =
+        blobs.into_iter().chain([manifest]).map(|blob| (format!("blobs/{}", Digest::of_bytes(&blob)), blob));
+    let others = [
+        (format!("keys/{seeds_name}"), encode(&seeds.held_by(ME).for_disk())),
+        ("book-seeds".into(), [&Digest::of_bytes(b"key").0[..], &[1; 480]].concat()),
+    ];
+    let (dir, port) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    Stored {
+        runner: runner(ME, port, dir.path(), after_publishing(outcome).into()),
+        files: blobs.chain(others).collect(),
+        slices,
+        dir,
+    }
+});
+
+fn after_publishing(outcome: Box<Outcome>) -> RunState {
+    let run = outcome.publication.run;
     let mut state = RunState::default();
     state.begin(run);
     let votes: [&dyn Fn(ServerId) -> Vote; 4] = [
@@ -101,20 +141,8 @@ static STORED: LazyLock<Stored> = LazyLock::new(|| {
     {
         state.apply(&COOPERATIVE, server, &RunEntry { run, attempt_number: 0, vote });
     }
-    let blobs =
-        blobs.into_iter().chain([manifest]).map(|blob| (format!("blobs/{}", Digest::of_bytes(&blob)), blob));
-    let others = [
-        (format!("keys/{seeds_name}"), encode(&seeds.held_by(ME).for_disk())),
-        ("book-seeds".into(), [&Digest::of_bytes(b"key").0[..], &[1; 480]].concat()),
-    ];
-    let (dir, port) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    Stored {
-        runner: runner(ME, port, dir.path(), state.into()),
-        files: blobs.chain(others).collect(),
-        slices,
-        dir,
-    }
-});
+    state
+}
 
 /// A runner whose log stays at `state`.
 pub fn runner(me: ServerId, listener: TcpListener, dir: &Path, state: Arc<RunState>) -> Runner {

@@ -26,6 +26,7 @@ pub struct Program {
 }
 
 impl Program {
+    /// Opens the firm that is kept in `folder`.
     pub fn open(folder: PathBuf) -> Result<Self> {
         Ok(Self { app: Mutex::new(App::new(Session::open(&folder)?)), folder })
     }
@@ -53,7 +54,9 @@ struct App {
 
 /// A request of the page. Only a `GET` changes nothing.
 pub struct Call<'a> {
+    /// As in HTTP.
     pub method: &'a str,
+    /// What is asked for, such as `overview`.
     pub path: &'a str,
     /// The file, contact or statement that it is about.
     pub name: String,

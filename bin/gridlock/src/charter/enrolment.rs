@@ -1,14 +1,13 @@
 //! Proposals that enrol firms or replace their keys.
 
-use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use gridlock_book::normalise_firm_id;
 use gridlock_client::{Client, Error};
 use gridlock_protocol::{Endorsed, Enrolment, FirmId, Member, PublicKey, Refusal};
-use serde::Deserialize;
 
+use super::firm_list::{member, read_firms};
 use super::{Proposal, Report, Signing, load_key};
 
 /// The quota of a new firm, unless another is given.
@@ -194,40 +193,4 @@ async fn propose(client: &Client, members: &[Member], signing: Signing) -> anyho
     let batch = |members: &[Member]| Endorsed::new(Enrolment { members: members.to_vec() });
     let proposal = Proposal::Enrol(members.chunks(Enrolment::MAX_MEMBERS).map(batch).collect());
     signing.begin(client, proposal).await
-}
-
-/// Ids are enrolled in the one spelling into which firms' clients put those on their invoices.
-fn member(id: &str, key: PublicKey, max_slots: u32) -> anyhow::Result<Member> {
-    ensure!(key.is_usable(), "the key of {id} is not a valid public key: was it copied correctly?");
-    Ok(Member::new(FirmId::new(normalise_firm_id(id))?, key, max_slots))
-}
-
-fn read_firms(path: &Path, usual_slots: u32) -> anyhow::Result<Vec<Member>> {
-    #[derive(Deserialize)]
-    struct Row {
-        id: String,
-        key: PublicKey,
-        max_slots: Option<u32>,
-    }
-
-    let name = || path.display().to_string();
-    // The line that `firm init` prints has no quota, and may stand among lines that have one.
-    let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_path(path);
-    let mut reader = reader.with_context(name)?;
-    let headers = reader.headers().with_context(name)?.clone();
-    let (mut members, mut seen) = (Vec::new(), HashSet::new());
-    for record in reader.records() {
-        let record = record.with_context(name)?;
-        let mut read = || {
-            ensure!(record.len() <= headers.len(), "the line has more cells than the header");
-            let Row { id, key, max_slots } = record.deserialize(Some(&headers))?;
-            let member = member(&id, key, max_slots.unwrap_or(usual_slots))?;
-            ensure!(seen.insert(member.id.tag()), "{id} is listed twice");
-            Ok(member)
-        };
-        let line = record.position().map_or(0, csv::Position::line);
-        members.push(read().with_context(|| format!("{}:{line}", name()))?);
-    }
-    ensure!(!members.is_empty(), "{} lists no firms", name());
-    Ok(members)
 }

@@ -2,6 +2,7 @@
 
 mod amendment;
 mod enrolment;
+mod firm_list;
 mod founding;
 mod proposal;
 mod suspension;
