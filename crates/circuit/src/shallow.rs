@@ -74,11 +74,6 @@ impl Int {
         Self::from_fn(range, |i| self.bit(i) ^ other.bit(i) ^ carry(i))
     }
 
-    /// The difference, as [`Int::shallow_add`] would find it.
-    pub fn shallow_sub(&self, other: &Self) -> Self {
-        self.complement().shallow_add(other).complement()
-    }
-
     /// The sum of several numbers, by carry-save adders and one [`Int::shallow_add`]. The XORs of a chain of full
     /// adders are free, so each layer halves the number of terms.
     pub fn shallow_sum(terms: &[Self]) -> Self {

@@ -47,7 +47,6 @@ proptest! {
         let lengths = x.abs().prompt_thermometer().readings(&y.is_positive());
         check(Int::select(lengths.iter().enumerate().map(|(k, is)| (is, &y << k))), &|x, y| y.max(0) << (64 - x.abs().leading_zeros()));
         check(x.shallow_add(&y), &|x, y| x + y);
-        check(x.shallow_sub(&y), &|x, y| x - y);
         check(Int::shallow_sum(&[&x, &y, &x, &-&x, &y, &x].map(Int::clone)), &|x, y| 2 * x + 2 * y);
         check(Int::from(&x.is_below(&y)), &|x, y| i64::from(x < y));
         check(Int::from(&Int::constant(&span, (low + 40).into()).is_below(&x.shallow_add(&y))), &|x, y| i64::from(low + 40 < x + y));

@@ -1,7 +1,7 @@
 //! SIMD kernels for bit-sliced computation: bit-matrix transposition, permutation networks and carry-less
 //! multiplication in GF(2⁶⁴). Part of the trusted core, and the only crate that may use `unsafe`.
 //!
-//! Each kernel picks its instructions at run time and is tested against a portable twin.
+//! Each kernel picks its instructions at run time and is tested against a portable version.
 #![allow(unsafe_code)]
 
 pub mod benes;

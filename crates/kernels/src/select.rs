@@ -231,11 +231,11 @@ mod tests {
                 .collect();
 
             let by = Mask { words: &mask, ones: wanted.len() };
-            let (dense, twin) = (compress(&[&sparse], by), compress_with(extract, &[&sparse], by));
-            assert_eq!((&bits(&dense)[..wanted.len()], &dense), (&wanted[..], &twin));
+            let (dense, portable) = (compress(&[&sparse], by), compress_with(extract, &[&sparse], by));
+            assert_eq!((&bits(&dense)[..wanted.len()], &dense), (&wanted[..], &portable));
 
-            let (back, twin) = (expand(&[&dense], by), expand_with(deposit, &[&dense], by));
-            assert!(back == twin && (0..words).all(|i| back[i] == sparse[i] & mask[i]));
+            let (back, portable) = (expand(&[&dense], by), expand_with(deposit, &[&dense], by));
+            assert!(back == portable && (0..words).all(|i| back[i] == sparse[i] & mask[i]));
 
             let others: Vec<Vec<u64>> = (0..4).map(|_| (0..words).map(|_| random()).collect()).collect();
             let others: Vec<&[u64]> = others.iter().map(Vec::as_slice).collect();

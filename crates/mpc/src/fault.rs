@@ -14,7 +14,7 @@ use crate::{LinkError, Tag, Topic, Transport};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// A message did not get through.
-    #[error("server {peer}, at step {tag}: {error}")]
+    #[error("server {peer}, on the topic {tag}: {error}")]
     Link {
         /// The other end.
         peer: ServerId,
@@ -30,7 +30,7 @@ pub enum Fault {
     #[error("server {0} holds other keys for this attempt")]
     KeysDiffer(ServerId),
     /// Somebody told two members different things.
-    #[error("server {peer} was told something else, as step {topic:?} showed")]
+    #[error("server {peer} was told something else, as the topic {topic:?} showed")]
     TranscriptsDiffer {
         /// The member whose hash differs from ours.
         peer: ServerId,
@@ -38,7 +38,7 @@ pub enum Fault {
         topic: Topic,
     },
     /// Five opened shares are not a degree-2 sharing of bits.
-    #[error("the shares opened at step {0:?} do not fit together")]
+    #[error("the shares opened on the topic {0:?} do not fit together")]
     InconsistentShares(Topic),
     /// Some AND gate was wrong, or somebody lied during the check.
     #[error("the check of the AND gates failed")]

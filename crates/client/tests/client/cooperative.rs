@@ -161,14 +161,15 @@ impl Cooperative {
         let slots: Vec<Vec<(Key, u64)>> = books.iter().map(|book| model.open_slots(book)).collect();
         let open: HashMap<Key, u64> =
             slots.iter().flatten().copied().filter(|&(_, cents)| cents > 0).collect();
-        let mate = |(debtor, _, creditor, number): Key| (creditor, Side::Receivable, debtor, number);
-        let is_confirmed = |key: &&Key| key.1 == Side::Payable && open.get(&mate(**key)) == open.get(key);
+        let counterpart = |(debtor, _, creditor, number): Key| (creditor, Side::Receivable, debtor, number);
+        let is_confirmed =
+            |key: &&Key| key.1 == Side::Payable && open.get(&counterpart(**key)) == open.get(key);
         let confirmed: BTreeMap<FirmTag, Key> =
             open.keys().filter(is_confirmed).map(|&key| (key.0, key)).collect();
         let limit = if confirmed.len() == 2 { at_most_cents } else { 0 };
         let cents = confirmed.values().map(|key| open[key]).fold(limit, u64::min);
         let setoffs: HashMap<Key, u64> =
-            confirmed.values().flat_map(|&key| [(key, cents), (mate(key), cents)]).collect();
+            confirmed.values().flat_map(|&key| [(key, cents), (counterpart(key), cents)]).collect();
 
         let line = |&(key, open_cents): &(Key, u64)| Line {
             told: gridlock_book::Told::Nothing,

@@ -89,7 +89,7 @@ fn keep_accumulators(
         accumulators[accumulator].make_room(hops, width);
         accumulators[accumulator].record(
             hops,
-            traces[worker].recv().expect("a courier reports every pass up to its first fault")?,
+            traces[worker].recv().expect("a shuffle worker reports every pass up to its first fault")?,
         );
     }
     Ok(())

@@ -94,7 +94,7 @@ fn carried_forward(
 }
 
 /// What the other side's statement says of an invoice, if its book agrees on the outstanding amount.
-pub(super) fn mate(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
+pub(super) fn counterpart(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
     lines
         .get(&(invoice, invoice.other_than(firm)))
         .copied()
@@ -103,9 +103,9 @@ pub(super) fn mate(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, 
 
 fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
     for (&(invoice, firm), &(_, setoff)) in lines {
-        let mate = mate(lines, invoice, firm);
-        verdict.require(setoff == mate.map_or(0, |(_, setoff)| setoff), Promise::BothSides, || {
-            format!("run {run} set off {setoff} on {invoice:?} for firm {firm}; the other side has {mate:?}")
+        let counterpart = counterpart(lines, invoice, firm);
+        verdict.require(setoff == counterpart.map_or(0, |(_, setoff)| setoff), Promise::BothSides, || {
+            format!("run {run} set off {setoff} on {invoice:?} for firm {firm}; the other side has {counterpart:?}")
         });
     }
 }
@@ -113,7 +113,7 @@ fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
 fn floor(run: Run, lines: &Lines, verdict: &mut Verdict) {
     let mut accounts = Accounts::default();
     for (&(invoice, firm), &(outstanding, setoff)) in lines {
-        if firm == invoice.debtor && mate(lines, invoice, firm).is_some() {
+        if firm == invoice.debtor && counterpart(lines, invoice, firm).is_some() {
             accounts.add(invoice.debtor, invoice.creditor, outstanding, setoff);
         }
     }
@@ -123,7 +123,7 @@ fn floor(run: Run, lines: &Lines, verdict: &mut Verdict) {
 fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, verdict: &mut Verdict) {
     let payables = || lines.iter().filter(|&(&(invoice, firm), _)| firm == invoice.debtor);
     let rows: Vec<_> = payables()
-        .filter(|&(&(invoice, firm), _)| mate(lines, invoice, firm).is_some())
+        .filter(|&(&(invoice, firm), _)| counterpart(lines, invoice, firm).is_some())
         .map(|(&(invoice, _), &(outstanding, _))| {
             Row::new(invoice.debtor as u32, invoice.creditor as u32, outstanding)
         })

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::Refusal;
 
-use super::clearing::{Lines, items, mate};
+use super::clearing::{Lines, counterpart, items};
 use super::{Facts, Promise, Verdict};
 use crate::history::{Answer, Asked, Firm, Proved, Run, Statement, What};
 
@@ -39,7 +39,9 @@ pub(super) fn overdue_first(facts: &Facts, statements: &[&Statement], lines: &Li
             if account.len() > MOST_IN_ORDER && !account.is_sorted_by_key(|&(_, invoice, _)| invoice) {
                 continue;
             }
-            account.retain(|&(_, it, _)| lines.contains_key(&(it, firm)) && mate(lines, it, firm).is_some());
+            account.retain(|&(_, it, _)| {
+                lines.contains_key(&(it, firm)) && counterpart(lines, it, firm).is_some()
+            });
             let mut later = account.iter().skip_while(|(.., (open, setoff))| setoff == open).skip(1);
             verdict.require(later.all(|&(.., (_, setoff))| setoff == 0), Promise::OverdueFirst, || {
                 format!("run {run} set off out of order: {account:?}")
