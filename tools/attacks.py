@@ -251,18 +251,18 @@ def wide_layers(depth, tie, excess_cents):
     return attack
 
 
-def dense_band(width):
+def dense_bands(count, depth, width, tie=2):
     """Layers in which each firm owes each of the next. A layer carries only six times its ties, so the walks admit it.
 
     A short descent leaves a firm an excess of many accounts, and a sweep empties only one of them.
     """
 
     def attack(ledger):
-        chain, firms = np.split(ledger.newcomers(300 + 1700 // width * width), [300])
-        layers = firms.reshape(-1, width)
-        for debtors, creditors in zip(layers, layers[1:]):
-            ledger.owe(debtors.repeat(width), np.tile(creditors, width), 6 * 2 / width)
-        ledger.tie(firms, 2)
+        chain, firms = np.split(ledger.newcomers(300 + count * depth * width), [300])
+        for layers in firms.reshape(count, depth, width):
+            for debtors, creditors in zip(layers, layers[1:]):
+                ledger.owe(debtors.repeat(width), np.tile(creditors, width), 6 * tie / width)
+        ledger.tie(firms, tie)
         ledger.chain(chain)
 
     return attack
@@ -333,8 +333,11 @@ ATTACKS = {
     "mutual-giants": mutual_giants,
     "wide-layers": wide_layers(4, 0.3, 450),
     "wide-tied-layers": wide_layers(3, 2, 7500),
-    "dense-band": dense_band(100),
-    "wide-band": dense_band(200),
+    "dense-band": dense_bands(1, 17, 100),
+    "wide-band": dense_bands(1, 8, 200),
+    "long-band": dense_bands(1, 34, 50),
+    "two-bands": dense_bands(2, 8, 100),
+    "small-band": dense_bands(1, 8, 50, tie=1),
     "dust": dust,
     "heat-sink": heat_sink,
     "giants-and-comb": giants_and_comb,
