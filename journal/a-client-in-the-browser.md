@@ -15,7 +15,7 @@ pinned TLS through a relay. It lacked the hybrid key exchange, storage and a sec
 
 The file is 1.8 MB. Two checkouts in different folders of one machine gave the same hash; two machines have not been compared. We expected the port of the client to be the hard part. It took one module for timers and tasks, and one for files.
 
-A page opened from disk may share its storage with every other local page, which is why it asks for a password. We made that optional, since a firm that forgets it must type its recovery code.
+A page opened from disk may share its storage with every other local page, which is why it asks for a password. We first made that optional, since a firm that forgets it must type its recovery code. That was wrong: in Chromium any HTML file on the disk could then take the key, so it is [now required](protocol-review.md#the-sixth-review).
 
 Our first version sent a book before the browser had stored it. The hostile review showed that a closed tab then forgets a book that may yet be admitted, and that the next
 book reuses its number. It also found that a statement, with names that other firms choose, was opened in the origin that holds the key. It is now a download.

@@ -24,6 +24,7 @@ const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/rele
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-from-disk-"));
 const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
 const PAGE = path.join(root, "target/page/gridlock.html");
+const PASSWORD = "rye and spelt";
 const SLOW = { timeout: 300_000 };
 
 const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
@@ -95,6 +96,10 @@ async function freshProfile(proxy, address = `file://${PAGE}`) {
       await page.locator("#own-id").fill(id);
       await page.locator("#old-code").fill(code);
     },
+    async unlock(password = PASSWORD) {
+      await page.locator("#password").fill(password);
+      await page.press("Open");
+    },
   });
 }
 
@@ -123,7 +128,8 @@ try {
     await page.setUp(charter, "DE526003833");
     await page.see("not a valid VAT number");
     await page.locator("#own-id").fill(BAKERY);
-    await page.locator("#new-password").fill("rye and spelt");
+    assert.ok(!(await page.$eval("#join", (form) => form.checkValidity())), "a firm can do without a password");
+    await page.locator("#new-password").fill(PASSWORD);
     await page.inspect("1-setting-up");
     await page.press("Continue");
     await page.see("It is not shown again");
@@ -198,11 +204,9 @@ try {
 
   await step("the next day it needs its password, and is shown what a new book drops", async () => {
     await page.reload();
-    await page.locator("#password").fill("wheat");
-    await page.press("Open");
+    await page.unlock("wheat");
     await page.see("That is not the password");
-    await page.locator("#password").fill("rye and spelt");
-    await page.press("Open");
+    await page.unlock();
     await page.see("EUR 600.00 set off");
     await page.choose("#picker", book("open.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,4,5.00`));
     await page.see("Dropped since your last book");
@@ -215,6 +219,7 @@ try {
   await step("a second profile recovers all from the printed code, and withdraws the book", async () => {
     page = await freshProfile(proxy);
     await page.setUp(charter, BAKERY, code.replace(/^./, (digit) => (digit === "0" ? "1" : "0")));
+    await page.locator("#new-password").fill(PASSWORD);
     await page.press("Continue");
     await page.see("has a typing mistake");
     await page.locator("#old-code").fill(code.toLowerCase());
@@ -224,6 +229,25 @@ try {
     await page.press("Withdraw all");
     await page.see("Saved for run 2.");
     await page.waitForSelector("#saved", { hidden: true });
+  });
+
+  await step("a change that four servers could not save is not forgotten with the tab", async () => {
+    const fifth = Number(fs.readFileSync(`${dir}/coop/server-5/pid`));
+    await page.choose("#picker", book("open.csv", `payable,${MILL},,5,8.00`));
+    await page.see("Send 1 invoice");
+    process.kill(fifth, "SIGSTOP");
+    try {
+      await page.press("Send 1 invoice");
+      await page.see("Not saved.", SLOW);
+      await page.reload();
+      await page.unlock();
+      await page.see("Your last changes were not saved");
+    } finally {
+      process.kill(fifth, "SIGCONT");
+    }
+    await page.press("Send them again");
+    await page.see("Five receipts are enough");
+    await page.waitForSelector("#unsaved", { hidden: true });
   });
 
   await step("the page follows an amendment, and says that it names a new page", async () => {
@@ -242,11 +266,13 @@ try {
       Date.now = () => now() + 365 * 86_400_000;
     });
     await page.reload();
+    await page.unlock();
     await page.see("have not confirmed your charter");
     await page.choose("#fresh-charter", charter);
     await page.see("older than the one that you have");
     page.once("dialog", (dialog) => dialog.accept());
     await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", `${dir}/coop/charter.toml`)]);
+    await page.unlock();
     await page.see("EUR 600.00 set off");
     assert.ok(await page.$eval("#enrolment", (banner) => banner.hidden));
   });
@@ -265,7 +291,24 @@ try {
   await step("a proxy that swaps the servers is not taken for them", async () => {
     proxy.swaps = true;
     await page.reload();
+    await page.unlock();
     await page.see("The servers cannot be reached");
+  });
+
+  await step("plain files that another page has put in the database are not opened", async () => {
+    const names = ["charter.toml", "firm.key", "firm.json"];
+    const records = names.map((name) => ({ name: `firm/${name}`, bytes: [...fs.readFileSync(`${dir}/mill/${name}`)] }));
+    await page.evaluate((records) => new Promise((resolve) => {
+      indexedDB.open("gridlock").onsuccess = ({ target }) => {
+        const files = target.result.transaction("files", "readwrite").objectStore("files");
+        files.clear();
+        for (const record of [{ name: "header", salt: null }, ...records]) files.put(record);
+        files.transaction.oncomplete = () => resolve();
+      };
+    }), records);
+    await page.reload();
+    await page.unlock();
+    await page.see("That is not the password");
   });
 } catch (error) {
   console.error(await page?.text("body"), `\nThe servers' logs are in ${dir}.`);

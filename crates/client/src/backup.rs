@@ -1,7 +1,7 @@
 //! The encrypted backup in each book: what a firm needs, beside its key, to get its list of invoices
 //! back from the servers.
 
-use gridlock_book::{Entry, Invoice, Line, Shape, read_book};
+use gridlock_book::{Entry, Invoice, Line, Padding, Shape, read_book};
 use gridlock_protocol::{BookHeader, RunId, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,8 @@ pub fn usual_backup_bytes(shape: Shape) -> usize {
 ///
 /// Suppliers choose their own names. If one could tip the length over, it could write a guess at the rest
 /// of the book into its name, and a server would see whether that compressed.
-pub fn pack(shape: Shape, choices: Choices, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
-    let compress = |rows: &Vec<Row>| compress_to_vec(&encode(&(choices, rows)), 4);
+pub fn pack(shape: Shape, choices: Choices, padding: Padding, mut rows: Vec<Row>) -> Result<Vec<u8>, Error> {
+    let compress = |rows: &Vec<Row>| compress_to_vec(&encode(&(choices, padding, rows)), 4);
     let (usual, mut backup) = (usual_backup_bytes(shape), compress(&rows));
     for limit in NAME_LIMITS_BYTES {
         if backup.len() <= usual {
@@ -62,10 +62,10 @@ pub fn pack(shape: Shape, choices: Choices, mut rows: Vec<Row>) -> Result<Vec<u8
     Ok(backup)
 }
 
-fn unpack(shape: Shape, backup: &[u8]) -> Option<(Choices, Vec<Row>)> {
-    let (choices, rows): (_, Vec<Row>) =
+fn unpack(shape: Shape, backup: &[u8]) -> Option<(Choices, Padding, Vec<Row>)> {
+    let (choices, padding, rows): (_, _, Vec<Row>) =
         decode(&decompress_to_vec_with_limit(backup, MAX_UNPACKED_BYTES).ok()?).ok()?;
-    rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some((choices, rows))
+    rows.iter().all(|row| (row.slot as usize) < shape.slots()).then_some((choices, padding, rows))
 }
 
 /// One of a firm's books, in the clear.
@@ -79,18 +79,21 @@ pub struct OpenBook {
     pub rows: Vec<Row>,
     /// Those with which it was sent, also from its backup.
     pub choices: Choices,
+    /// Likewise.
+    pub padding: Padding,
 }
 
 impl OpenBook {
     /// Unseals a book.
     pub fn of(book: &SealedBook) -> Result<Self, Error> {
         let draft = book.unseal();
-        let (choices, rows) = unpack(draft.shape, &draft.backup).unwrap_or_default();
+        let (choices, padding, rows) = unpack(draft.shape, &draft.backup).unwrap_or_default();
         Ok(Self {
             basis: draft.accounts_for.into(),
             slots: read_book(draft.shape, &draft.slots)?,
             rows,
             choices,
+            padding,
         })
     }
 

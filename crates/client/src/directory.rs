@@ -6,6 +6,7 @@
 //! firm.key                   the key: the one file that cannot be fetched again
 //! firm.json                  the id, the padding and the other choices
 //! invoices.json              the list, as last edited
+//! unsaved.json               whether the servers may hold another book than that list makes
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -35,6 +36,7 @@ const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
+const UNSAVED: &str = "unsaved.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -161,7 +163,19 @@ impl Directory {
     }
 
     pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
+        if self.invoices().is_ok_and(|old| old == invoices) {
+            return Ok(());
+        }
+        self.write_unsaved(true)?;
         self.write_json(INVOICES, &invoices)
+    }
+
+    pub fn is_unsaved(&self) -> Result<bool, Error> {
+        Ok(files::exists(&self.0.join(UNSAVED)) && self.read_json(UNSAVED)?)
+    }
+
+    pub fn write_unsaved(&self, is_unsaved: bool) -> Result<(), Error> {
+        self.write_json(UNSAVED, &is_unsaved)
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {

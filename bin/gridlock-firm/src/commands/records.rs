@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use gridlock_book::{Side, normalise_firm_id};
-use gridlock_bookkeeping::{Differences, Heading, Money, Statement, Sums};
+use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
 use gridlock_client::Listed;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
@@ -119,14 +119,11 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     }
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
-    let list = session.firm.invoices()?.into_iter().map(|listed| listed.invoice).collect();
-    let has_receipts = |saved: &Saved| saved.admission.sequence == account.sequence;
-    let has_unsaved_changes = session.firm.receipts()?.last().is_some_and(has_receipts)
-        && !Differences::between(session.firm.saved_invoices()?.unwrap_or_default(), list).is_empty();
+    let has_unsaved_changes = session.firm.has_unsaved_changes()?;
     text += match (&account.book, has_unsaved_changes) {
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) => {
-            "Your last changes were NOT saved: the servers hold your earlier book. Send again.\n"
+            "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"
         }
         (None, _) => "The servers hold no book of yours.\n",
     };
@@ -187,12 +184,8 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         }
         Ok(())
     })?;
-    let text = format!(
-        "Recovered {} and {}.\nIf you had chosen padding, choose it again before you send: `{program} padding`.",
-        count(invoices.len(), "invoice"),
-        count(runs.len(), "statement"),
-        program = crate::program()
-    );
+    let text =
+        format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"),);
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
 }
 

@@ -86,6 +86,7 @@ impl App {
             ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
             ("PUT", "file") => return self.add_file(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
+            ("POST", "send-again") => return self.send_again().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,

@@ -83,6 +83,7 @@ impl App {
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         overview["trouble"] = json!(trouble.or(fetched.is_suspended.then(|| SUSPENDED.into())));
+        overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);

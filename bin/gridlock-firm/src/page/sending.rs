@@ -28,7 +28,7 @@ pub struct Order {
 #[derive(Default, Serialize)]
 pub struct Progress {
     #[serde(skip)]
-    is_sending: bool,
+    pub is_sending: bool,
     /// The servers, from 1, whose receipts have come.
     receipts: Vec<u8>,
     /// Why each invoice that was held back is.
@@ -51,7 +51,7 @@ enum Edit {
     /// One invoice, or all.
     Withdraw(Option<Invoice>),
     PayDay(Invoice, Option<Date>),
-    /// Only the firm's choices have changed.
+    /// It has changed already, or only the firm's choices have.
     Keep,
 }
 
@@ -66,6 +66,11 @@ impl App {
             "there are things to put right first"
         );
         self.start(Edit::Replace(import.items.clone(), order))
+    }
+
+    pub async fn send_again(self: &Arc<Self>) -> Result<Value> {
+        let _one_at_a_time = self.draft.lock().await;
+        self.start(Edit::Keep)
     }
 
     pub async fn withdraw(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {

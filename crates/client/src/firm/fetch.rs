@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use gridlock_book::{Padding, Side};
 use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
 use super::Firm;
-use crate::{Error, client::AccountReplies, directory::Profile};
+use crate::{Error, backup::OpenBook, client::AccountReplies, directory::Profile};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,18 +44,27 @@ impl Firm {
         Ok(Fetched { new, complete: matches!(replies, AccountReplies::Agreed(_)) })
     }
 
-    /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its [choices](Self::choices). This is for
-    /// a directory that holds only a key, be it the old one or its replacement. The choice of padding
-    /// is not among what the servers keep.
+    /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
+    /// [choices](Self::choices) and at least its [padding](Self::padding). This is for a directory that holds only
+    /// a key, be it the old one or its replacement.
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         self.check_trusting_period()?;
         let account = self.account().await?;
         self.catch_up(&account).await?;
         if let Some(newest) = &account.book {
-            let (list, choices) = self.sent_as(newest.id())?;
-            self.directory.write_profile(&Profile { choices, ..self.directory.profile()? })?;
-            self.directory.write_invoices(&list)?;
+            let OpenBook { rows, choices, padding, .. } = OpenBook::of(&self.directory.book(newest.id())?)?;
+            let profile = self.directory.profile()?;
+            // A thief's backup could ask for more than any book may have.
+            let sides = Side::BOTH.map(|side| newest.shape.slots_on(side) as u32);
+            let least = sides.into_iter().fold(padding.min_slots_a_side, u32::min);
+            let padding = Padding {
+                min_slots_a_side: least.max(profile.padding.min_slots_a_side),
+                hide_partners: padding.hide_partners || profile.padding.hide_partners,
+            };
+            self.directory.write_profile(&Profile { choices, padding, ..profile })?;
+            self.directory.write_invoices(&Vec::from_iter(rows.into_iter().map(|row| row.listed)))?;
+            self.directory.write_unsaved(false)?;
         }
         Ok(())
     }

@@ -139,6 +139,9 @@ impl Firm {
     /// Sets those, from the next book on.
     pub fn set_choices(&self, choices: Choices) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
+        if choices != self.choices()? && !self.invoices()?.is_empty() {
+            self.directory.write_unsaved(true)?;
+        }
         self.directory.write_profile(&Profile { choices, ..self.directory.profile()? })
     }
 
@@ -158,6 +161,12 @@ impl Firm {
     /// The list, with amounts as they were given.
     pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
         self.directory.invoices()
+    }
+
+    /// Whether the list or the choices have changed, or a sending has begun, since a book was last saved or recovered.
+    /// The servers may then use the earlier book, until [`Self::send`] succeeds.
+    pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
+        self.directory.is_unsaved()
     }
 
     /// The invoices of the newest book that was saved from here, with amounts as they were given. They differ from

@@ -25,6 +25,7 @@ impl Firm {
     /// among [`Self::doubts`] is held back.
     pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
         let _lock = self.directory.lock()?;
+        self.directory.write_unsaved(true)?;
         let mut attempts = 1..SEND_ATTEMPTS;
         loop {
             self.check_trusting_period()?;
@@ -36,7 +37,8 @@ impl Firm {
             match self.client.save_watching(&book, &mut watch).await {
                 Ok(saved) => {
                     self.store_charter()?;
-                    return self.directory.write_receipts(&saved).map(|()| saved);
+                    self.directory.write_receipts(&saved)?;
+                    return self.directory.write_unsaved(false).map(|()| saved);
                 }
                 Err(Error::Refused(
                     Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
@@ -67,7 +69,7 @@ impl Firm {
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
         let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
-        let backup = backup::pack(shape, choices, rows)?;
+        let backup = backup::pack(shape, choices, padding, rows)?;
 
         // Books whose fate is unknown count too, so that none of them can overtake this one.
         let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);

@@ -1,7 +1,7 @@
 //! Night after night: no cent is set off twice, and a key is enough to get everything back.
 
-use gridlock_book::{Book, Side};
-use gridlock_client::{Basis, Draft, Error, Firm, Owner, SealedBook, usual_backup_bytes};
+use gridlock_book::{Book, Padding, Side};
+use gridlock_client::{Basis, Choices, Draft, Error, Firm, Owner, SealedBook, usual_backup_bytes};
 use gridlock_protocol::{Digest, Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
@@ -193,6 +193,49 @@ async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
         new.send(|_| {}).await.unwrap();
     }
     assert_eq!(cooperative.night(1000), 20);
+}
+
+#[tokio::test]
+async fn a_recovered_firm_hides_as_much_as_it_did() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let key = SecretKey::generate();
+    for (min_slots_a_side, hide_partners) in [(0, true), (16, false), (200, true), (0, false)] {
+        let (old, padding) = (cooperative.enrol("A", &key), Padding { min_slots_a_side, hide_partners });
+        old.set_padding(padding).unwrap();
+        let invoices = (0..30).map(|i| invoice(Side::Payable, "B", &i.to_string(), 1));
+        send(&old, invoices.collect(), Basis::AsIssued).await;
+
+        let new = cooperative.enrol("A", &key);
+        new.recover().await.unwrap();
+        assert_eq!(new.padding().unwrap(), padding);
+    }
+}
+
+#[tokio::test]
+async fn a_firm_knows_whether_its_last_changes_were_saved() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let key = SecretKey::generate();
+    let is_unsaved = |firm: &Firm| firm.has_unsaved_changes().unwrap();
+    let choose = |firm: &Firm, days| {
+        firm.set_choices(Choices { stands_days: Some(days), ..Choices::default() }).unwrap()
+    };
+    let old = cooperative.enrol("A", &key);
+    choose(&old, 1);
+    assert!(!is_unsaved(&old));
+    send(&old, vec![invoice(Side::Payable, "B", "1", 1)], Basis::AsIssued).await;
+    old.withdraw_invoices(|_| false).unwrap();
+    assert!(!is_unsaved(&old));
+    choose(&old, 2);
+    assert!(is_unsaved(&old));
+
+    // A firm that has recovered has no receipts to compare its list with.
+    let new = cooperative.enrol("A", &key);
+    new.recover().await.unwrap();
+    assert!(!is_unsaved(&new));
+    new.withdraw_invoices(|_| true).unwrap();
+    assert!(is_unsaved(&new));
+    new.send(|_| {}).await.unwrap();
+    assert!(!is_unsaved(&new));
 }
 
 #[tokio::test]

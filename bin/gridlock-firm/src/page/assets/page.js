@@ -163,13 +163,14 @@ async function showOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved]);
   const runs = overview.statements.length;
   if (overview.amendments !== shownAmendments) await showFirm();
   shownAmendments = overview.amendments;
   if (lasting !== shownOverview) {
     fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
     fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
+    $("unsaved").hidden = !overview.is_unsaved;
     await showOpenInvoices();
     fill($("book"), bookView(overview.book));
     fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
@@ -205,6 +206,7 @@ $("drop-days").value = firm.choices.days_before_paying ?? "";
 $("tell").checked = firm.choices.tells_partners;
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
+$("send-again").onclick = guarded(() => saveBook("send-again"));
 $("choices").onsubmit = guarded(choose);
 $("choices").oninput = () => fill($("chosen"));
 $("renew").onclick = () => $("fresh-charter").click();

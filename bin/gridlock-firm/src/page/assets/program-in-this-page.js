@@ -10,8 +10,8 @@ const ITERATIONS = 600_000;
 const HEADER = "header";
 
 let database;
-/** What encrypts the files, if the firm has chosen a password. */
-let secret = null;
+/** What encrypts the files. It is never optional: Chromium lets every page on the disk read and write this database. */
+let secret;
 let keeping = Promise.resolve();
 
 const done = (request) => new Promise((resolve, reject) => {
@@ -37,7 +37,7 @@ const cipher = (name, iv) => ({ name: "AES-GCM", iv, additionalData: bytesOf(nam
 
 async function toRecord(name) {
   const [bytes, iv] = [wasm.file(name), crypto.getRandomValues(new Uint8Array(12))];
-  return secret ? { name, iv, bytes: await crypto.subtle.encrypt(cipher(name, iv), secret, bytes) } : { name, bytes };
+  return { name, iv, bytes: await crypto.subtle.encrypt(cipher(name, iv), secret, bytes) };
 }
 
 /** Stores what the program has written, in order. Once that has failed, it always does. */
@@ -50,10 +50,11 @@ function keep(...more) {
   }));
 }
 
-async function restore() {
+async function restore(password, salt) {
+  secret = await secretFrom(password, salt);
   for (const { name, iv, bytes } of await read((files) => files.getAll())) {
     if (name === HEADER) continue;
-    wasm.restore_file(name, new Uint8Array(secret ? await crypto.subtle.decrypt(cipher(name, iv), secret, bytes) : bytes));
+    wasm.restore_file(name, new Uint8Array(await crypto.subtle.decrypt(cipher(name, iv), secret, bytes)));
   }
 }
 
@@ -96,16 +97,15 @@ async function join() {
     await complete($("recovery"), async () => {});
     fill($("code"));
   }
-  const salt = $("new-password").value ? crypto.getRandomValues(new Uint8Array(16)) : null;
-  secret = salt && (await secretFrom($("new-password").value, salt));
+  const salt = crypto.getRandomValues(new Uint8Array(16));
+  secret = await secretFrom($("new-password").value, salt);
   $("join").reset();
   await keep({ name: HEADER, salt });
   navigator.storage?.persist?.();
 }
 
 async function unlock(salt) {
-  secret = await secretFrom($("password").value, salt);
-  await restore().catch(() => {
+  await restore($("password").value, salt).catch(() => {
     throw new Error("That is not the password.");
   });
   $("unlock").reset();
@@ -133,9 +133,7 @@ export async function start() {
   database = await done(opening);
   for (const button of document.querySelectorAll(".forget")) Object.assign(button, { hidden: false, onclick: guarded(forget) });
   const header = await read((files) => files.get(HEADER));
-  if (!header) await join();
-  else if (header.salt) await complete($("unlock"), () => unlock(header.salt));
-  else await restore();
+  await (header ? complete($("unlock"), () => unlock(header.salt)) : join());
 }
 
 export async function ask(method, path, name, body) {
