@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::failure::Failure;
 
+const TITLE: &str = "NOTICE OF SETOFF";
 const PROOF: &str = "----- Proof -----";
 const PROOF_BYTES_A_LINE: usize = 48;
 
@@ -47,9 +48,10 @@ impl VerifiedNotice {
         })
     }
 
-    /// Whether a file claims to be one.
+    /// Whether a file claims to be one. Only its beginning can say so, since other firms choose text that is in an export.
     pub fn is_meant(bytes: &[u8]) -> bool {
-        str::from_utf8(bytes).is_ok_and(|text| text.contains(PROOF))
+        str::from_utf8(bytes)
+            .is_ok_and(|text| text.trim_start_matches('\u{feff}').trim_start().starts_with(TITLE))
     }
 
     /// Checks a file. Only its spacing may have changed.
@@ -94,7 +96,7 @@ impl VerifiedNotice {
         let Self { currency, run, date, .. } = self;
         let [cooperative, from, to] = [&*self.cooperative, self.from.as_str(), self.to.as_str()].map(plain);
         let mut text = format!(
-            "NOTICE OF SETOFF\n\nFrom: {from}\nTo:   {to}\nDate: {date}\n\n\
+            "{TITLE}\n\nFrom: {from}\nTo:   {to}\nDate: {date}\n\n\
              In run {run} of {cooperative}, these invoices were reduced by multilateral setoff.\n\
              Both firms had confirmed each invoice when it was set off. Amounts are in {currency}.\n"
         );
@@ -135,4 +137,16 @@ impl VerifiedNotice {
 /// The giver chooses how numbers are spelt, and must not steer the layout with them.
 fn plain(text: &str) -> String {
     text.replace(|c: char| !c.is_alphanumeric() && !c.is_ascii_graphic(), " ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_supplier_cannot_make_an_export_pass_for_a_notice() {
+        let is_meant = |text: String| VerifiedNotice::is_meant(text.as_bytes());
+        assert!(is_meant(format!("\u{feff}\r\n{TITLE}\n\n{PROOF}\n00")));
+        assert!(!is_meant(format!("side,name,number,amount\npayable,{TITLE} {PROOF},1,1.00")));
+    }
 }

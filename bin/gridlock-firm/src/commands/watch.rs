@@ -1,7 +1,10 @@
 //! The `watch` command: a firm's routine with nobody at the keyboard.
 //!
-//! Each round tells of new setoffs, and then sends the files if they have changed. What has been told and sent is
+//! Each round sends the files if they have changed, and then tells of new setoffs. What has been sent and told is
 //! noted afterwards, so a crash may repeat either, and loses neither.
+//!
+//! Telling takes time only if there was a setoff, and servers must not see that. So it comes after a round's last
+//! request, and rounds begin at fixed times.
 
 use std::fmt::Write as _;
 use std::io::Write as _;
@@ -15,6 +18,7 @@ use gridlock_bookkeeping::{Money, Severity, Source, Statement};
 use gridlock_protocol::{Digest, RunId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep_until};
 
 use super::sending::{self, Files};
 use super::{Output, printable};
@@ -37,7 +41,7 @@ pub struct Args {
     notify: Option<String>,
     /// How often to look.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
-    every: u64,
+    every: u32,
     /// Look once and stop, as for a scheduled task.
     #[arg(long)]
     once: bool,
@@ -60,6 +64,7 @@ struct Round<'a> {
 pub async fn run(dir: &Path, args: Args, out: Output) -> Result<()> {
     let mut last_problem = None;
     Session::open(dir)?;
+    let mut begins = Instant::now();
     loop {
         let outcome = round(dir, &args, out).await;
         let problem = outcome.as_ref().err().map(|error| (failure::code_of(error), first_line(error)));
@@ -76,7 +81,10 @@ pub async fn run(dir: &Path, args: Args, out: Output) -> Result<()> {
             return outcome;
         }
         last_problem = problem;
-        tokio::time::sleep(Duration::from_secs(args.every.max(1))).await;
+        while begins <= Instant::now() {
+            begins += Duration::from_secs(args.every.max(1).into());
+        }
+        sleep_until(begins).await;
     }
 }
 
@@ -90,9 +98,9 @@ async fn round(dir: &Path, args: &Args, out: Output) -> Result<()> {
     let done = session.firm.read_file(DONE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
     let mut round = Round { session, args, out, done: done.unwrap_or_default() };
     round.session.fetch().await?;
-    // An invoice that was paid must leave the book even if the mail is down.
-    let told = round.tell_of_setoffs();
-    round.send_if_changed().await.and(told)
+    let sent = round.send_if_changed().await;
+    // A setoff must be told even if the files cannot be sent.
+    sent.and(round.tell_of_setoffs())
 }
 
 impl Round<'_> {

@@ -133,7 +133,8 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     export("A", [50, 100, 0, 100, 0]);
     export("B", [100, 100, 100, 100, 150]);
     for (firm, booked_through) in [("A", 1), ("B", 0)] {
-        let [setoff, saved] = &watch(firm)[..] else { panic!("two events") };
+        // Servers would see a book come later after a setoff, if telling of that came first.
+        let [saved, setoff] = &watch(firm)[..] else { panic!("two events") };
         assert_eq!(
             (&setoff["event"], &setoff["payables"]["setoff_cents"]),
             (&json!("setoff"), &json!(15_000))

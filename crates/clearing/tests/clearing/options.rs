@@ -1,6 +1,6 @@
 //! Due dates, last days and consent.
 
-use gridlock_book::{AMOUNT_BITS, Book, Day, Entry, Line, Options, Padding, Side, Told};
+use gridlock_book::{AMOUNT_BITS, Book, Day, Entry, Line, MAX_AMOUNT_CENTS, Options, Padding, Side, Told};
 use gridlock_circuit::{Clear, Column};
 use gridlock_clearing::{History, Matching, Mode, Run, rehearse};
 
@@ -163,5 +163,40 @@ fn an_invoice_under_several_priorities_is_set_off_once() {
         let (job, input) = first_night(&books, Mode::Fixed);
         let lines = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
         assert_eq!(check_statements(&books, &lines), (20, 20));
+    }
+}
+
+/// The debtor's setoffs follow from ranks in the creditor's book, of which only the lowest bits travel. A wrong one
+/// would void the night, so this asks for the optimum as well as for statements that agree.
+#[test]
+fn no_order_of_two_books_makes_their_statements_differ_or_voids_the_night() {
+    for seed in 0..20 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let firms = random.u64(2..5);
+        let amounts = [0, 1, 2, 7, MAX_AMOUNT_CENTS];
+        let invoices = Vec::from_iter(
+            (0..random.usize(..150))
+                .map(|_| (random.u64(..firms), random.u64(..firms), amounts[random.usize(..5)])),
+        );
+        let mut books = lay_out(&agreed(firms as usize, &invoices));
+        for book in &mut books {
+            let slots = book.bytes.as_chunks_mut::<24>().0;
+            for side in <[_; 2]>::from(slots.split_at_mut(book.shape.slots_on(Side::Payable))) {
+                for place in 0..side.len() {
+                    match random.u8(..12) {
+                        0 => side[place] = side[random.usize(..side.len())],
+                        1 => side[place][16] ^= 1,
+                        _ => {}
+                    }
+                    side[place][16 + AMOUNT_BITS / 8] = random.u8(..64);
+                }
+                let word = |slot: &[u8; 24], word: usize| u64::from_le_bytes(slot.as_chunks().0[word]);
+                side.sort_by_key(|slot| (word(slot, 0), slot[16 + AMOUNT_BITS / 8], word(slot, 1)));
+            }
+        }
+        let (job, input) = first_night(&books, Mode::UNTIL_OPTIMAL);
+        let lines = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
+        let (total, best) = check_statements(&books, &lines);
+        assert_eq!(total, best, "seed {seed}");
     }
 }
