@@ -242,6 +242,7 @@ try {
       await page.reload();
       await page.unlock();
       await page.see("Your last changes were not saved");
+      await page.inspect("5a-not-saved");
     } finally {
       process.kill(fifth, "SIGCONT");
     }
