@@ -126,6 +126,7 @@ try {
   await step("a firm makes its key, and asks to join", async () => {
     page = await freshProfile(proxy);
     await page.setUp(charter, "DE526003833");
+    await page.see(gridlock("charter", "show", "--charter", charter).digest);
     await page.see("not a valid VAT number");
     await page.locator("#own-id").fill(BAKERY);
     assert.ok(!(await page.$eval("#join", (form) => form.checkValidity())), "a firm can do without a password");
@@ -242,6 +243,8 @@ try {
       await page.reload();
       await page.unlock();
       await page.see("Your last changes were not saved");
+      await page.see("4 of 7 servers answer");
+      await page.see("Your earlier book was saved");
       await page.inspect("5a-not-saved");
     } finally {
       process.kill(fifth, "SIGCONT");
@@ -310,6 +313,26 @@ try {
     await page.reload();
     await page.unlock();
     await page.see("That is not the password");
+  });
+
+  await step("nor do they lock out a firm that sets up anew", async () => {
+    await page.evaluate(() => new Promise((resolve) => {
+      indexedDB.open("gridlock").onsuccess = ({ target }) => {
+        const files = target.result.transaction("files", "readwrite").objectStore("files");
+        files.delete("header");
+        files.put({ name: "firm/left-over", bytes: [] });
+        files.transaction.oncomplete = () => resolve();
+      };
+    }));
+    await page.reload();
+    await page.setUp(charter, OUTSIDER);
+    await page.locator("#new-password").fill(PASSWORD);
+    await page.press("Continue");
+    await page.press("I have kept it");
+    await page.see(`${OUTSIDER} ·`);
+    await page.reload();
+    await page.unlock();
+    await page.see(`${OUTSIDER} ·`);
   });
 } catch (error) {
   console.error(await page?.text("body"), `\nThe servers' logs are in ${dir}.`);

@@ -54,7 +54,7 @@ pub fn file(name: &str) -> Result<Vec<u8>, JsError> {
 pub fn describe_charter(text: &str) -> Result<String, JsError> {
     let charter = for_the_page(Charter::from_toml(text).context("this is not a charter"))?;
     let modes = crate::Modes::of(&charter).to_string();
-    Ok(json!({"name": charter.terms().name, "id": charter.id(), "modes": modes}).to_string())
+    Ok(json!({"name": charter.terms().name, "digest": charter.digest(), "modes": modes}).to_string())
 }
 
 /// The words of a notice, if it is genuine. It needs no firm.

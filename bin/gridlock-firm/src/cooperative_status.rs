@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlock_client::Firm;
-use gridlock_protocol::{RunId, Status};
+use gridlock_protocol::{Health, RunId, Status};
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -12,6 +12,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// This is the servers' word alone, so it is only shown, and nothing is decided by it.
 #[derive(Serialize)]
 pub struct CooperativeStatus {
+    /// Those count too that are paused, as all are while there are fewer than five.
     pub servers_up: usize,
     pub open_run: Option<RunId>,
     pub published: Option<RunId>,
@@ -40,7 +41,7 @@ impl CooperativeStatus {
         let median = statuses.get(statuses.len() / 2).cloned().unwrap_or_default();
         let running = median.run.filter(|run| Some(run.run) > median.published);
         Self {
-            servers_up: statuses.iter().filter(|status| status.health.takes_part()).count(),
+            servers_up: statuses.iter().filter(|status| status.health != Health::CatchingUp).count(),
             open_run: median.open_run,
             published: median.published,
             next_cutoff: median

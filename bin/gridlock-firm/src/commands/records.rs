@@ -185,7 +185,7 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         Ok(())
     })?;
     let text =
-        format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"),);
+        format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
 }
 

@@ -47,12 +47,13 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
         ),
     };
     let modes = Modes::of(&charter);
+    // Not its id, which an old copy has too, and so does one whose amendments former operators have forged.
     let check = format!(
-        "The charter's id is {}. Compare it with the one that the operators published.",
-        charter.id()
+        "The charter's fingerprint is {}. Compare it with the one that the operators publish.",
+        charter.digest()
     );
     let text = format!("Made the folder {dir} for {id}.\n{check}\n\n{modes}\n\n{next}");
-    out.print(json!({"id": id, "key": key, "modes": modes}), text)
+    out.print(json!({"id": id, "key": key, "modes": modes, "digest": charter.digest()}), text)
 }
 
 pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {

@@ -101,7 +101,7 @@ pub fn describe(charter: &Charter) -> Report {
     ];
     if charter.amendments() > 0 {
         lines.push(format!(
-            "Amendments: {}, of which {} replaced an operator. Digest with them: {}",
+            "Amendments: {}, of which {} replaced an operator. Fingerprint, for firms to compare: {}",
             charter.amendments(),
             charter.epoch(),
             charter.digest()
@@ -120,7 +120,7 @@ pub fn describe(charter: &Charter) -> Report {
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),
-        json: json!({ "id": charter.id(), "amendments": charter.amendments(), "terms": terms, "next_cutoff": next_cutoff }),
+        json: json!({ "id": charter.id(), "digest": charter.digest(), "amendments": charter.amendments(), "terms": terms, "next_cutoff": next_cutoff }),
     }
 }
 

@@ -141,4 +141,11 @@ fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
     assert!(workdir.run("firm send --dir B").unwrap_err().contains("renew-charter"));
     workdir.run("firm renew-charter --dir B new.toml").unwrap();
     workdir.run("firm send --dir B").unwrap();
+
+    // Former operators could forge a history with the right id, so a firm that joins must compare more.
+    let shown = workdir.run("charter show --charter new.toml").unwrap();
+    let joined = workdir.run("firm init --dir late --id late --charter new.toml").unwrap();
+    assert!(
+        joined["digest"].is_string() && joined["digest"] == shown["digest"] && shown["digest"] != shown["id"]
+    );
 }

@@ -91,9 +91,10 @@ function cutoffView({ servers_up, open_run, next_cutoff, running }) {
   ];
 }
 
-function bookView(book) {
+function bookView(book, isUnsaved) {
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
+  if (isUnsaved) return quiet(`Your earlier book was saved for run ${book.run}.`);
   return [
     el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
     quiet("What remains of it is cleared again in later runs. So send again when an invoice is paid."),
@@ -172,7 +173,7 @@ async function showOverview() {
     fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
     $("unsaved").hidden = !overview.is_unsaved;
     await showOpenInvoices();
-    fill($("book"), bookView(overview.book));
+    fill($("book"), bookView(overview.book, overview.is_unsaved));
     fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
   }
   if (runs !== shownRuns && !isSending) {

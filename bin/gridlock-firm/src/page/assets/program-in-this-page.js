@@ -76,9 +76,9 @@ async function join() {
   const charter = () => $("charter").files[0].text();
   $("charter").onchange = guarded(async () => {
     fill($("charter-facts"));
-    const { name, id, modes } = JSON.parse(wasm.describe_charter(await charter()));
-    fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative published:"),
-      el("p", { className: "code" }, id), modes.split("\n").map((line) => quiet(line)));
+    const { name, digest, modes } = JSON.parse(wasm.describe_charter(await charter()));
+    fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative publishes:"),
+      el("p", { className: "code" }, digest), modes.split("\n").map((line) => quiet(line)));
   });
   $("notice-file").onchange = guarded(async () => {
     fill($("checked-notice"));
@@ -100,6 +100,8 @@ async function join() {
   const salt = crypto.getRandomValues(new Uint8Array(16));
   secret = await secretFrom($("new-password").value, salt);
   $("join").reset();
+  // Files under an earlier password would make this one look wrong.
+  await done(database.transaction("files", "readwrite").objectStore("files").clear());
   await keep({ name: HEADER, salt });
   navigator.storage?.persist?.();
 }
