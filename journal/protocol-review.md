@@ -427,3 +427,52 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 | Older books checked in the background | Have a book erased between its write and its admission, or a seed's record used twice. Both are ordered by one lock, and a record names its book. |
 
 **A wrong finding.** We reported that anybody could learn of a suspension, on the word of a page that called a firm's record public. The code had long asked for an operator's signature.
+
+# The sixth review
+
+The last changes of the round came quickly: 130 commits after `5f20a97`. One reader who wrote none of them read them as two rushing servers with any firms, as a supplier who
+writes part of its customer's files, and as another page on the firm's disk. It also read the firm's page and its client whole.
+
+It found no break of the computation, the log or the stored seeds. **Every finding was in the firm's client**, and four of them touched a promise or a firm's key.
+
+## Findings
+
+| Finding | Fix | Test |
+|---|---|---|
+| **Any other HTML file on the disk could take a firm's key, or plant a firm.** Chromium gives all such pages one IndexedDB, and our password was optional. | A password of 12 characters is required, and no plain record is read. Setting up clears the store. | `from-disk.js` |
+| **A firm that joined compared only the charter's id.** That is the hash of the founding terms. So an old copy passed, and so would a history forged with five former operators' keys, whose servers would be sent all 21 seeds. Renewing a charter already compared more. | `init` and the page show the digest of the whole history, which operators publish after each amendment. | `cooperative/amendments.rs`, `from-disk.js` |
+| **After a failed sending, the page showed the changed list under "Saved".** A firm could withdraw a bill, pay it, and have it set off too. That is against promise 1. | A mark is written before any change and cleared after five receipts. The page warns until it is sent again, and `status` uses the same mark. | `client/nights.rs`, `from-disk.js` |
+| **`watch` showed the servers whether its firm had had a setoff**, against promise 5. It ran the firm's mail command only then, and waited for it before its next request. | It sends before it tells, and its rounds begin at fixed times. | `cooperative/taking_part.rs`, for the order only |
+| Recovery dropped a firm's padding, without a word on the page. Its next book showed its true size. | The padding is in the book's backup. | `client/nights.rs` |
+| A supplier whose name or number held the line that precedes a notice's proof made the page refuse the whole export, as a false notice. Paid invoices then stayed in the book. | A notice is known by its first words. | `notice.rs` |
+| With four servers up, the page said that none answered, since all four were paused. We saw that in a screenshot. | Paused servers count. | `from-disk.js` |
+
+Two first plans were dropped. Taking the padding from the newest book's shape needs no new field, but a shape does not show a floor that the firm is above. Comparing the list with the
+last saved book, as `status` did, misses changed pay days and choices, and has nothing to compare with after a recovery.
+
+**Left open.** Another local page can guess at the password offline, and can delete or put back single files, such as an old charter. The firm's own habits, and the time that its client
+computes between requests, [can tell servers something](../docs/threat-model.md#to-any-one-or-two-servers). A PDF that is compressed once can still grow a thousandfold.
+
+## Attacks that failed
+
+On paper, against the code, unless a test is named.
+
+| Change | What was tried, and why it fails |
+|---|---|
+| The debtor is told only where a flow ended | Hostile orders, and one name under several priorities, to make two statements differ or void the night. Only one copy matches, and ranks within a book differ by less than their bits hold. A new test in `clearing/options.rs` passed 400 seeds, and keeps 20. |
+| Reasons | Be told without consent, through padding, a dropped slot or a malformed side. Padding never consents, and the others have keys of their own. |
+| Notices | Count a setoff twice by repeating a name; mix slots; read other lines with two servers' seeds. Each run's setoff meets one slot, leaves name their slot, and a salt takes a seed that the two lack. |
+| The list of members | Two liars add or hide a member. Three answers must be alike, so they can at most join an honest server that lags. |
+| Rows returned to each lane's trio | A word shared by two portions; a pad used twice; a two-faced king. Other rows are cleared after padding, each portion has its own keystream, and the trio's transcripts cover the answer. |
+| Beneš networks | Stale bits of the reused window. They stay beyond the last row, which `collect` clears. |
+| Checkpoints in a few openings | Open before the check; unmasked bits between parts; a mask used twice. Each opening verifies first, tails are zero, and a label names part and sealing. |
+| More batches waiting for a checker | A verdict before a batch is checked. The claim comes from the same queue, behind all of them. |
+| The tour with one route fewer | The solver's arguments, to make the places no permutation. The guard is unchanged, and the new carry has room for a whole group. |
+| The solver's new stages | A new opening. There is none: the solver cannot open, and `Leak::Settled` replaces `Leak::Balance` under the same count. |
+| Seeds stored apart from books | A write that races a refresh and keeps its seeds. The state's lock is held while it is queued, and the scrub waits for the queue. |
+| Versions | Split old and new servers by a command or a snapshot. All decode only up to the version in force, which changes between blocks. |
+| The log's pace, and its messages without answers | Stall an idle log; gain places on a connection. Two liars' empty blocks cost about a second each, and each message returns only the place that it took. |
+| The timetable, the pacer and the forecast | They read only the public shape and clocks, and decide only time. |
+
+**Not read:** the arithmetic of the solver, whose result the last check does not trust; how Beneš networks are routed; the scheduler and fusion of `circuit`; the multiplexer, the link probe and the rules for
+slow committees; the Python module; the simulator, the models and most tests; and all libraries. What changed between `3c8cc55` and `5f20a97` outside the firm's client was left to the fifth review.
