@@ -62,7 +62,7 @@ pub(crate) fn serve(
     let Links { heartbeats, control, lanes, connections: _open } =
         match Links::connect(&cx.port, &plan, &context.meter) {
             Ok(links) => links,
-            Err(complaint) => return complain(cx, active, complaint),
+            Err(failure) => return complain(cx, active, failure.complaint),
         };
     tracing::info!(took = ?context.selected_at.elapsed(), "connected");
     // The timetable runs from the selection, so a liar gains nothing by connecting late.

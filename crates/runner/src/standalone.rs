@@ -52,6 +52,6 @@ pub(crate) fn connect(
         scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
         let links = Links::connect(port, &plan, meter);
         is_open.store(false, Ordering::Relaxed);
-        links.map_err(io::Error::other)
+        links.map_err(|failure| io::Error::other(failure.complaint))
     })
 }

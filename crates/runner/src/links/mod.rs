@@ -23,7 +23,7 @@ mod transport;
 
 use std::{
     io::ErrorKind,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -49,8 +49,10 @@ pub use self::{
 
 /// A call that takes longer is made afresh, unless the attempt is over by then.
 const ONE_CALL: Duration = Duration::from_secs(5);
-/// Between two members: one for heartbeats, one for frames from the dialler, and one for frames to it.
-const CONNECTIONS: usize = 3;
+/// Two members have one connection for heartbeats, which the lower number dials.
+const HEARTBEATS: usize = 0;
+/// Each also dials one on which it sends its frames.
+const FRAMES: usize = 1;
 const REDIAL: Duration = Duration::from_millis(50);
 
 /// What members say to each other outside the circuit.
@@ -96,38 +98,55 @@ pub(crate) struct Plan<'a> {
     pub is_wanted: &'a (dyn Fn() -> bool + Sync),
 }
 
-impl Links {
-    /// Of two members, the one with the lower number dials.
-    pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, Complaint> {
-        let deadline = Instant::now() + plan.timeout;
-        let local_fault = RunFault::Local.by_someone();
-        let link = |peer: ServerId, index| {
-            let obtain = if port.me < peer { dial } else { claim };
-            let wire = obtain(port, plan, peer, index, deadline);
-            wire.map(|wire| (peer, index, wire)).ok_or(RunFault::Unreachable.by(peer))
-        };
-        let peers = plan.members.without(port.me);
-        let wires = thread::scope(|scope| {
-            let start = |peer| (0..CONNECTIONS).map(move |index| scope.spawn(move || link(peer, index)));
-            let tasks: Vec<_> = peers.iter().flat_map(start).collect();
-            let joined: Vec<_> =
-                tasks.into_iter().map(|task| task.join().unwrap_or(Err(local_fault))).collect();
-            joined.into_iter().collect::<Result<Vec<_>, _>>()
-        })?;
+/// Why a member could not connect.
+pub(crate) struct NotConnected {
+    pub complaint: Complaint,
+    /// The connections that it did get, to be kept like [`Links::connections`].
+    pub _holds: Vec<Hold>,
+}
 
-        let holds = wires.iter().map(|(.., wire)| wire.stream.hold_open()).collect();
+impl Links {
+    /// Every member dials every other, so that all learn at once of one that is down. The first failure ends the wait.
+    pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, NotConnected> {
+        let deadline = Instant::now() + plan.timeout;
+        let failure = OnceLock::new();
+        let plan = &Plan { is_wanted: &|| failure.get().is_none() && (plan.is_wanted)(), ..*plan };
+        let link = |peer: ServerId, index, dials| {
+            let wire = if dials { dial } else { claim }(port, plan, peer, index, deadline);
+            if wire.is_none() {
+                failure.get_or_init(|| RunFault::Unreachable.by(peer));
+            }
+            Some((peer, index, dials, wire?))
+        };
+        let local_fault = RunFault::Local.by_someone();
+        let wires: Vec<_> = thread::scope(|scope| {
+            let start = |peer| {
+                [(HEARTBEATS, port.me < peer), (FRAMES, true), (FRAMES, false)]
+                    .map(|(index, dials)| scope.spawn(move || link(peer, index, dials)))
+            };
+            let tasks: Vec<_> = plan.members.without(port.me).iter().flat_map(start).collect();
+            let joined =
+                tasks.into_iter().map(|task| task.join().inspect_err(|_| _ = failure.set(local_fault)));
+            joined.flatten().flatten().collect()
+        });
+
+        let holds: Vec<_> = wires.iter().map(|(.., wire)| wire.stream.hold_open()).collect();
+        let give_up = |complaint| NotConnected { complaint, _holds: holds.clone() };
+        if let Some(&complaint) = failure.get() {
+            return Err(give_up(complaint));
+        }
         let (mut heartbeats, mut outgoing, mut incoming) = (Vec::new(), Vec::new(), Vec::new());
-        for (peer, index, wire) in wires {
-            match (index, port.me < peer) {
-                (0, _) => heartbeats.push((peer, wire)),
-                (1, true) | (2, false) => outgoing.push((peer, wire)),
-                _ => incoming.push((peer, wire)),
+        for (peer, index, dials, wire) in wires {
+            match (index, dials) {
+                (HEARTBEATS, _) => heartbeats.push((peer, wire)),
+                (_, true) => outgoing.push((peer, wire)),
+                (_, false) => incoming.push((peer, wire)),
             }
         }
         let pacer = plan.least_rate.map(|rate| Arc::new(Pacer::new(rate, Instant::now())));
         let connections =
-            Connections::start(outgoing, incoming, holds, 1 + plan.channels, pacer, meter.clone())
-                .map_err(|_| local_fault)?;
+            Connections::start(outgoing, incoming, holds.clone(), 1 + plan.channels, pacer, meter.clone())
+                .map_err(|_| give_up(local_fault))?;
         let channel = |index: usize| TlsChannel::new(connections.multiplexer().clone(), index as u16);
         Ok(Self {
             heartbeats: Heartbeats::new(heartbeats),

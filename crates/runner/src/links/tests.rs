@@ -347,3 +347,25 @@ fn a_peer_that_has_used_up_its_calls_is_not_answered_and_others_are() {
     });
     assert_eq!(answers, [None, Some(ServerId::ALL[2])]);
 }
+
+/// A hang-up would make server 3 accuse server 2, and the log would keep two honest servers as a suspect pair.
+#[test]
+fn a_member_that_is_down_is_named_at_once_and_the_others_are_not_hung_up_on() {
+    let (_, mut ports) = ports();
+    drop(ports.remove(0));
+    let (attempt, members) = (Digest([0; 32]), ServerId::ALL[..3].iter().copied().collect());
+    let timeout = Duration::from_secs(120);
+    let plan = Plan { attempt, members, channels: 0, least_rate: None, timeout, is_wanted: &|| true };
+    let (is_open, began) = (AtomicBool::new(true), Instant::now());
+    let (outcome, wire) = thread::scope(|scope| {
+        scope.spawn(|| ports[1].listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        let outcome = Links::connect(&ports[0], &plan, &Arc::default());
+        let wire = claim(&ports[1], &plan, TWO, FRAMES, began + timeout);
+        is_open.store(false, Ordering::Relaxed);
+        (outcome, wire)
+    });
+    assert!(began.elapsed() < timeout, "it waited for the deadline");
+    assert_eq!(outcome.as_ref().err().unwrap().complaint, RunFault::Unreachable.by(ONE));
+    let silence = wire.unwrap().recv_bytes(&mut [0], Instant::now() + Duration::from_millis(300));
+    assert_eq!(silence.unwrap_err().kind(), ErrorKind::TimedOut);
+}
