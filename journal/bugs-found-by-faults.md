@@ -189,3 +189,11 @@ the servers' statuses once, though they wait a good while to submit. They could 
 77e4da9 gave the join of a first night four times its link time, because healthy committees had been replaced there. The watchdog multiplies the timetable's time by at least two, so a committee
 that crawled at a twelfth of its links' rate was no longer aborted, and `a_large_job_is_overdue_sooner_and_the_timetable_allows_for_distance` failed. Now only the log's judgement of a finished
 interval has the allowance. The watchdog gives three times the link time, as before, and the slowest healthy interval that we measured took 2.4. The test is unchanged.
+
+## A member that was down at its selection cost 20 s
+
+On ba615d9, under a load of 300, a fault schedule (seed 305) made no progress for its 120 s: six attempts in a row were lost. Two of them each waited 20 s for a member that had died between its report of
+readiness and its selection. Only the lower number of a pair dialled, so nobody ever called server 1, and a member that had been refused by another still waited for all its other connections.
+
+Now each member dials the connection on which it sends, and the first failure ends the wait. Probing the port of a silent dialler would have done too, as a second mechanism. Reading that code showed a worse fault: a member that gave up there closed the
+connections that it had. A liar who refused only its call could so make a third member complain of it, and leave two honest servers as a suspect pair. It now keeps them until the log has its complaint, as it does later in an attempt.
