@@ -136,6 +136,34 @@ fn a_book_on_which_the_clocks_disagree_is_saved_once_they_agree() {
     });
 }
 
+/// One server is down, and the others' clocks pass the cutoff at these seconds. While three have passed it and
+/// three have not, no four agree on a book's run. The book then waits for the close, which takes the fifth clock.
+#[test]
+fn a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fifth() {
+    for (seed, passes_at) in (40..).zip([[4, 4, 4, 4, 4, 4], [2, 3, 9, 9, 9, 30], [2, 3, 4, 8, 12, 30]]) {
+        simulate(seed, 0, async |world| {
+            let honest = start(world).await;
+            world.crash(honest[6]);
+            world.rng.pause(4_000..4_001).await;
+            honest.iter().zip(passes_at).for_each(|(&server, at)| set_clocks(world, &[server], -at));
+            let (mut waits, platform) = (Vec::new(), &world.rng.0);
+            for sequence in 2.. {
+                let began = platform.now();
+                let run = save(world, sequence).await;
+                waits.push(platform.since(began).as_secs());
+                if run == 2 && clients::runs(world).0 == RunId(2) {
+                    break;
+                }
+            }
+            waits.sort_unstable();
+            let (longest, split_s) = (waits.pop().unwrap(), (passes_at[4] - passes_at[2]) as u64);
+            // Besides the split, it waits for an idle log's next block, at which the fifth server reads its clock.
+            assert!((split_s.saturating_sub(1)..split_s + 3).contains(&longest), "{longest} s");
+            assert!(waits.iter().all(|&seconds| seconds < 2), "{waits:?}");
+        });
+    }
+}
+
 /// Each honest clock in turn is a year out, and is set right with or without a restart. One more is out
 /// at the cutoff itself.
 #[test]
