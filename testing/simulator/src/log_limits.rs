@@ -8,6 +8,7 @@ use commonware_runtime::deterministic::Config;
 use gridlock_net::Rate;
 use gridlock_protocol::{Digest, SERVERS, Schedule, ServerId, decode, encode};
 
+use super::scenarios::serving;
 use super::{LIMITS, World, clients, simulate, simulate_on};
 use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::log::entry::{Cursor, Cursors, ENTRY_COST, Entry, Incarnation};
@@ -208,6 +209,40 @@ fn two_leaders_in_a_row_stall_the_log_only_once() {
             next += 1;
         }
     });
+}
+
+/// Servers that have restarted ban other leaders than the rest, and with five voters one vote to skip ruins a view.
+/// It takes 4 s to miss a peer, and the view then in progress may still time out.
+#[test]
+fn five_voters_whose_bans_differ_do_not_stall_the_log() {
+    for seed in 1..4 {
+        let charter = fixtures::charter(Schedule::on_request(), LIMITS);
+        simulate_on(Config::new(), charter, seed, 0, async |world| {
+            let log = start(world).await;
+            let crashes = async {
+                for pair in [[1, 2], [3, 4], [5, 6], [1, 3], [2, 5], [4, 6], [1, 5], [2, 3]] {
+                    let pair = pair.map(|index| ServerId::ALL[index]);
+                    pair.iter().for_each(|&server| world.crash(server));
+                    log.env.platform.sleep(12 * SECOND).await;
+                    pair.iter().for_each(|&server| world.start(server));
+                    serving(world, &pair).await;
+                }
+            };
+            let watch = async {
+                loop {
+                    let view = log.progress.position.read().tip.view;
+                    let next_block = log.progress.position.when(|position| position.tip.view > view);
+                    let limit = 4 * Timeouts::SHORTEST.view();
+                    assert!(log.env.platform.within(limit, next_block).await.is_some(), "seed {seed}");
+                }
+            };
+            tokio::select! {
+                biased;
+                () = crashes => {}
+                () = watch => {}
+            }
+        });
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use gridlock_protocol::{SERVERS, ServerId, WITNESSES};
+use gridlock_protocol::{QUORUM, SERVERS, ServerId, WITNESSES};
 
 use super::timeouts::Timeouts;
 
@@ -107,6 +107,14 @@ impl Leaders {
         self.skipped.contains(&view)
     }
 
+    /// Ends the ban of `leader` if the peers that are `reachable` could not skip its view without its own vote,
+    /// which it does not give. Its block then needs ours. The five honest servers can always skip a liar.
+    pub fn release_if_needed(&mut self, leader: ServerId, reachable: &[ServerId]) {
+        if reachable.iter().filter(|&&peer| peer != leader).count() + 1 < QUORUM {
+            self.banned.retain(|it| it.leader != leader);
+        }
+    }
+
     /// Ends all bans. Servers may disagree on them, so that between them they skip every honest leader.
     pub fn release_all(&mut self) {
         self.banned.clear();
@@ -192,6 +200,21 @@ mod tests {
     #[test]
     fn a_server_never_bans_itself() {
         assert_eq!(run(70, |view, leader| if view > 0 && leader == 1 { 1600 } else { 50 }).len(), 7);
+    }
+
+    #[test]
+    fn a_ban_ends_if_fewer_than_five_are_left_to_skip_the_leader() {
+        let is_skipped = |reachable| {
+            let (mut leaders, leader) =
+                (Leaders::new(ServerId::ALL[0], Timeouts::SHORTEST), ServerId::ALL[1]);
+            for (view, seconds) in [(0, 0), (1, 0), (2, 2), (3, 2)] {
+                leaders.release_if_needed(leader, if view == 3 { reachable } else { &ServerId::ALL[1..] });
+                leaders.begin(view, leader, SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+            }
+            leaders.skips(3)
+        };
+        let all = &ServerId::ALL;
+        assert_eq!([&all[1..5], &all[1..6], &all[2..6]].map(is_skipped), [false, true, true]);
     }
 
     /// With server 2 banned for view 1. Gives whether the first of its views after `views` is skipped.

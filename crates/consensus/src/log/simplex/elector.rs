@@ -38,6 +38,7 @@ impl Elector<Scheme> for InTurn {
 
     fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
         let (voter, view) = (&self.0, view_of(&round));
+        voter.leaders.lock().release_if_needed(leader_of(view), &voter.env.peers.reachable());
         voter.leaders.lock().begin(view, leader_of(view), voter.env.platform.now());
         voter.excuse_idle_wait();
         let named = if voter.leaders.lock().skips(view) { voter.env.me } else { leader_of(view) };
