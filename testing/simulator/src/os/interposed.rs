@@ -114,6 +114,15 @@ interpose!(real_variadic = fn syscall(
         return real_syscall(number, [a, b, c, d, e, f]);
     }
     let (word, operation, value) = (a as *const AtomicU32, b as c_int & !libc::FUTEX_PRIVATE_FLAG, c as u32);
+    // The harness's real threads share static locks with us, such as one that `std` takes as a thread starts or ends.
+    if is_static(a) {
+        let (private, patience) = (libc::FUTEX_PRIVATE_FLAG, timespec { tv_sec: 1, tv_nsec: 0 });
+        if operation == libc::FUTEX_WAKE {
+            real_syscall(number, [a, b, c, d, e, f]);
+        } else {
+            real_syscall(number, [a, (libc::FUTEX_WAIT | private) as usize, c, &raw const patience as usize, 0, 0]);
+        }
+    }
     match operation {
         libc::FUTEX_WAKE => scheduler::wake(Event::Futex(a), value as usize) as c_long,
         libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET if (*word).load(Ordering::Relaxed) != value => {
@@ -129,6 +138,15 @@ interpose!(real_variadic = fn syscall(
 
 pub unsafe fn real_syscall(number: c_long, [a, b, c, d, e, f]: [usize; 6]) -> c_long {
     unsafe { real_variadic(number, a, b, c, d, e, f) }
+}
+
+/// Whether `address` is that of one of this program's static variables.
+fn is_static(address: usize) -> bool {
+    unsafe extern "C" {
+        static etext: u8;
+        static end: u8;
+    }
+    (&raw const etext as usize..&raw const end as usize).contains(&address)
 }
 
 unsafe fn deadline(time: *const timespec, is_absolute: bool) -> Option<Duration> {

@@ -83,3 +83,29 @@ pub fn maybe_stall() {
         thread::sleep(millis(0..if one_in(20) { 3_000 } else { 200 }));
     }
 }
+
+#[test]
+fn a_static_lock_passes_between_a_simulation_and_a_real_thread() {
+    static LOCK: Mutex<()> = Mutex::new(());
+    static HAS_HELD: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    fn really_sleep(ms: i64) {
+        // SAFETY: the first pointer is valid, and the second may be null.
+        unsafe {
+            interposed::real_nanosleep(
+                &libc::timespec { tv_sec: 0, tv_nsec: ms * 1_000_000 },
+                std::ptr::null_mut(),
+            )
+        };
+    }
+    fn hold(me: usize, after: Option<usize>) {
+        while after.is_some_and(|other| !HAS_HELD[other].load(Ordering::Relaxed)) {
+            really_sleep(10);
+        }
+        let _guard = LOCK.lock();
+        HAS_HELD[me].store(true, Ordering::Relaxed);
+        really_sleep(100);
+    }
+    let real = thread::spawn(|| hold(1, Some(0)));
+    run(0, Duration::ZERO, || [None, Some(1)].map(|after| hold(0, after)));
+    real.join().unwrap();
+}
