@@ -31,6 +31,9 @@ const OPERATIONS: [Operation; 10] = [
     Operation::Exchange { is_inverse: false },
     Operation::Exchange { is_inverse: true },
 ];
+/// These take longer than all the others together.
+const TO_LANES: [Operation; 2] =
+    [Operation::ExchangeToLanes { is_inverse: false }, Operation::ExchangeToLanes { is_inverse: true }];
 
 #[derive(Debug)]
 struct Ranks {
@@ -71,32 +74,51 @@ fn coalitions(committee: Committee, operation: Operation) -> impl Iterator<Item 
     })
 }
 
-fn assert_is_private(committee: Committee) {
-    for operation in OPERATIONS {
+fn assert_is_private(committee: Committee, operations: &[Operation]) {
+    for &operation in operations {
         for coalition in coalitions(committee, operation) {
             let ranks = Ranks::measure(&Experiment { committee, coalition, operation, leak: None });
             let case = format!("{operation:?} in {committee}, seen by {coalition}: {ranks:?}");
             assert!(ranks.of_keys > 0 && ranks.hide_the_secrets(), "{case}");
-            // The shares of an opened value are uniform only among those that have this value.
-            assert!(operation.opens() || ranks.are_uniform(), "{case}");
+            // The shares of an opened value are uniform only among those that have this value. A return to a
+            // lane has zeros in place of the other lanes' rows, so a uniform view would show that there was none.
+            assert!(operation.opens() || ranks.are_uniform() != operation.is_to_lanes(), "{case}");
         }
     }
 }
 
+fn assert_is_found(operation: Operation, leak: Kind) {
+    let committee = crate::without([3, 6]);
+    let is_found = |coalition| {
+        let ranks = Ranks::measure(&Experiment { committee, coalition, operation, leak: Some(leak) });
+        if operation == Operation::CheckOfGates { !ranks.are_uniform() } else { !ranks.hide_the_secrets() }
+    };
+    assert!(coalitions(committee, operation).any(is_found), "{operation:?} seems to need no {leak:?}");
+}
+
 #[test]
 fn what_two_servers_receive_is_uniform_whatever_the_secrets() {
-    assert_is_private(crate::without([3, 6]));
+    assert_is_private(crate::without([3, 6]), &OPERATIONS);
 }
 
 #[test]
 #[ignore = "21 times the work of the test above"]
 fn what_two_servers_receive_is_uniform_in_every_committee() {
-    Committee::all().for_each(assert_is_private);
+    Committee::all().for_each(|committee| assert_is_private(committee, &OPERATIONS));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn returns_to_lanes_hide_the_secrets_in_every_committee_and_need_their_masks() {
+    Committee::all().for_each(|committee| assert_is_private(committee, &TO_LANES));
+    for operation in TO_LANES {
+        assert_is_found(operation, Kind::Mask);
+        assert_is_found(operation, Kind::ZeroSharing);
+    }
 }
 
 #[test]
 fn the_rank_shows_every_missing_mask() {
-    let committee = crate::without([3, 6]);
     let exchange = |is_inverse| Operation::Exchange { is_inverse };
     for (operation, leak) in [
         (Operation::Gates(Width::Narrow), Kind::Mask),
@@ -115,14 +137,6 @@ fn the_rank_shows_every_missing_mask() {
         (exchange(true), Kind::Mask),
         (exchange(true), Kind::ZeroSharing),
     ] {
-        let is_found = |coalition| {
-            let ranks = Ranks::measure(&Experiment { committee, coalition, operation, leak: Some(leak) });
-            if operation == Operation::CheckOfGates {
-                !ranks.are_uniform()
-            } else {
-                !ranks.hide_the_secrets()
-            }
-        };
-        assert!(coalitions(committee, operation).any(is_found), "{operation:?} seems to need no {leak:?}");
+        assert_is_found(operation, leak);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Evaluated, Int, Leak, Opener, Span, Ways};
 use gridlock_kernels::planes::xor;
 use gridlock_mpc::{Committee, Member, PLANES, Topic, Tuning};
 use gridlock_mpc_harness::{And, Exchange, Fate, Harness, KeyUse, Message};
@@ -20,6 +20,8 @@ const WORDS: usize = LANES * Committee::SIZE * CHUNK_WORDS;
 
 /// A route of eight rows.
 const DESTINATIONS: [u8; 8] = [3, 0, 6, 7, 5, 1, 2, 4];
+/// The rows that each of five lanes keeps. The last row is left over, and goes to the last trio.
+const KEPT_ROWS: [usize; 5] = [2, 1, 2, 1, 1];
 /// The tables that one run sends along the route. Each is a sample.
 const PASSES: usize = 64;
 /// The width of each, which tells its messages from those of the route's set-up.
@@ -47,11 +49,22 @@ pub enum Operation {
     Seal(Width),
     /// A pass along a route or its inverse.
     Exchange { is_inverse: bool },
+    /// The same, with each lane's rows returned to that lane's own trio.
+    ExchangeToLanes { is_inverse: bool },
 }
 
 impl Operation {
     pub fn opens(self) -> bool {
         matches!(self, Self::Opening(_) | Self::Seal(_))
+    }
+
+    /// Its messages hold a row or two, and zeros in place of the others.
+    pub fn is_to_lanes(self) -> bool {
+        matches!(self, Self::ExchangeToLanes { .. })
+    }
+
+    fn lanes(self) -> usize {
+        if self.is_to_lanes() { KEPT_ROWS.len() } else { LANES }
     }
 }
 
@@ -76,15 +89,16 @@ impl Experiment {
             Operation::Opening(_) | Operation::Seal(_) => {
                 by_position(&messages, &[Topic::And, Topic::OpenShares, Topic::OpenWide])
             }
-            Operation::Exchange { .. } => by_pass(&messages),
+            Operation::Exchange { .. } | Operation::ExchangeToLanes { .. } => by_pass(&messages),
         }
     }
 
-    /// All that honest members send to the coalition, link by link. What one sends to both counts once.
+    /// All that honest members send to the coalition, link by link. What one sends to both counts once, unless
+    /// messages are so short that they may be equal by chance.
     fn run(&self, keyring: &Keyring, secrets: u64) -> Vec<Message> {
         let (log, coalition) = (Arc::new(Mutex::new(Vec::new())), self.coalition);
         let sink = log.clone();
-        let mut harness = Harness::new(LANES).tap(move |message| {
+        let mut harness = Harness::new(self.operation.lanes()).tap(move |message| {
             if coalition.contains(message.to) && !coalition.contains(message.from) {
                 sink.lock().unwrap().push(message.clone());
             }
@@ -104,7 +118,8 @@ impl Experiment {
         messages.sort_by_key(|message| (message.channel, message.from, message.to, message.index));
         let mut first_receivers = HashMap::new();
         messages.retain(|Message { channel, from, to, tag, payload, .. }| {
-            first_receivers.entry((*channel, *from, *tag, payload.clone())).or_insert(*to) == to
+            self.operation.is_to_lanes()
+                || first_receivers.entry((*channel, *from, *tag, payload.clone())).or_insert(*to) == to
         });
         messages
     }
@@ -120,6 +135,7 @@ impl Experiment {
             },
             Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
             Operation::Exchange { .. } => narrow,
+            Operation::ExchangeToLanes { .. } => Tuning { workers: 1, ..Tuning::for_lanes(KEPT_ROWS.len()) },
         }
     }
 
@@ -137,6 +153,13 @@ impl Experiment {
         let [x, y] = ["x", "y"].map(|name| secret(name, WORDS));
         let z = Vec::from_iter(x.iter().zip(&y).map(|(x, y)| x & y));
         let (x, y) = (share("x", &x), share("y", &y));
+        let rows = |name, word| share(name, &[word]).window(0, DESTINATIONS.len());
+        let digit = |bit: u8| DESTINATIONS.iter().rfold(0, |word, to| word << 1 | u64::from(to >> bit & 1));
+        let destinations = || Vec::from_iter((0..3).map(|bit| rows("destination", digit(bit))));
+        let words = secret("tables", PASSES * TABLE_COLUMNS);
+        let tables = || {
+            words.chunks(TABLE_COLUMNS).map(|table| table.iter().map(|&word| rows("table", word)).collect())
+        };
         match self.operation {
             Operation::Gates(_) => products(member, &x, &y).map(drop),
             Operation::CheckOfGates => {
@@ -154,17 +177,24 @@ impl Experiment {
                 Ok(member.seal(&product, mask(keyring, me, "sealed", WORDS)).map(drop)?)
             }
             Operation::Exchange { is_inverse } => {
-                let rows = |column: Column| column.window(0, DESTINATIONS.len());
-                let digit =
-                    |bit: u8| DESTINATIONS.iter().rfold(0, |word, to| word << 1 | u64::from(to >> bit & 1));
-                let destinations = (0..3).map(|bit| rows(share("destination", &[digit(bit)])));
-                let route = member.route(destinations.collect(), Ways::Both)?;
+                let route = member.route(destinations(), Ways::Both)?;
                 let route = if is_inverse { route.inverse() } else { route };
-                let words = secret("tables", PASSES * TABLE_COLUMNS);
-                let tables = words.chunks(TABLE_COLUMNS).map(|table| {
-                    ColumnBatch::new(route, table.iter().map(|&word| rows(share("table", &[word]))).collect())
-                });
-                member.exchange(tables.collect()).map(drop)
+                member.exchange(tables().map(|table| ColumnBatch::new(route, table)).collect()).map(drop)
+            }
+            Operation::ExchangeToLanes { is_inverse } => {
+                let mut machine = Opener::new(member)?;
+                let all = Span::even(KEPT_ROWS.len(), DESTINATIONS.len());
+                let kept = Span::new(KEPT_ROWS);
+                let on_lanes = |table: Vec<Column>| {
+                    let columns = Evaluated::split(&Column::concat(PLANES, table.iter()), table.len());
+                    Int::unsigned(&Vec::from_iter(columns.into_iter().map(|mut bits| bits.on_span(&all))))
+                };
+                let route = machine.route(&on_lanes(destinations()), &kept, Leak::ShuffledPermutation)?;
+                let route = if is_inverse { route.inverse(&kept) } else { route };
+                tables().try_for_each(|table| {
+                    let arrived = machine.send(&route, &on_lanes(table))?;
+                    machine.evaluate(arrived.bits())
+                })
             }
         }
     }
@@ -200,20 +230,20 @@ fn products(member: &mut Member, x: &Column, y: &Column) -> Result<Column, Abort
     Ok(products.remove(0))
 }
 
-fn words<'a>(messages: &'a [Message], steps: &'a [Topic]) -> impl Iterator<Item = Vec<u64>> + 'a {
-    let chosen = messages.iter().filter(|message| steps.contains(&message.tag.topic));
+fn words<'a>(messages: &'a [Message], topics: &'a [Topic]) -> impl Iterator<Item = Vec<u64>> + 'a {
+    let chosen = messages.iter().filter(|message| topics.contains(&message.tag.topic));
     chosen.map(|message| bytemuck::pod_collect_to_vec(&message.payload))
 }
 
 /// Gates and openings treat all places in a chunk alike and apart, so each place is a sample.
-fn by_position(messages: &[Message], steps: &[Topic]) -> Matrix {
-    let all: Vec<u64> = words(messages, steps).flatten().collect();
+fn by_position(messages: &[Message], topics: &[Topic]) -> Matrix {
+    let all: Vec<u64> = words(messages, topics).flatten().collect();
     Matrix(all.chunks(CHUNK_WORDS).map(<[u64]>::to_vec).collect())
 }
 
 /// The sums of a check have many lengths. The last word of each stands for the rest.
-fn last_words(messages: &[Message], steps: &[Topic]) -> Matrix {
-    Matrix(words(messages, steps).map(|mut words| words.split_off(words.len() - 1)).collect())
+fn last_words(messages: &[Message], topics: &[Topic]) -> Matrix {
+    Matrix(words(messages, topics).map(|mut words| words.split_off(words.len() - 1)).collect())
 }
 
 /// A permutation mixes the rows of a table, so a sample is a whole pass: the first byte of each of its columns.
@@ -224,6 +254,7 @@ fn by_pass(messages: &[Message]) -> Matrix {
     };
     let (messages, mut rows) = (Vec::from_iter(messages.iter().filter(is_table)), Vec::new());
     for link in messages.chunk_by(|one, other| (one.from, one.to) == (other.from, other.to)) {
+        assert_eq!(link.len() % PASSES, 0);
         let passes = link.chunks(link.len() / PASSES);
         for (message, bit) in
             (0..link.len() / PASSES).flat_map(|i| (0..8 * TABLE_COLUMNS).map(move |j| (i, j)))
