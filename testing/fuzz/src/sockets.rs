@@ -18,7 +18,7 @@ use tokio::runtime::Runtime;
 use crate::messages::COOPERATIVE;
 use crate::{Target, records};
 
-/// It has the highest number in the first committee, so the other members dial it.
+/// It has the highest number in the first committee, so the other members dial it for heartbeats.
 const VICTIM: ServerId = ServerId::ALL[4];
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -136,20 +136,34 @@ pub const COMMITTEE: Target = Target {
         vec![[&header(0, 1, 32)[..], &[7; 32]].concat().repeat(7), header(1, 1, 0).into()]
     },
     run: |input| {
+        static PEERS: LazyLock<[TcpListener; 4]> = LazyLock::new(|| std::array::from_fn(|_| listen()));
+        static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+            let mut terms = COOPERATIVE.terms().clone();
+            for (operator, port) in terms.operators.iter_mut().zip(&*PEERS) {
+                operator.run_address = port.local_addr().unwrap().to_string();
+            }
+            Charter::new(terms).unwrap().into()
+        });
         let port = listen();
         let (address, members) = (port.local_addr().unwrap(), &ServerId::ALL[..=VICTIM.index()]);
         let member = thread::spawn(move || {
-            let (charter, members): (Arc<Charter>, Servers) =
-                (COOPERATIVE.clone().into(), members.iter().copied().collect());
+            let (charter, members) = (CHARTER.clone(), Servers::from_iter(members.iter().copied()));
             let tuning = Tuning::for_lanes(1);
             standalone::with_member(charter, &operator_key(VICTIM), port, members, tuning, None, |_, _| {})
         });
         let links =
-            members[..VICTIM.index()].iter().flat_map(|&peer| (0..3u8).map(move |index| (peer, index)));
+            members[..VICTIM.index()].iter().flat_map(|&peer| (0..2u8).map(move |index| (peer, index)));
         let open =
             |(peer, index)| send(address, Some(peer), &[&hello(0, (Digest([0; 32]), index)), input].concat());
         let links: Vec<_> = links.map(open).collect();
         links.iter().for_each(|link| _ = link.sock.shutdown(Shutdown::Write));
+        let answer = |(port, &peer): (&TcpListener, &ServerId)| {
+            let config = tls::server_config(&COOPERATIVE, &operator_key(peer), Audience::Peers);
+            let mut socket = abrupt(port.accept().unwrap().0);
+            ServerConnection::new(config).unwrap().complete_io(&mut socket).unwrap();
+            socket
+        };
+        let _its_own_calls: Vec<_> = PEERS.iter().zip(members).map(answer).collect();
         _ = member.join().unwrap();
     },
     memory: (64, 200),
