@@ -133,7 +133,7 @@ fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
         ("POST", "notice", "", text(json!([3, "F1"]))),
         ("POST", "charter", "", COOPERATIVE.to_toml().into()),
         ("PUT", "charter", "", COOPERATIVE.to_toml().into()),
-        ("PUT", "file", "notice", format!("NOTICE\n----- Proof -----\n{proof}").into()),
+        ("PUT", "file", "notice", format!("NOTICE OF SETOFF\n----- Proof -----\n{proof}").into()),
         ("PUT", "file", "list", text(json!({"from": "F1", "to": "F0", "invoices": invoices()}))),
         ("PUT", "file", "contacts", b"Name,VAT ID\nMiller,DE811111111\n".into()),
         ("DELETE", "file", "list", Vec::new()),
