@@ -22,6 +22,10 @@ one keystream for all lanes (rank 50 of 80), and a hand-over with one pad too fe
 **A wrong turn.** We first counted equal rows of the matrix once, since a king sends both liars the same answer. Then the test missed the sharing of zero in the check of the gates: without it
 the honest parts are *copies* of one bit. Only a message that one sender gives to both is now dropped.
 
+**[Returns to a lane's own trio](../docs/exchange.md#a-pass) came later, and the test did not reach them**, since it had two lanes and they need five. Our first extension passed at once and tested nothing: it kept a tuning in
+which lanes change their trios, so all rows still went to the last trio. Only the ranks, which were the same as before, gave that away. The test now requires the zeros that such a return leaves in its messages.
+It passes in both directions and all 21 committees, and finds four planted flaws. Each pass has to go through a machine of five lanes, so that took 16 minutes on a busy machine, and is not run by default.
+
 ## Every schedule of a rushing liar
 
 We meant to write this for the model checker too. But the order of comparisons, coins and verdicts lies in how four threads of a member wait for each other, and a model

@@ -5,7 +5,7 @@ that the tests catch what somebody thought of.
 
 ## Fuzzing
 
-`tools/fuzz` runs 22 targets under libFuzzer. `cargo fuzz` wants a nightly compiler for its sanitizers, but coverage needs only flags that the stable one passes
+`tools/fuzz` runs 25 targets under libFuzzer. `cargo fuzz` wants a nightly compiler for its sanitizers, but coverage needs only flags that the stable one passes
 to LLVM. So there is no AddressSanitizer, and the targets check other things: no panic or overflow, a bound on memory in proportion to the input, and that what is
 decoded survives being written again.
 
@@ -17,12 +17,14 @@ A fuzzer cannot forge a signature, so bare decoders would stop at the first one.
 | `commands` | What two liars log, between the steps of five honest servers |
 | `server`, `restart` | What a running server hears from a stranger or a liar; a starting server's disk, and its peers' answers |
 | `handshake`, `calls`, `answers`, `run-port`, `committee` | Bytes on a real socket: before TLS, with HTTP and WebSockets, or inside it |
-| `run-files`, `firm` | A runner's files; a firm's, and a book and statement with any contents, sealed and certified |
+| `run-files`, `manifests`, `firm` | A runner's files; a firm's, and a book and statement with any contents, sealed and certified |
 | `table`, `einvoice`, `workbook`, `sheet`, `pdf`, `partner-list` | What a bookkeeper imports |
+| `page`, `firm-list` | The page's requests to its program, with a notice as a file; the list from which an operator enrols firms |
 
 **Two campaigns of 20 minutes a target found nothing.** The second went on from the first's inputs, on b8883c4, and ran 148 million. The targets are
 far from equal: `request` had 27 million inputs, `commands` 140,000, and `committee`, which makes twelve TLS connections for each, 12,000. `notice` was only in the second,
 and in the first two targets died of our own mistake with SIGPIPE.
+`firm-list`, `manifests` and `page` were added afterwards, and found nothing in 20 minutes each on a busy machine (a9e0bd0; 3.6 million, 540,000 and 320,000 inputs).
 
 **What did find something was reading the libraries, and writing large inputs by hand.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
 
@@ -34,7 +36,8 @@ and in the first two targets died of our own mistake with SIGPIPE.
 
 Neither library takes a limit on what it inflates. `lopdf` has one for each stream, but opens all of them. Such a file can stop one firm's import, and reaches no server.
 
-No target covers an operator's own list of firms, the requests of the firm's page to its own program, or the manifests of archives and refreshes, which are checked by their hash first.
+No target covers the parts of an archive or of a refresh, which are checked by their hash first, nor the HTTP in front of `firm ui`, nor the small notes that programs keep for themselves, such as that of `watch`.
+`page` has no servers, so it follows a request only until that would wait for one.
 
 ## Mutants
 
