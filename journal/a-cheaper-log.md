@@ -17,7 +17,7 @@ All figures are from the development build, on two cores.
 
 | Change | Effect |
 |---|---|
-| Votes and blocks are *notices*, which get no acknowledgement and no task. A message is still a call if none was answered in the last second, so a dead connection is noticed after 5 s and not 4. The log has as many threads as the server has cores, up to 8. | Idle: 11,800 writes in 5 s became 6,200, and 520 ms of processor time a second became 417 |
+| Votes and blocks are one-way requests, which get no acknowledgement and no task. A message is still a call if none was answered in the last second, so a dead connection is noticed after 5 s and not 4. The log has as many threads as the server has cores, up to 8. | Idle: 11,800 writes in 5 s became 6,200, and 520 ms of processor time a second became 417 |
 | The runner's four threads, which looked at the log 50 times a second, sleep until it changes. Its port blocks in `accept`, and the four repairers sleep until a book can be due. | The runner's were 85 of the 417 ms |
 | After two empty blocks a leader waits 750 ms for an entry, and not 250. | A third of the idle views |
 | After the first entry of a view a leader waits for as long as its last vote took, up to 150 ms. | One book's seven entries share a block. Under load, 11 views a second became 6.5 |

@@ -26,7 +26,7 @@ pub enum Kind {
     /// The request is over the limit, which follows in 4 bytes.
     TooLarge = 2,
     /// A request that wants no answer. Only servers may send one.
-    Notice = 3,
+    OneWay = 3,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ async fn in_time<T>(io: impl Future<Output = io::Result<T>>) -> io::Result<T> {
 
 /// Reads the rest of a head whose first byte has come.
 pub async fn read_head(first: u8, from: &mut (impl AsyncRead + Unpin)) -> io::Result<Head> {
-    let kinds = [Kind::Payload, Kind::Busy, Kind::TooLarge, Kind::Notice];
+    let kinds = [Kind::Payload, Kind::Busy, Kind::TooLarge, Kind::OneWay];
     let kind = *kinds.get(usize::from(first)).ok_or(io::ErrorKind::InvalidData)?;
     let call = in_time(from.read_u32_le()).await?;
     Ok(Head { kind, call, bytes: in_time(from.read_u32_le()).await? as usize })

@@ -32,8 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 /// A connection is given up when a call times out after this long with nothing heard on it at all.
 const SILENCE: Duration = Duration::from_secs(2);
-/// Notices are sent only for this long after an answer. Then a call must show that the connection is alive.
-const NOTICES_FOR: Duration = Duration::from_secs(1);
+/// One-way requests are sent only for this long after an answer. Then a call must show that the connection is alive.
+const ONE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The longest answer: a book at the listener's usual limit, with room to spare.
 const MAX_ANSWER_BYTES: usize = 512 << 20;
 
@@ -151,11 +151,11 @@ impl Link {
             return Err(request);
         };
         let answered_at = *connection.calls.answered_at.lock().unwrap_or_else(PoisonError::into_inner);
-        if request.len() > frame::SMALL || answered_at.is_none_or(|at| at.elapsed() > NOTICES_FOR) {
+        if request.len() > frame::SMALL || answered_at.is_none_or(|at| at.elapsed() > ONE_WAY_FOR) {
             return Err(request);
         }
-        let notice = Frame { kind: Kind::Notice, call: 0, payload: request, _held: () };
-        connection.requests.try_send(notice).map_err(|error| error.into_inner().payload)
+        let frame = Frame { kind: Kind::OneWay, call: 0, payload: request, _held: () };
+        connection.requests.try_send(frame).map_err(|error| error.into_inner().payload)
     }
 
     async fn call_with(
@@ -302,7 +302,7 @@ impl Calls {
                     let limit = payload.try_into().map_err(|_| io::ErrorKind::InvalidData)?;
                     Err(NetError::TooLarge { max_bytes: u32::from_le_bytes(limit) })
                 }
-                Kind::Notice => return Err(io::ErrorKind::InvalidData.into()),
+                Kind::OneWay => return Err(io::ErrorKind::InvalidData.into()),
             };
             if let Some(caller) = self.waiting().remove(&head.call) {
                 *self.answered_at.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());

@@ -448,16 +448,16 @@ where
             // An empty request is read whole without asking for room, wanted or not.
             let request =
                 request.filter(|_| wanted).ok_or(if too_large { Kind::TooLarge } else { Kind::Busy });
-            if head.kind == Kind::Notice && connection.caller.server.is_some() {
-                self.take_notice(connection, request.ok(), charge).await;
+            if head.kind == Kind::OneWay && connection.caller.server.is_some() {
+                self.take_one_way(connection, request.ok(), charge).await;
             } else {
                 tokio::spawn(self.clone().take_call(connection.clone(), head, request, charge));
             }
         }
     }
 
-    /// A notice gets no task, so the connection's next frame waits for the handler.
-    async fn take_notice(&self, connection: &Connection, request: Option<Vec<u8>>, charge: Charge) {
+    /// A one-way request gets no task, so the connection's next frame waits for the handler.
+    async fn take_one_way(&self, connection: &Connection, request: Option<Vec<u8>>, charge: Charge) {
         if let Some(request) = request {
             self.answer(connection.caller, request, &charge).await;
         }

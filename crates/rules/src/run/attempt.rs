@@ -173,8 +173,14 @@ fn attest_to_the_same(one: &Vote, other: &Vote) -> bool {
 
 impl Attempt {
     pub(super) fn new(id: Digest, nonces: BTreeMap<ServerId, Nonce>) -> Self {
-        let (attested, handover_request, checkpoints, slowdown_meter) = Default::default();
-        Self { id, nonces, attested, handover_request, checkpoints, slowdown_meter }
+        Self {
+            id,
+            nonces,
+            attested: BTreeMap::new(),
+            handover_request: None,
+            checkpoints: 0,
+            slowdown_meter: Default::default(),
+        }
     }
 
     /// The committee.

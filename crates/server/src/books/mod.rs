@@ -128,18 +128,17 @@ fn keys_of(firm: FirmTag) -> std::ops::RangeInclusive<BookKey> {
 impl Books {
     /// Reads nothing yet: only the replicated state can tell which books are in use.
     pub fn open(core: Arc<Core>, store: Arc<dyn Store>) -> Arc<Self> {
-        let (index, unlogged, is_ready, is_complete, is_scrub_due, copying, copying_for) = Default::default();
         Arc::new(Self {
             core,
             store,
-            index,
-            unlogged,
-            is_ready,
-            is_complete,
-            is_scrub_due,
+            index: Default::default(),
+            unlogged: Default::default(),
+            is_ready: Default::default(),
+            is_complete: Default::default(),
+            is_scrub_due: Default::default(),
             erased_for: Mutex::default(),
-            copying,
-            copying_for,
+            copying: Default::default(),
+            copying_for: Default::default(),
         })
     }
 
