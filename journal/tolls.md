@@ -90,7 +90,7 @@ So the proof is about the right quantity for long structures, and is still no bo
 | 12 steps of the walks in place of 16 | 174 |
 | Twice the iterations | 20 |
 
-Up to 75,000 firms, and under `until-balanced`, the next cut shuns the stuck firms and usually saves most of the night. We built that second try for the large schedule too (`@@LOSER@@`). It left `market` 76%, 64% and 5% under three such bands, and `regions` 21%.
+Up to 75,000 firms, and under `until-balanced`, the next cut shuns the stuck firms and usually saves most of the night. We built that second try for the large schedule too (`bb0f482`). It left `market` 76%, 64% and 5% under three such bands, and `regions` 21%.
 It adds 30 iterations, 4 sweeps, a level and two walks, which we estimate at over four minutes of a far night. Since the attacker need only choose the third band, we took it out again.
 
 **What to try next.** Start the main cell from the first descent's flow and prices: its reach already keeps it near them, and that descent had 147 iterations for the band. Or end with passes that scale all of a firm's accounts at once.

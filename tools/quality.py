@@ -73,6 +73,7 @@ def rehearse(options, path, seed, invoices):
         command = [options.binary, "rehearse", f"--invoices={path}", f"--out={out}", f"--report={report}"]
         command += [f"--seed={seed:x}"] + [f"--{options.mode}"] * (options.mode != "fixed")
         command += [f"--max-blocks={options.max_blocks}"] * (options.max_blocks is not None)
+        command += ["--audit"] * options.audit
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         return checked_setoffs(invoices, out), json.loads(report.read_text())
 
@@ -110,13 +111,16 @@ def measure(options, path, seed):
     share = total / best if best else 1
     notes = ["fell back"] * report["fell_back"] + ["not certified"] * (report["certified"] is False)
     notes += [f"{report['blocks']} more blocks"] * (report["blocks"] > 0)
+    if options.audit:
+        notes.append(f"bound {report['upper_bound_cents'] / max(report['cleared_cents'], 1) - 1:.1e} above")
+    phases = [phase for phase in report["phases"] if phase["name"] != "upper bound"]
     return setoffs, share, [
         path.stem,
         f"{report['invoices']:,}",
         f"{share:.5%}",
         "0" if total >= best else f"{(best - total) / best:.1e}",
-        f"{report['and_gates_per_invoice']:,.0f}",
-        f"{report['layers']:,}",
+        f"{sum(phase['and_gates_per_invoice'] for phase in phases):,.0f}",
+        f"{sum(phase['layers'] for phase in phases):,}",
         ", ".join(notes),
     ]
 
@@ -134,6 +138,7 @@ def parse_options(scratch):
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2])
     parser.add_argument("--mode", default="fixed", choices=["fixed", "until-balanced", "until-optimal"])
     parser.add_argument("--max-blocks", type=int, help="the cap of the last two modes")
+    parser.add_argument("--audit", action="store_true", help="note the auditor's bound, whose cost is not counted")
     parser.add_argument("--nights", type=int, choices=range(1, 31), metavar="1..30", help="so many in a row")
     parser.add_argument("--floor", type=float, default=0, help="fail if any share is under this")
     parser.add_argument("--jobs", type=int, default=1, help="cases to measure at once")
