@@ -168,7 +168,7 @@ pub struct Schedule {
 }
 
 /// The first solve sees nearly all of a real economy's largest debts. If colluders abuse that to coarsen its
-/// scale, the solves in cells make up for it.
+/// scale, the solves in cells make up for it, or the two finer stints of [`long`] where there are none.
 const FIRST_CLIP_BITS: usize = 20;
 /// With more, the main cell of 400,000 firms may not balance after a short PDHG.
 const LEAN_CLIP_BITS: usize = 11;
@@ -193,15 +193,15 @@ impl Schedule {
         let firms = census.firms;
         let cut = ClusterSchedule::for_firms(firms);
         let (solves, clusterings) = match firms {
-            0..=8 => (vec![solve(firms, 4, standard(4), 6)], vec![cut]),
-            9..=16 => (vec![solve(firms, 4, standard(7), 6)], vec![cut]),
-            17..=63 => (vec![solve(firms, 8, standard(7), 10)], vec![cut]),
+            0..=8 => (vec![first_solve(firms, 4, long(3), 6)], vec![cut]),
+            9..=16 => (vec![first_solve(firms, 4, long(11), 6)], vec![cut]),
+            17..=63 => (vec![first_solve(firms, 8, long(11), 10)], vec![cut]),
             64..=SMALL => {
-                let first = solve(firms, 16, long(), 14);
+                let first = first_solve(firms, 16, long(11), 14);
                 (series(first, 5, solve(firms, 4, standard(7), 10).with_spills()), vec![cut])
             }
             _ if census.is_thin() || firms <= MEDIUM => {
-                let mut first = solve(firms, 24, long(), if census.is_thin() { 22 } else { 14 });
+                let mut first = first_solve(firms, 24, long(11), if census.is_thin() { 22 } else { 14 });
                 for sweep in &mut first.sweeps[WEIGHTS.len()..] {
                     (sweep.passes, sweep.looks) = (80, 3);
                 }
@@ -285,11 +285,15 @@ fn solve(firms: usize, tightenings: usize, stints: Vec<Stint>, sweeps: usize) ->
     SolveSchedule::new(tightenings, stints, Sweep::series(sweeps, &WEIGHTS, 2, firms))
 }
 
+fn first_solve(firms: usize, tightenings: usize, stints: Vec<Stint>, sweeps: usize) -> SolveSchedule {
+    SolveSchedule { clip_bits: FIRST_CLIP_BITS, ..solve(firms, tightenings, stints, sweeps) }
+}
+
 fn lean_first_solve(census: Census) -> SolveSchedule {
     let is_dense = census.accounts > MANY_ACCOUNTS.max(24 * census.firms);
-    let first = solve(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
+    let first = first_solve(census.firms, 4, standard(if is_dense { 5 } else { 7 }), 10);
     // It has no stint to spare. The solves in cells wait instead.
-    SolveSchedule { clip_bits: FIRST_CLIP_BITS, most_delay_bits: 0, ..first }.measuring_once_a_period()
+    SolveSchedule { most_delay_bits: 0, ..first }.measuring_once_a_period()
 }
 
 /// A short PDHG leaves more imbalance, so the sweeps look more often and care less for prices.
@@ -310,8 +314,7 @@ fn in_cells(
 /// The first solve and two in cells. Each cut is sought beside the solve before it, the first from this stint on.
 fn series(first: SolveSchedule, stint: usize, later: SolveSchedule) -> Vec<SolveSchedule> {
     vec![
-        SolveSchedule { clusters_in_stint: Some(stint), clip_bits: FIRST_CLIP_BITS, ..first }
-            .measuring_once_a_period(),
+        SolveSchedule { clusters_in_stint: Some(stint), ..first }.measuring_once_a_period(),
         SolveSchedule { clusters_in_stint: Some(0), ..later.clone() },
         later,
     ]

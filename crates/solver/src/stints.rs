@@ -96,13 +96,13 @@ pub fn standard(periods: usize) -> Vec<Stint> {
     stints(STANDARD, periods, 4)
 }
 
-/// The standard stints and two more, so that the last are finer. They have 11 periods each.
-pub fn long() -> Vec<Stint> {
+/// The standard stints and two more, so that the last are finer. Each has so many periods.
+pub fn long(periods: usize) -> Vec<Stint> {
     let finer = |row: usize, bits: i8| {
-        let ([least, crossing_bits, fall], periods) = STANDARD[row];
-        ([least - bits, crossing_bits, fall + bits], periods)
+        let ([least, crossing_bits, fall], constants) = STANDARD[row];
+        ([least - bits, crossing_bits, fall + bits], constants)
     };
-    stints(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), 11, 6)
+    stints(&[&STANDARD[..5], &[finer(4, 2), finer(4, 4), finer(5, 4), finer(6, 4)]].concat(), periods, 6)
 }
 
 /// Stretches every row to `length` periods. The first few stints round down.

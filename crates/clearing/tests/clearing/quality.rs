@@ -40,7 +40,7 @@ fn the_fixed_schedule_comes_within_a_ten_thousandth() {
 /// or sixteen passes a stint cleared between 96.7% and 99.98% of their optima.
 #[test]
 fn so_it_does_for_up_to_twenty_firms_with_few_circles() {
-    for seed in [31, 53, 58, 67, 129] {
+    for seed in [31, 53, 58, 67, 129, 303] {
         let file = format!("tests/economies/sparse-{seed}.csv");
         let economy = Economy::read(file.as_ref()).unwrap();
         let (audit, best) = (clear(&economy, Mode::Fixed).audit, best_total(economy.rows()));
