@@ -8,7 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 | The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md) and [making it cheaper](around-the-solver.md), [the memory of a second night](a-second-night.md), [giants](giants.md), [the solver's boundary](the-solvers-boundary.md), [its coins](the-solvers-coins.md), [the floor](the-floor.md), [long rings](long-rings.md), [the auditor's bound](the-auditors-bound.md), [padding](padding.md), [fewer gates and layers](fewer-gates.md), [the solver](solver.md) and [the search for it](solver-search.md), [a cheaper descent](cheaper-descent.md), [a cheaper settlement](a-cheaper-settlement.md), [adaptive steps](adaptive-steps.md), [sweeps](sweeps.md), [failures stay local](failures-stay-local.md) and [the attacks on that](attacks-on-the-solver.md), [finding the cells](clustering.md), [tolls](tolls.md), [the schedule](the-schedule.md), [stopping when balanced](until-balanced.md), [when the schedule is too short](when-the-schedule-is-too-short.md), [choosing and capping a mode](choosing-and-capping-a-mode.md) |
 | The protocol | [Checking gates](the-and-check.md), [sums of products](sums-of-products.md), [the path of an exchange](exchange-path.md), [checking it](exchange-check.md), [permuting rows](permuting-rows.md), [fewer trips to open](fewer-trips-to-open.md), [hostile reviews](protocol-review.md) |
 | A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md) |
-| The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
+| The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [two stalls](two-stalls.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
 | The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md) |
 | Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
 | Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |

@@ -51,3 +51,4 @@ Somebody who had not written the change checked each.
   The trace showed each liar stalling exactly once. The test now allows stalls for one round of views, and then none for 34 saves and 100 views.
 - `an_author_that_replays_enrolments…` failed, and on 15 of 40 other seeds too, with a save of 7 to 15 s. The saves had run into the nightly cutoff, with clocks up to 10 s off, and a book then waits for the close.
   Mending the wait above left 8 of 40. The test now has no nightly cutoff, and no save is slow on any of the 40. On one, the flood never gets in.
+  The code before the pacing [waits just as long](two-stalls.md#a-save-at-the-cutoff).
