@@ -12,6 +12,7 @@ import pandas as pd
 
 ORDINARY_CENTS = 75_000
 MOST_CENTS = 2**40 - 1
+ROLES = ("debtor", "creditor")
 
 
 class Ledger:
@@ -268,6 +269,18 @@ def dense_bands(count, depth, width, tie=2):
     return attack
 
 
+def recruited_band(ledger):
+    """A dense band of recruits, whose own trade ties it to the market. Only the chain has new ties."""
+    chain, firms, width = ledger.newcomers(300), ledger.recruits(), 100
+    ledger.colluders = np.concatenate([firms, chain])
+    trade = np.minimum(*(ledger.base.groupby(role).amount_cents.sum().reindex(firms, fill_value=0) for role in ROLES))
+    layers = [trade.iloc[first : first + width] for first in range(0, len(firms) - width + 1, width)]
+    for debtors, creditors in zip(layers, layers[1:]):
+        cents = 20 * np.outer(debtors, creditors).ravel() / (debtors.sum() + creditors.sum())
+        ledger.owe_exactly(debtors.index.to_numpy().repeat(width), np.tile(creditors.index, width), cents)
+    ledger.chain(chain)
+
+
 def dust(ledger):
     """Hubs with hundreds of debts of one cent, which a short descent rounds up. Only thin accounts can undo that.
 
@@ -338,6 +351,7 @@ ATTACKS = {
     "long-band": dense_bands(1, 34, 50),
     "two-bands": dense_bands(2, 8, 100),
     "small-band": dense_bands(1, 8, 50, tie=1),
+    "recruited-band": recruited_band,
     "dust": dust,
     "heat-sink": heat_sink,
     "giants-and-comb": giants_and_comb,
