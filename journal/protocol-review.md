@@ -430,7 +430,7 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 
 # The sixth review
 
-The last changes of the round came quickly: 130 commits after `5f20a97`. One reader who wrote none of them read them as two rushing servers with any firms, as a supplier who
+The last changes of the round came quickly: some 130 commits after `5f20a97`. One reader who wrote none of them read them as two rushing servers with any firms, as a supplier who
 writes part of its customer's files, and as another page on the firm's disk. It also read the firm's page and its client whole.
 
 It found no break of the computation, the log or the stored seeds. **Every finding was in the firm's client**, and four of them touched a promise or a firm's key.
@@ -474,5 +474,5 @@ On paper, against the code, unless a test is named.
 | The log's pace, and its messages without answers | Stall an idle log; gain places on a connection. Two liars' empty blocks cost about a second each, and each message returns only the place that it took. |
 | The timetable, the pacer and the forecast | They read only the public shape and clocks, and decide only time. |
 
-**Not read:** the arithmetic of the solver, whose result the last check does not trust; how Beneš networks are routed; the scheduler and fusion of `circuit`; the multiplexer, the link probe and the rules for
+**Not read:** the arithmetic of the solver, whose result the last check does not trust; how Beneš networks are routed; the scheduler and fusion of `circuit`; the link probe and the rules for
 slow committees; the Python module; the simulator, the models and most tests; and all libraries. What changed between `3c8cc55` and `5f20a97` outside the firm's client was left to the fifth review.
