@@ -13,7 +13,7 @@ pinned TLS through a relay. It lacked the hybrid key exchange, storage and a sec
 | `firm ui` | The same sources, with the Rust code outside the page | Serving the built file | That would put 1.8 MB of build output into the repository, or WebAssembly tools into every build. |
 | Python | A wheel of the program, and 70 lines that drive it | Bindings by PyO3, which the prototype used | The commands' JSON and codes are then the one interface, and there is no second copy of the rules about what is booked. |
 
-The file is 1.8 MB. Two checkouts in different folders of one machine gave the same hash; two machines have not been compared. We expected the port of the client to be the hard part. It took one module for timers and tasks, and one for files.
+The file is 1.9 MB. Two checkouts in different folders of one machine gave the same hash; two machines have not been compared. We expected the port of the client to be the hard part. It took one module for timers and tasks, and one for files.
 
 A page opened from disk may share its storage with every other local page, which is why it asks for a password. We first made that optional, since a firm that forgets it must type its recovery code. That was wrong: in Chromium any HTML file on the disk could then take the key, so it is [now required](protocol-review.md#the-sixth-review).
 

@@ -476,3 +476,6 @@ On paper, against the code, unless a test is named.
 
 **Not read:** the arithmetic of the solver, whose result the last check does not trust; how Beneš networks are routed; the scheduler and fusion of `circuit`; the link probe and the rules for
 slow committees; the Python module; the simulator, the models and most tests; and all libraries. What changed between `3c8cc55` and `5f20a97` outside the firm's client was left to the fifth review.
+
+**On the final code,** `d13684a`, two checkouts in different folders of one machine built the same page, with the SHA-256 `531c921d…27c9d925`. `tools/browser-test` passed at its first run: 12 steps through `firm ui`
+in Chromium, and 14 from disk in each of Chromium and Firefox, with no serious finding by axe. We also read the last changes to the connecting of a committee and to the ending of bans, which decide only time.
