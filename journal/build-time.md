@@ -49,8 +49,8 @@ No test could be dropped or shortened, so the servers had to do less. The suite 
 | An interval lasts 32 times as long as sealing takes, up to 3 s | Checkpoints took a tenth of a starved run. On a fast machine nothing changes | Yes |
 | A node of the graph of gates has 64 bytes and not 128, and the graph is freed in the order of its program | A rehearsal of 12 firms is a fifth faster | Yes |
 | Up to 8 firms get 63 iterations and not 147 | 40% fewer layers. On 1,500 random economies the worst loss was 2.6e-6, against 5.3e-6 with 147. But on 1,500 others, with a later solver, three lost over 1e-5 and one 5e-4 | For an hour |
-| They get 84 | On that second set none lost over 3e-6, and with 147 one lost 3.3e-6 | Yes |
-| 63 for 9 to 16 firms | 13 of 1,500 lost over 1e-4, against 4. Those four lost from 1% to 61% whatever the iterations and sweeps, which we have not explained | No |
+| They get 84 | On that second set none lost over 3e-6, and with 147 one lost 3.3e-6 | [Now 81, in nine stints](small-cooperatives.md) |
+| 63 for 9 to 16 firms | 13 of 1,500 lost over 1e-4, against 4. Those four lost from 1% to 61%, [for other reasons](small-cooperatives.md) | No |
 | A lone lane reports every fourth layer to its non-receivers | 8.5 messages a layer and not 10 | Yes |
 | Free the graph in the order of its addresses | A further tenth of a rehearsal, for a sort in the trusted core | No |
 | No huge pages, or keeping freed pages for longer | Zeroing pages is 4 to 9% of the time, but neither changed the total | No |

@@ -90,10 +90,22 @@ So the proof is about the right quantity for long structures, and is still no bo
 | 12 steps of the walks in place of 16 | 174 |
 | Twice the iterations | 20 |
 
-Up to 75,000 firms, and under `until-balanced`, the next cut shuns the stuck firms and usually saves most of the night. We built that second try for the large schedule too (`bb0f482`). It left `market` 76%, 64% and 5% under three such bands, and `regions` 21%.
+Up to 75,000 firms, and under `until-balanced`, the next cut shuns the stuck firms. That saves most of the night from this band, [but often not from a longer one or from two](more-attacks.md), unless `until-balanced` goes on to further cuts.
+We built that second try for the large schedule too (`bb0f482`, removed in `99755e2`). It left `market` 76%, 64% and 5% under three such bands, and `regions` 21%.
 It adds 30 iterations, 4 sweeps, a level and two walks, which we estimate at over four minutes of a far night. Since the attacker need only choose the third band, we took it out again.
 
-**What to try next.** Start the main cell from the first descent's flow and prices: its reach already keeps it near them, and that descent had 147 iterations for the band. Or end with passes that scale all of a firm's accounts at once.
+**A warm start halves the failures.** The first descent has already spent 147 iterations on the band, and the reach keeps the main cell near its flow. So we began the main cell's PDHG at that flow, cut to the reach, and at those prices.
+Tolled firms began where they had. These are runs that left the honest firms under half, on `market` with the large schedule's counts and three fresh seeds.
+
+| The main cell starts from | `dense-band` | `wide-band` | `long-band` | `small-band` | `two-bands` | All |
+|---|---|---|---|---|---|---|
+| The valid flow, and prices of zero | 3 of 3 | 3 | 3 | 2 | 2 | 13 of 15 |
+| The first descent's flow and prices | 3 of 3 | 1 | 1 | 1 | 1 | 7 of 15 |
+
+Prices alone saved one of five runs on the first seed. Both together cost 0.4% more gates and layers, and `market` under a chain kept 99.93% in place of 99.92%.
+We did not adopt it: colluders need only choose `dense-band`, and we had not measured what it does to thin economies or at 400,000 firms. The experiment was never committed.
+
+**What to try next.** The warm start with a first stint whose strides are short, since the long ones probably scatter the flow again. Or end with passes that scale all of a firm's accounts at once.
 
 ## The scale, and what it shows
 
