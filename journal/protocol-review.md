@@ -442,7 +442,7 @@ It found no break of the computation, the log or the stored seeds. **Every findi
 | **Any other HTML file on the disk could take a firm's key, or plant a firm.** Chromium gives all such pages one IndexedDB, and our password was optional. | A password of 12 characters is required, and no plain record is read. Setting up clears the store. | `from-disk.js` |
 | **A firm that joined compared only the charter's id.** That is the hash of the founding terms. So an old copy passed, and so would a history forged with five former operators' keys, whose servers would be sent all 21 seeds. Renewing a charter already compared more. | `init` and the page show the digest of the whole history, which operators publish after each amendment. | `cooperative/amendments.rs`, `from-disk.js` |
 | **After a failed sending, the page showed the changed list under "Saved".** A firm could withdraw a bill, pay it, and have it set off too. That is against promise 1. | A mark is written before any change and cleared after five receipts. The page warns until it is sent again, and `status` uses the same mark. | `client/nights.rs`, `from-disk.js` |
-| **`watch` showed the servers whether its firm had had a setoff**, against promise 5. It ran the firm's mail command only then, and waited for it before its next request. | It sends before it tells, and its rounds begin at fixed times. | `cooperative/taking_part.rs`, for the order only |
+| **`watch` showed the servers whether its firm had had a setoff**, against promise 5. It ran the firm's mail command only then, and waited for it before its next request. | It sends and hangs up before it tells, and its rounds begin at fixed times. Our first fix only changed the order. A second reader found the seven connections still open during the command, so that the hang-up told as much. | `cooperative/taking_part.rs`, for the order and the connections |
 | Recovery dropped a firm's padding, without a word on the page. Its next book showed its true size. | The padding is in the book's backup. | `client/nights.rs` |
 | A supplier whose name or number held the line that precedes a notice's proof made the page refuse the whole export, as a false notice. Paid invoices then stayed in the book. | A notice is known by its first words. | `notice.rs` |
 | With four servers up, the page said that none answered, since all four were paused. We saw that in a screenshot. | Paused servers count. | `from-disk.js` |

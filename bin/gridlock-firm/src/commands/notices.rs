@@ -63,6 +63,6 @@ pub fn verify(dir: &Path, args: Verify, out: Output) -> Result<()> {
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let notice = VerifiedNotice::read(&charter, &bytes)?;
     let verdict =
-        format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.id());
+        format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.digest());
     out.print(&notice, format!("{}\n\n{verdict}", notice.describe()))
 }

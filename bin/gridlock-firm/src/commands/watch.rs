@@ -3,8 +3,8 @@
 //! Each round sends the files if they have changed, and then tells of new setoffs. What has been sent and told is
 //! noted afterwards, so a crash may repeat either, and loses neither.
 //!
-//! Telling takes time only if there was a setoff, and servers must not see that. So it comes after a round's last
-//! request, and rounds begin at fixed times.
+//! Telling takes time only if there was a setoff, and servers must not see that. So it comes after a round has
+//! hung up on them, and rounds begin at fixed times.
 
 use std::fmt::Write as _;
 use std::io::Write as _;
@@ -18,6 +18,8 @@ use gridlock_bookkeeping::{Money, Severity, Source, Statement};
 use gridlock_protocol::{Digest, RunId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
 use super::sending::{self, Files};
@@ -66,7 +68,7 @@ pub async fn run(dir: &Path, args: Args, out: Output) -> Result<()> {
     Session::open(dir)?;
     let mut begins = Instant::now();
     loop {
-        let outcome = round(dir, &args, out).await;
+        let outcome = block_in_place(|| round(dir, &args, out));
         let problem = outcome.as_ref().err().map(|error| (failure::code_of(error), first_line(error)));
         if let Err(error) = &outcome
             && problem != last_problem
@@ -93,12 +95,16 @@ fn first_line(error: &anyhow::Error) -> String {
 }
 
 /// The folder is opened anew, since other commands may have changed it.
-async fn round(dir: &Path, args: &Args, out: Output) -> Result<()> {
+fn round(dir: &Path, args: &Args, out: Output) -> Result<()> {
     let session = Session::open(dir)?;
     let done = session.firm.read_file(DONE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
     let mut round = Round { session, args, out, done: done.unwrap_or_default() };
-    round.session.fetch().await?;
-    let sent = round.send_if_changed().await;
+    // Every connection ends with this runtime, even one that a server keeps waiting for an answer.
+    let network = Runtime::new()?;
+    network.block_on(round.session.fetch())?;
+    let held_back = network.block_on(round.send_if_changed());
+    drop(network);
+    let sent = held_back.and_then(|it| if it.is_empty() { Ok(()) } else { args.notify(&it.join("\n")) });
     // A setoff must be told even if the files cannot be sent.
     sent.and(round.tell_of_setoffs())
 }
@@ -122,11 +128,12 @@ impl Round<'_> {
         Ok(())
     }
 
-    async fn send_if_changed(&mut self) -> Result<()> {
-        let Some(mut sources) = self.args.files.read()? else { return Ok(()) };
+    /// Gives a sentence for each invoice that was held back.
+    async fn send_if_changed(&mut self) -> Result<Vec<String>> {
+        let Some(mut sources) = self.args.files.read()? else { return Ok(Vec::new()) };
         let mut seen = fingerprint(&sources);
         if Some(seen) == self.done.sent {
-            return Ok(());
+            return Ok(Vec::new());
         }
         loop {
             tokio::time::sleep(SETTLING).await;
@@ -151,7 +158,7 @@ impl Round<'_> {
             sending::save_showing(&self.session, event("saved", report), self.out, |_| {}).await?;
         self.done.sent = Some(seen);
         self.note()?;
-        if held_back.is_empty() { Ok(()) } else { self.args.notify(&held_back.join("\n")) }
+        Ok(held_back)
     }
 
     fn note(&self) -> Result<()> {

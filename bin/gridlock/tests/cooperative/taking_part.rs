@@ -105,7 +105,9 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     let watch = |firm: &str| {
         let words =
             format!("--json firm watch --once --dir {firm} {firm}.csv --statements out-{firm} --notify");
-        let output = crate::command(dir.path(), &words).arg("cat >>told").output().unwrap();
+        let notify = r#"cat >>told; readlink /proc/$PPID/fd/* >descriptors
+            awk '{ print "socket:[" $10 "]" }' /proc/net/tcp | grep -xFf descriptors >>connections; true"#;
+        let output = crate::command(dir.path(), &words).arg(notify).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap().lines().map(crate::json).collect::<Vec<_>>()
     };
@@ -143,6 +145,7 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
         assert!(watch(firm).is_empty());
     }
     assert_eq!(read(dir.path(), "told").matches("set off EUR 150.00").count(), 2);
+    assert_eq!(read(dir.path(), "connections"), "", "servers would see a later hang-up after a setoff");
     assert_eq!(read(dir.path(), "out-A/statement-1.csv").lines().count(), 4);
 
     // The choices and the pay day come back with the book.
