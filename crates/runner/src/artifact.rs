@@ -21,11 +21,7 @@ pub(crate) trait OnDisk {
 
 impl OnDisk for Artifact {
     fn names(&self, store: &RunStore) -> io::Result<BTreeSet<Digest>> {
-        let name = |file: Wanted| match file {
-            Wanted::Blob(blob) => blob.digest,
-            Wanted::Seeds(keys) => keys.name(),
-        };
-        Ok(self.files(store)?.into_iter().map(name).chain([self.manifest().digest]).collect())
+        Ok(self.files(store)?.iter().map(Wanted::name).chain([self.manifest().digest]).collect())
     }
 
     fn is_complete(&self, store: &RunStore) -> bool {

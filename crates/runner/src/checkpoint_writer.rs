@@ -70,6 +70,8 @@ impl<'a> CheckpointWriter<'a> {
             Work::Checkpoint(sealed, keys, timing) => {
                 let progress_ppm = (sealed.progress * 1e6) as u32;
                 let written = sealed.write(&self.parts, &keys, pin)?;
+                // The vote also speaks for the parts that earlier checkpoints wrote.
+                written.files().iter().for_each(|file| pin.hold(file.name()));
                 let manifest = pin.write_blob(&encode(&written))?;
                 self.parts = written.parts;
                 let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };

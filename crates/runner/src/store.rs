@@ -204,7 +204,7 @@ impl Pin<'_> {
         self.store.seeds.write(key, seeds)
     }
 
-    fn hold(&mut self, name: Digest) {
+    pub fn hold(&mut self, name: Digest) {
         *self.store.pinned.lock().entry(name).or_default() += 1;
         self.names.push(name);
     }

@@ -140,6 +140,12 @@ fn a_few_nights() {
     play("nights", 0..4);
 }
 
+/// In this seed a member stalls just before it votes, and meanwhile the run ends.
+#[test]
+fn a_member_holds_the_older_parts_of_a_checkpoint_when_it_votes() {
+    play("nights", 4378..4379);
+}
+
 #[test]
 #[ignore = "a seed takes seconds; see tools/simulate"]
 fn campaign() {

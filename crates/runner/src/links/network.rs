@@ -59,6 +59,16 @@ pub enum Wanted {
     Seeds(Box<SeedsRef>),
 }
 
+impl Wanted {
+    /// The file's name in a server's store.
+    pub(crate) fn name(&self) -> Digest {
+        match self {
+            Self::Blob(blob) => blob.digest,
+            Self::Seeds(seeds) => seeds.name(),
+        }
+    }
+}
+
 /// One end of a connection. Only [`Stream::wait`] blocks.
 pub trait Stream: Send + Sync {
     /// Takes `pieces`, to be sent as one by [`Self::flush`].
