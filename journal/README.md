@@ -5,7 +5,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 | Area | Entries |
 |---|---|
 | The shape of the system | [Seven store, five compute](five-compute-out-of-seven.md), [sealed values](sealed-values.md), [one way out for seeds](one-way-out-for-seeds.md), [who is who](identity-and-enrolment.md), [replacing a record](replacing-a-record.md), [suspending a firm](suspending-a-firm.md), [amending the charter](amending-the-charter.md), [refreshing the seeds](refreshing-the-seeds.md) |
-| The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md) and [making it cheaper](around-the-solver.md), [the memory of a second night](a-second-night.md), [giants](giants.md), [the solver's boundary](the-solvers-boundary.md), [its coins](the-solvers-coins.md), [the floor](the-floor.md), [long rings](long-rings.md), [the auditor's bound](the-auditors-bound.md), [padding](padding.md), [fewer gates and layers](fewer-gates.md), [the solver](solver.md) and [the search for it](solver-search.md), [a cheaper descent](cheaper-descent.md), [a cheaper settlement](a-cheaper-settlement.md), [adaptive steps](adaptive-steps.md), [sweeps](sweeps.md), [failures stay local](failures-stay-local.md) and [the attacks on that](attacks-on-the-solver.md), [finding the cells](clustering.md), [tolls](tolls.md), [the schedule](the-schedule.md), [small cooperatives](small-cooperatives.md), [stopping when balanced](until-balanced.md), [when the schedule is too short](when-the-schedule-is-too-short.md), [choosing and capping a mode](choosing-and-capping-a-mode.md) |
+| The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md) and [making it cheaper](around-the-solver.md), [the memory of a second night](a-second-night.md), [giants](giants.md), [the solver's boundary](the-solvers-boundary.md), [its coins](the-solvers-coins.md), [the floor](the-floor.md), [long rings](long-rings.md), [the auditor's bound](the-auditors-bound.md), [padding](padding.md), [fewer gates and layers](fewer-gates.md), [the solver](solver.md) and [the search for it](solver-search.md), [a cheaper descent](cheaper-descent.md), [a cheaper settlement](a-cheaper-settlement.md), [adaptive steps](adaptive-steps.md), [sweeps](sweeps.md), [failures stay local](failures-stay-local.md) and [the attacks on that](attacks-on-the-solver.md), [finding the cells](clustering.md), [tolls](tolls.md) and [the attacks on them](more-attacks.md), [the schedule](the-schedule.md), [small cooperatives](small-cooperatives.md), [stopping when balanced](until-balanced.md), [when the schedule is too short](when-the-schedule-is-too-short.md), [choosing and capping a mode](choosing-and-capping-a-mode.md) |
 | The protocol | [Checking gates](the-and-check.md), [sums of products](sums-of-products.md), [the path of an exchange](exchange-path.md), [checking it](exchange-check.md), [permuting rows](permuting-rows.md), [fewer trips to open](fewer-trips-to-open.md), [hostile reviews](protocol-review.md) |
 | A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md) |
 | The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [two stalls](two-stalls.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
