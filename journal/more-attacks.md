@@ -2,7 +2,7 @@
 
 **The problem.** [Tolls](tolls.md) answered [the first attacks](attacks-on-the-solver.md). Our target was that no attack leaves the honest firms under half in more than 2 draws of 20. Somebody who had written none of the solver tried again.
 
-**The target is missed.** On the default schedule, 700 new firms leave a market of 400,000 firms 1.3% of its optimum, which is little more than pair netting gives. `until-balanced` withstood every attack that we tried on it, but at several times the cost of a night.
+**The target is missed.** On the default schedule, 700 new firms leave a market of 400,000 firms 1.3% of its optimum, which is little more than pair netting gives. Under `until-balanced` no run left them under half, but such a night costs several times as much.
 
 [The rules](attacks-on-the-solver.md#the-rules) are as before. A figure is what invoices between honest firms cleared, over their optimum without the colluders. It can exceed 100%, since ties close new circles.
 Most runs were made just before `b4c43bd`, which changes only cooperatives of under 64 firms. Two attacked economies had identical setoffs before and after it.
@@ -72,7 +72,7 @@ We repeated [the probe](attacks-on-the-solver.md#reading-other-firms-debts) of 1
 
 | k | The colluders' setoffs |
 |---|---|
-| 20, 26 and 27; 28 and 29; 31; 33 to 37; 38 | One result for each of these five groups, in 41 runs of 44 |
+| 20, 26 and 27; 28 and 29; 31; 33 to 37; 38 | One result for each of these five groups, in 45 runs of 48 |
 | 30, 32, 39 | Another result in every shuffle |
 
 So they can still read the rough size of the largest debt, now in ranges and no longer to a power of two. That is still clearer than before the cells, when the result also varied with the shuffle.
