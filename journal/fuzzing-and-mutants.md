@@ -25,6 +25,8 @@ A fuzzer cannot forge a signature, so bare decoders would stop at the first one.
 far from equal: `request` had 27 million inputs, `commands` 140,000, and `committee`, which makes twelve TLS connections for each, 12,000. `notice` was only in the second,
 and in the first two targets died of our own mistake with SIGPIPE.
 `firm-list`, `manifests` and `page` were added afterwards, and found nothing in 20 minutes each on a busy machine (a9e0bd0; 3.6 million, 540,000 and 320,000 inputs).
+Late changes then outdated the seeds of `firm` and `page`, and left `committee` unable to connect. All three still compiled, so no test said so. Mended, they had 20 minutes more (23f37c3).
+On d13684a every target had only one further minute, and most began again from their seeds. Nothing was found.
 
 **What did find something was reading the libraries, and writing large inputs by hand.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
 
@@ -55,7 +57,8 @@ Only tests near a mutant count. Many survivors would have failed a test of whole
 | Survive, and are explained | 51 |
 
 These add up several passes over a changing tree, in which what had been caught was not run again. They took 60 core-hours, much of it on survivors and false starts.
-No single pass has been made over the final code. Five of the 848 were tried by hand. Four of the 51 were only reasoned about, since their tests were not run to the end.
+No single pass has been made over all of the final code. On d13684a we repeated the 428 mutants of `book`, `sharing`, `protocol` and `net`: 96 do not compile, 326 fail, 2 hang, and the 4 survivors are explained.
+Five of the 848 were tried by hand. Four of the 51 were only reasoned about, since their tests were not run to the end.
 
 About 200 survived at first and now fail a test. The worst were:
 
@@ -66,5 +69,5 @@ About 200 survived at first and now fail a test. The worst were:
 - Constants in place of `random_bytes` and of a key's derived secrets.
 - Every sync of seeds, keys and a firm's files. `testing/syncs` now tells a unit test what a power cut would leave.
 
-The survivors that are left are explained in `tools/mutants.toml`. Most change only a wait or an unused keystream. Three things among them matter, and no test that runs by default
+The survivors that are left are explained in `tools/mutants.toml`. Its patterns match 61 mutants, so they would excuse ten more than now survive. Most change only a wait or an unused keystream. Three things among them matter, and no test that runs by default
 reaches them: the cap on the verdicts that a wrong solver could have opened, the bound on a lane's unchecked batches, and the check of tables beyond 2²³ rows, for which there are ignored tests.
