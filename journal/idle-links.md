@@ -106,3 +106,21 @@ What remains is trips: on these hosts a message of 40 kB takes 13 to 16 ms in th
 
 Counted and not built: a hand-over in which the joiner takes a pad and a *stayer* takes the message. A pass would then be four trips and not five, and only one of its three shares would
 depend on the data. But one member would receive five matrices.
+
+## Keeping freed pages for the whole run
+
+In a profile of the join's first steps, on a loaded machine, the kernel's zeroing of fresh pages was 28% of a member's processor time. The allocator returns freed pages after a second,
+or after 30 s in the solver's loops. So we had it keep them for ten minutes once the join's shuffle is over, and return them only in whole huge pages (`MIMALLOC_MINIMAL_PURGE_SIZE=2048`).
+
+The two builds took turns on an idle machine, with four cores for each server: `tools/far/night 160000 1000 20`, from the first committee to the eighth step of the first solve.
+
+| | Seconds | Of those, up to the end of the join | A member's processor seconds | Peak memory, GiB |
+|---|---|---|---|---|
+| As it is | 240.0, 238.0, 241.6 | 131.5, 128.8, 134.2 | 135, 131, 134 | 6.5, 6.6, 6.5 |
+| Pages kept | 230.2, 232.2, 228.3 | 125.4, 124.0, 123.8 | 120, 123, 124 | 8.4, 8.4, 8.3 |
+
+**It gains 4% of the time for 28% more memory, so we did not take it.** At full size we have about a tenth to spare under 12 GiB. Most of the rise came at once, at the checkpoint after the shuffle,
+whose freed buffers the sort apparently does not reuse. Returning pages once at that point might keep the gain without most of the cost, and we did not try it.
+
+We had supposed that the join's shuffle is the peak. At this size it took 6.0 GiB, and a step of PDHG took 6.5. The checkpoints were under 9 s of the 240, so intervals twice as long could save under 2%,
+and would lose more at each failure. We left them alone.

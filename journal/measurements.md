@@ -24,6 +24,26 @@ the former engine took 1.4 s for a billion gates, where it had once taken 1.0 at
 
 **What to try next.** Find out what the send queue loses nearby. Cut the schedule by a tenth, or overlap the sweeps with wide work, since they use a third of the link. Seal checkpoints beside the next step. Then time whole nights one at a time.
 
+## On one machine, at `d13684a`
+
+### Links that lose packets
+
+The pacer had changed since [the last such test](one-send-queue.md#loss). Here 20,000 firms had 50 Mbit/s and packets of 1,500 bytes, so that bytes and trips weigh about as they do at full size.
+The two nights of a row ran side by side, on a machine that other work kept very busy. We stopped both after the same step, which was before the first sweep.
+
+| Commit | Layers | Seconds on clean links of 40 ms | On links of 5 to 40 ms that lose 0.1% | Ratio |
+|---|---|---|---|---|
+| `0801400` | 17,079 | 1,208 | 1,149 | 0.95 |
+| `d13684a` | 26,782 | 1,853 | 1,825 | **0.98** |
+
+Our aim was at most 1.25, and no committee was replaced. The lossy links are also shorter on average, which hides what the loss alone costs. Loss at a high rate is still not measured, nor are the sweeps.
+In all four, the log stalled while all books were being sent at once, and stretched its timeouts: once on the clean links, and twice on the lossy ones. Every book was saved.
+
+```sh
+STEPS=80 tools/far/night 20000 50 40 40 0 1500
+STEPS=80 tools/far/night 20000 50 5 40 0.1 1500
+```
+
 ## With the former solver
 
 **A night of 400,000 firms and 12 million invoices took 13 to 18 minutes on seven machines in one region, and 18 to 21 with two of them failing
