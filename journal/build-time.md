@@ -35,8 +35,8 @@ The logs show that the run advanced steadily and sealed its result after 289 s. 
 ## Measured again, after the new solver
 
 On 2b9177b, on two pinned cores of an otherwise quiet machine, the demo took 345 s to build and 24 s to run, inside its 8 minutes. The tests took 204 s to build and 2,381 s to run, summed over
-their programs. That is **43 minutes against an aim of 20**, of which `cooperative` has 19. `a_partition_in_the_middle_of_publication_and_then_two_crashes` failed there, with no run counted, and we have not
-mended that. In 12 s of that test on two cores, 60% of the samples were in the threads of the log and the API, and under 10% in the computation.
+their programs. That is **43 minutes against an aim of 20**, of which `cooperative` has 19. `a_partition_in_the_middle_of_publication_and_then_two_crashes` failed there, with no run counted, until the changes
+below. In 12 s of that test on two cores, 60% of the samples were in the threads of the log and the API, and under 10% in the computation.
 
 ## Making the system cheaper
 
@@ -61,3 +61,27 @@ since each direction has its own connection. Another third is building and compi
 
 Two things misled us. Processor time on rented machines differs by half from hour to hour, so only comparisons on one machine in one minute count. And two tests at once cost more than twice one,
 because all that a cooperative does by the clock then goes on for twice as long.
+
+## Where it stands
+
+This is one run of `tools/first-build` on 5dbc3c5, with an empty cargo home. It had two pinned cores of a 32-core machine whose load was between 86 and 224, so it shared the caches and the disk.
+
+| Command | Compiling | Running | In all | Aim |
+|---|---|---|---|---|
+| The demo | 337 s | 28 s | **6.1 minutes** | 8 |
+| The tests, after it | 231 s | 1,855 s | **34.8 minutes** | 20 |
+
+All 693 tests passed, the one that had run out of time among them. Another 51 are marked as ignored. An hour earlier, on nearly the same code and under like load, the two commands took 7.1 and 35.0 minutes, and no test failed either.
+The demo cleared the same sum both times, on 722 and on 724 invoices.
+
+| Test program | Seconds |
+|---|---|
+| `cooperative`, on real processes | 770 |
+| The runner's `runs` | 352 |
+| `clearing` | 195 |
+| The adversary's `privacy` and `liars` | 193 |
+| The simulator | 134 |
+| All others | 211 |
+
+**So the tests miss their aim by 15 minutes.** They use 60 CPU-minutes, a quarter of them in the kernel, so two cores would need 30 minutes even if neither were ever idle. A better order of the tests cannot close the gap.
+Tiny runs would have to become much cheaper again, and the two untried changes above are where we would begin.
