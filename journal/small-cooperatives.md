@@ -32,7 +32,7 @@ A higher clip also lets colluders coarsen the scale. To see that, a quarter of 1
 | **20 bits** | **9 × 33** | 0; 1 | 7e-6; 4.9% |
 
 So the clip alone would have traded one loss for another. The two finer stints make up for the coarser start, and the longer ones mend seed 2339. **Every first solve now clips at 20 bits,** and under 64 firms it has the nine stints that a cooperative of 64 has.
-That also clears the checker's night exactly. A night of 12 firms takes 25,460 layers in place of 15,505, and one of 60 takes 28,404 in place of 18,299. From 64 firms on nothing changes.
+On 8,000 fresh seeds, chosen in the same way, five had lost over 1%, and now none loses over 1e-4. It also clears the checker's night exactly. A night of 12 firms takes 25,460 layers in place of 15,505, and one of 60 takes 28,404 in place of 18,299. From 64 firms on nothing changes.
 
 Up to 8 firms get nine stints of 9 iterations, in place of seven of 12, since most tests of the servers have so few. Of 344 such economies among 30,000, two had lost 5% and 66%, and now none loses over 1e-6.
 
