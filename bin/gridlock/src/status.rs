@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use gridlock_client::{Client, Trouble};
-use gridlock_protocol::{Charter, Forecast, Health, QUORUM, RunStatus, ServerId, Status, WITNESSES};
+use gridlock_protocol::{Charter, Forecast, Health, QUORUM, RunId, RunStatus, ServerId, Status, WITNESSES};
 use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -122,7 +122,7 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     };
 
     if let Some(run) = &status.run {
-        lines.extend(describe_run(run, status.published >= Some(run.run)));
+        lines.extend(describe_run(run, status.published >= Some(run.run), seconds_taken(run.run, &statuses)));
     }
     if let Some(run) = status.abandoned.filter(|&run| Some(run) > status.published) {
         lines.push(format!("Run {run} was abandoned by the operators. Its books stay for the next."));
@@ -175,12 +175,19 @@ fn agree(one: &Status, other: &Status) -> bool {
     decided(one) == decided(other)
 }
 
-fn describe_run(view: &RunStatus, is_published: bool) -> Vec<String> {
+/// The median, since a server that lost its disk during the run saw only the end of it.
+fn seconds_taken(run: RunId, statuses: &[&Status]) -> Option<f64> {
+    let views = statuses.iter().filter_map(|status| status.run.as_ref().filter(|view| view.run == run));
+    let mut times =
+        Vec::from_iter(views.filter_map(|view| Some(view.closed_at?.duration_until(view.published_at?))));
+    times.sort_unstable();
+    Some(times.get(times.len() / 2)?.as_secs_f64())
+}
+
+fn describe_run(view: &RunStatus, is_published: bool, seconds: Option<f64>) -> Vec<String> {
     let RunStatus { run, phase, progress, segments_redone, .. } = view;
     let mut lines = vec![if is_published {
-        let seconds = |(from, to): (jiff::Timestamp, _)| from.duration_until(to).as_secs_f64();
-        let took =
-            view.closed_at.zip(view.published_at).map(|times| format!(" It took {:.1} s.", seconds(times)));
+        let took = seconds.map(|seconds| format!(" It took {seconds:.1} s."));
         format!("Run {run} is published.{}", took.unwrap_or_default())
     } else {
         let committee: Vec<_> = view.committee.iter().map(ServerId::to_string).collect();
@@ -256,8 +263,6 @@ fn printable(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_protocol::RunId;
-
     use super::*;
 
     #[test]
@@ -297,5 +302,20 @@ mod tests {
             assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
         }
         assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));
+    }
+
+    #[test]
+    fn two_servers_that_saw_only_the_end_of_a_run_do_not_shorten_it() {
+        let closed_at = |second| {
+            let [closed_at, published_at] = [second, 2000].map(|at| jiff::Timestamp::from_second(at).ok());
+            let run = RunStatus { closed_at, published_at, ..RunStatus::new(RunId::FIRST) };
+            Status { run: Some(run), published: Some(RunId::FIRST), ..Status::default() }
+        };
+        let (whole, end) = (closed_at(0), closed_at(1100));
+        for first_rebuilt in 0..6 {
+            let mut statuses = vec![&whole; 7];
+            statuses[first_rebuilt..][..2].fill(&end);
+            assert_eq!(summarise(7, statuses), ["Run 1 is published. It took 2000.0 s."]);
+        }
     }
 }
