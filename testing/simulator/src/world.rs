@@ -181,7 +181,10 @@ impl World {
                 (machine.key, machine.charter, machine.amended) = (key.clone(), self.charter.clone(), None);
                 machine.disks = disks.clone();
             }
-            log::found(&*Mounted::new(&disks[0], &self.rng.0)).await.unwrap();
+            // A fault may fill the new disk meanwhile. The operator then makes room, as at any start.
+            while let Err(error) = log::found(&*Mounted::new(&disks[0], &self.rng.0)).await {
+                assert!(std::mem::take(&mut disks[0].lock().is_full), "{error}");
+            }
             self.erase_journals(place).await;
             machine.lock().charter = charter.clone();
         }
