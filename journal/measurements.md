@@ -3,9 +3,58 @@
 This is the full record behind [the page on performance](../docs/performance.md), in the words of the time: the descent is now called PDHG,
 the settlement push-relabel, and a segment a checkpoint interval.
 
-## With the present solver
+## At `d13684a`
 
-[The page](../docs/performance.md) has the nights of `378a6d5` and `2c8b99d`. These are the other runs of that day, on `market` with 12 million invoices unless it says otherwise.
+[The page](../docs/performance.md) has the four nights. They are all that we ran on this commit. Seven nights at `f9534a1`, among them a month end, one invoice a pair and two liars, were lost with their machines before we had read
+their results. They had taken most of what we could spend on machines, which is why those three were not repeated. **Fetch results as they come.**
+
+Part of an earlier night had pointed to 36 minutes far, and that held. Since `378a6d5` a far night has lost six minutes: 100 s of checkpoints, 70 s of needless changes of committee, and the rest
+in the computation, from [fewer gates](fewer-gates.md) and [less idle links](idle-links.md), though the sweeps in the cells have grown. Some of it may be quieter hosts.
+
+**Why far misses 33 and near 14.** The cells cost as much as the first solve: `until-balanced`, which skips them on an ordinary night, takes 17 minutes far. The sweeps take a third of a far night and send a quarter of its bytes, since each of their
+21,000 layers waits for a trip. Nearby a member sends about 1 Gbit/s and uses a third of its cores, so neither is the limit alone: sending and computing still take turns. We would not shorten the cells for speed, since that costs cleared value.
+
+The night with two failures showed a small fault. `gridlock status` said that it had taken 984 s, which was the time since the rebuilt server had first seen the run. It now shows the median of the servers' times.
+
+## At `378a6d5`
+
+Ten cooperatives ran at once, on hosts that we ourselves kept busy. The sort took 3 GiB too much, and was slower than a first night's timetable allowed, so healthy committees were replaced. Both were mended in `2c8b99d`.
+
+| Night, at `378a6d5` | Minutes | Our aim | Healthy committees replaced | Most sent by a server | Peak memory |
+|---|---|---|---|---|---|
+| Near | **24.0** | 14 | 0 | 148 GB | 14.3 GiB |
+| Far | **42.3** | 33 | 4 | 152 GB | 14.1 GiB |
+| Far; after 30 minutes, one member dies for good and another loses its disk ¹ | **44.2** | 36 | 3 | 155 GB | 14.2 GiB |
+| Far, `until-balanced` | **22.6** | 18 | 2 | 82 GB | 14.2 GiB |
+| The same with both faults mended (`2c8b99d`) | **18.8** | 18 | 0 | 77 GB | 10.9 GiB |
+| Near, one invoice for each pair of firms ² | **39.5** | 28 | 0 | 267 GB | 14.2 GiB |
+| The same, far, `until-balanced` | Not settled after 40, and stopped | 40 | 3 | | 14.6 GiB |
+
+¹ The machine that died was taken away by its host. A minute later we killed a third server as planned, so the run paused, as it must, for 6.7 minutes until we restarted that one. The figure leaves the pause out.
+After the first death a new committee was at work within seconds, and the empty disk was rebuilt in 2.3 minutes while the run went on.
+
+² It cleared only 0.5% of what was owed, and so did `rehearse`. That was a third fault of `378a6d5`, in its schedule: a later rehearsal cleared 40%, at the same cost. It also kept the far night from balancing, we suppose.
+
+We stopped three more nights early, and compared them with healthy ones at the same point:
+
+| Night | After | It had taken longer by |
+|---|---|---|
+| Near; a server pauses for 2 s in every 10, and is swapped out after 89 s | 11 minutes | 11%, on other machines |
+| Near, a second night; two liars are as slow as they can be without leaving evidence | 10 minutes | 22% |
+| The same, far, `until-balanced` | 16 minutes | 20% |
+
+| Night | `gridlock status` before the cutoff | It took |
+|---|---|---|
+| Near | 17.4 minutes | 24.0 |
+| The next night there | 23.9 | |
+| Near, one invoice a pair | 34.1 | 39.5 |
+| Far | 56.8 | 42.3 |
+| Far, at `2c8b99d` | 38.4 | Not run |
+
+The far forecasts at `378a6d5` rested on a rate that was measured while the books were arriving. It is now measured again after them.
+The forecast of memory was 11.3 GiB in all these.
+
+These are the other runs of that day, on `market` with 12 million invoices unless it says otherwise.
 
 | Night | Commit | Outcome |
 |---|---|---|

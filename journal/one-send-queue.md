@@ -40,7 +40,7 @@ The hosts withheld a tenth to a fifth as much processor time as we used, so diff
 **We kept the unpaced one.** The pacer is worth 3% at most, and takes 300 more lines, and a liar's acknowledgements feed it. Acknowledgements also come in bunches, so in one trace it
 sent at 1.4 Gbit/s on a link of 1. Stating the true rate did no better. Against the commit before, PDHG gained 11% and a flood 10%.
 
-**Nearby it loses up to 15%,** also in [real nights](measurements.md#with-the-present-solver). There a step of PDHG took 8.8, 9.1, 8.7 and 9.4 s against 9.4 and 9.0, but a flood took 7.2, 8.5, 7.2 and 7.4 against 6.2 and 6.4. Four connections, fewer workers,
+**Nearby it loses up to 15%,** also in [real nights](measurements.md#at-378a6d5). There a step of PDHG took 8.8, 9.1, 8.7 and 9.4 s against 9.4 and 9.0, but a flood took 7.2, 8.5, 7.2 and 7.4 against 6.2 and 6.4. Four connections, fewer workers,
 CUBIC and a lower priority for the checkers did not mend that. We suspect the second wake-up for each message, which is what [the first comparison](committee-transport.md) found too.
 
 ## Loss
