@@ -1,6 +1,63 @@
 # Checks of the promises
 
-The results of each campaign of the [checks](../docs/promises.md), newest first. `Largest` and `GoesOn` were each kept only after three fixes.
+The results of each campaign of the [checks](../docs/promises.md), newest first. `Largest` and `GoesOn` have each needed several fixes.
+
+## From ba615d9 to 1c3d691
+
+Two checkers who wrote none of the system listed the promises afresh, one after the other. The first added `--extras`, and the second [more promises and a list of what is not promised](../docs/promises.md#where-less-is-promised-than-was-aimed-at).
+**Two histories failed on ba615d9, and led to three fixes. None has failed since.** The whole check then ran on d13684a, on one machine and on separate ones. Three more fixes followed, to `watch`, to the runner and to `status`,
+so the part on one machine was repeated on 04f619c and on 1c3d691. No limit, workload or seed was changed, and no history was played twice on the same code.
+
+| On one machine of 32 cores | ba615d9 | 470825d | d13684a | 04f619c | 1c3d691 |
+|---|---|---|---|---|---|
+| Seeds of the schedules | 301 to 324 | 341 to 360, and 305 | 401 to 420, 303 and 305 | 601 to 621, 303 and 305 | 801 to 814, 303 and 305 |
+| Schedules of three nights that kept every promise | **22 of 24** | 21 of 21 | 22 of 22 | 23 of 23 | 16 of 16 |
+| `--snapshots` | 4 of 4 | 3 of 3 | 4 of 4 | 3 of 3 | 2 of 2 |
+| `amended-history`, with liars | 4 of 4 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+| `nights`, by their lengths | 60 and 12 | 12 | 60 and 12 | 30 and 12 | 20 and 12 |
+| Runs | 171 | 96 | 166 | 136 | 102 |
+| Answers | 1,793,434 | 1,291,898 | 2,164,472 | 1,589,153 | 1,246,530 |
+| Saved books | 95,481 | 69,357 | 131,418 | 86,739 | 68,906 |
+| Cents short of the optimum | 1,038 in 1,026 million | 13 in 314 million | 0 in 1,275 million | 470 in 1,402 million | 0 in 1,061 million |
+| Load averages | 37 to 338 | 119 to 217 | 86 to 224 | 74 to 262 | 62 to 194 |
+
+Each schedule has a fault every night, and each column has all 14 kinds. About three schedules in four had `--extras`, and about half had a refresh in every run. Some had 80 firms or `until-balanced`, and some histories with liars had 200 uneven firms.
+The histories of 12 nights have a move, two replacements, a requested refresh, lost disks and wrong clocks. One more history on ba615d9, of 1,000 firms with two liars and a cutoff, kept every promise in three runs.
+
+### The two failures
+
+| Seed | Broke | Cause | Fix |
+|---|---|---|---|
+| 303 | `Largest`: a night of 20 firms cleared 4,997,335 of 4,998,361 cents, which is 2e-4 short | The solver's schedule for small cooperatives. Faults played no part, and none of about 560 other such nights lost over 1e-4. | [b4c43bd](small-cooperatives.md). That night's economy is now a test, and is cleared exactly. |
+| 305 | `GoesOn`: under `Damage`, at a load of 300, six attempts in a row were lost, and a run got no further for 120 s | Two attempts each waited 20 s for a member that had died before its selection. | [69fc7fe](bugs-found-by-faults.md#a-member-that-was-down-at-its-selection-cost-20-s) |
+| | | With exactly five voters, the log stood still five times for 10 to 23 s. The checker blamed the slow disk, but the simulator showed such stalls with fast ones. | [37ebc91](two-stalls.md#five-voters-whose-bans-differ) |
+
+Both seeds have passed on each code since their fix. That shows little, since a seed fixes neither which books make a night nor the timing. Each fix has a test of its own.
+
+### On separate machines
+
+This ran on d13684a, and was not repeated after the three later fixes. Seven machines of two cores held two cooperatives at a time, so a fault of a machine struck both. An eighth played the firms, with `--extras --limit-s 1800 --patience-s 300`.
+Three clocks were off by +1 day, −3 hours and +40 s. Power cuts dropped unsynced writes, and partitions were real. A lost disk was a deleted `data/`, and no machine was replaced. Round trips took 2 to 17 ms.
+
+| History | Seed | Runs | Answers | Saved books | Notices | Outages checked | Violations |
+|---|---|---|---|---|---|---|---|
+| 3,000 uneven firms | 412 | 4 | 2,224,831 | 148,874 | 9,874 | 4 | **0** |
+| 1,000 uneven firms, two liars and a cutoff | 411 | 5 | 1,375,844 | 98,808 | 4,540 | 5 | **0** |
+| 60 firms, `until-balanced` | 414 | 5 | 274,574 | 18,182 | 373 | 2 | **0** |
+
+All 14 runs cleared their optimum to the cent, and no server stopped by itself. Each history had one requested refresh.
+
+- **3,000 firms.** All seven lost power twice. The second time was during the refresh, and only five came back, since two had lost power earlier that night and stayed down. Three pairs lost their disks. Three were cut off from four
+  while a result was being sealed, and later in one direction. One machine was frozen for 15 s.
+- **Liars.** They met the same power cuts, partitions and pause, and a partition into 2, 2 and 3. The two liars also lost power once, and their disks once.
+- **60 firms.** They met that last partition, two lost disks, two servers down until two runs had been fetched, a power cut of all seven, and two cut off for the last night.
+
+**Every fault that stopped the five honest servers gave the liars their twenty committees again**, even the pause of 15 s. Their runs had 42, 21, 0, 21 and 21 aborts, and the third was the one in which no honest server failed.
+Three faulty servers are more than the promises allow, and each such round took only a minute or two here. At full size it would [take far longer](../docs/failing-servers.md#how-many-minutes).
+
+A fourth history, of 20 nights, was stopped in its second run and before any fault, because three cooperatives at once were too slow to finish in the time that we had. The one of 60 firms took its place.
+We also tried to restart a replaced operator as a liar, in one of the four amended histories on ba615d9. `liar` learns of its replacement within a second and stops, so that tested nothing more, and we did not keep it.
+The simulator's and the liars' long campaigns were not part of this check. No recorded firm attacks the solver, or uses `watch`.
 
 ## On 16648c5 and 5f20a97
 
