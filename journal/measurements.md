@@ -75,6 +75,33 @@ the former engine took 1.4 s for a billion gates, where it had once taken 1.0 at
 
 ## On one machine, at `d13684a`
 
+### Against earlier commits
+
+`tools/bench 20000 market 1` ran on an idle 32-core AMD EPYC, with the commits in turn. **We had allowed 200 s for the whole command, which was too little, so the later two have only a bound.**
+
+| Commit | Seconds for the run | Gates an invoice | Layers |
+|---|---|---|---|
+| `3c8cc55` | 89.5, 94.4, 109.1 | 58,470 | 44,913 |
+| `5f20a97` | Stopped, three times | | |
+| `d13684a` | Stopped, three times | 105,983, by rehearsal | 78,306 |
+
+Sending and fetching took about 6 s at `3c8cc55`. So at this size a night now takes at least about twice as long. The circuits differ: this one has 1.8 times the gates and 1.7 times the layers,
+so the comparison says nothing of the engine. At this size it clears 12 cents more, of 132 million.
+
+### A pausing server
+
+`cargo bench -p gridlock-adversary --bench faults -- --firms 6000 all-well pausing` ran three times on that machine, a few commits after `d13684a`.
+
+| | Seconds |
+|---|---|
+| All well | 113.6, 113.0, 113.8 |
+| A member pauses for 2 s in every 10 | 122.2, 124.8, 111.6 |
+
+The medians differ by 7.6%, and the worst pair by 10.4%. The member was swapped out each time, and no interval was redone. We do not know why the last night lost nothing.
+
+The benchmark had first failed three times out of three. It required every night to give the first night's setoffs, which has been wrong since each run draws its own coins: two healthy nights of 300 firms failed it too.
+For the runs above we held each night to a rehearsal with its own coins instead, and all six were equal.
+
 ### Links that lose packets
 
 The pacer had changed since [the last such test](one-send-queue.md#loss). Here 20,000 firms had 50 Mbit/s and packets of 1,500 bytes, so that bytes and trips weigh about as they do at full size.
