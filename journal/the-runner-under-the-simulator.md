@@ -60,10 +60,13 @@ The run itself gets stuck in only some of those seeds, since the liars must also
    **We first blamed the test for this**, because it came together with the two faults of the test below. It came back after they were mended.
 2. **Damage to a result that nobody read was never found** (by a check that a reviewer asked us to restore from the model). A server checked a blob when it read it, and gave it to peers unchecked. Copies could rot one by one
    until none was left. Blobs are now scrubbed after each start and weekly, as books are after each start.
+3. **A member voted for a checkpoint whose older parts it had just erased** (seed 4378, one in 34,000). It stalled between reading the log and voting, the run ended meanwhile, and only the parts that it had newly written were pinned.
+   That vote could no longer count, so nothing was at risk. We could have taught the check so, but pinning all the parts took one line and keeps the rule simple. The unchanged parts of an archive are still not pinned, which is harmless for the same reason.
 
 **Faults of the test**, each checked by somebody else to be no weaker once mended:
 - One task started a server while another was replacing its disks, and the library found its journal gone. The old simulator had this race too.
 - The disk of the runs stayed full after the faults had ended. With a liar and an operator being replaced, that made three.
+- A fault filled a new operator's disk while the test was founding its log, and the test took the refusal for a failure (seed 77290). It now makes room, as at any start.
 - A scenario of three runs assumed that they end before midnight. Real runs take longer, so its third book was late. It now has no nightly cutoff, and asserts each book's run.
 
 ## The campaigns
@@ -72,4 +75,8 @@ The run itself gets stuck in only some of those seeds, since the liars must also
 |---|---|---|
 | The first that ran, with six faults a seed | 3,000 | 2: the journal of votes, and the race in the test |
 | With ten faults, gates, and the restored checks | 10,000 | 6, all the journal of votes |
+| `d13684a` | 34,550 | 1: seed 4378 |
+| `04f619c`, which mends that | 31,575 more, with that seed | 1: seed 77290, a fault of the test |
+| `0cc1097`, which mends that | The other 33,925, with that seed | None |
 
+So each of the seeds from 0 to 99,999 has passed, though only the last third on the final code. The servers of the last two rows are the same. The whole took about 55 hours of one core.
