@@ -28,3 +28,9 @@ The charter already had a version and a way to change, which clients follow.
 
 There is no earlier release, so the test's second build is this tree with a patch: a new command in the log, and new fields in the snapshot and in the record of nights. `tools/rolling-upgrade` plays five runs with 60 firms, of which two
 have both releases in the committee. It passed at the first try, in 107 s. It does not change the circuit, which no test has yet done across releases.
+
+## A fault of the test
+
+On `c9407af` the rolling upgrade failed three times of three: the wiped server caught up from blocks, where the test demands a snapshot. The server was right, as its peers had only one snapshot and so still held every block.
+The test enrolled 32,000 firms to cause two, which is enough only if the first comes almost as soon as it is due, at 4.2 MB. It came at 5.0, at the end of a large block, and the second is due only after as much again.
+The test now enrols 64,000, which suffices wherever the blocks end. Its assertions are unchanged.

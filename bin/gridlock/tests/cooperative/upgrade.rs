@@ -12,7 +12,8 @@ use crate::amendments::Logs;
 use crate::firm::{CHARTER, Workdir};
 use crate::{BINARY, read};
 
-/// Makes the log grow by two snapshots, so that an empty server must take one from its peers.
+/// Makes the log grow, so that an empty server must take a snapshot from its peers. That needs two snapshots. Each may
+/// come a whole block after it is due, so the second comes by 15 MB, or 50,000 of these firms.
 async fn outgrow_the_blocks(cluster: &Cluster, firms: Range<u32>) {
     let key = SecretKey::generate().public();
     let member = |number| Member::new(FirmId::new(format!("{number:0250}")).unwrap(), key, 16);
@@ -68,7 +69,7 @@ async fn servers_are_upgraded_one_by_one_through_a_night() {
     // Every committee has both releases in it from here on, and both must make the same snapshots.
     night(workdir, 2, || [first, second, third].iter().for_each(upgrade));
     upgrade(&fourth);
-    outgrow_the_blocks(old, 0..32_000).await;
+    outgrow_the_blocks(old, 0..64_000).await;
     rebuild(old, last);
     assert_eq!(stored_version(first), VERSION);
 
@@ -93,7 +94,7 @@ async fn servers_are_upgraded_one_by_one_through_a_night() {
 
     // This run closes by a command of the new version, and needs a server that has only the new snapshot.
     night(workdir, 4, || ());
-    outgrow_the_blocks(old, 32_000..160_000).await;
+    outgrow_the_blocks(old, 64_000..192_000).await;
     rebuild(&new, last);
     old.kill(&[second, third]);
     workdir.send_a_circle();
