@@ -26,13 +26,25 @@ Once those outgrow a shard of its cache they are never cached, and the shards ar
 
 ## Measured
 
-`tools/many-nights DIR 40000 200000 40 13 --until-balanced` on 833fade, on seven machines in one region. That is a tenth of the firms, of whom 33,000 sent each night, with a sixth of the usual invoices.
-**Only 18 of the 40 nights were played**, so retention never ended and we did not see the disk level off.
+All these had a tenth of the firms, of whom 33,000 sent each night, with a sixth of the usual invoices: `tools/many-nights DIR 40000 200000 NIGHTS 13 --until-balanced`.
+**No series computed all of 40 nights.** Three ended early, at nights 18, 27 and 27, as our machines ran out of time or were taken away. So for the longest we had the operators abandon most runs (`ABANDON=1-35`, and four in five after night 41). Their books are kept all the same.
 
-| Night | Disk | Restart, until serving | Memory after it | Empty disk, until it takes part | Until it holds all |
-|---|---|---|---|---|---|
-| 1 | 0.2 GB | 1.4 s | 342 MB | 3.9 s | 4.2 s |
-| 14 | 2.8 GB | 2.2 s | 457 MB | 4.7 s | 37 s |
+| Series | Night | Disk | Restart, until it takes part | Memory after it | Empty disk, until it takes part | Until it holds all |
+|---|---|---|---|---|---|---|
+| Every run computed, on two machines (`ba615d9`) | 1 | 0.24 GB | 1.9 s | 371 MB | 4.8 s | 5.1 s |
+| | 14 | 2.5 GB | 1.2 s | 436 MB | 3.5 s | 31 s |
+| 11 runs abandoned, on separate machines (`7ba413b`) | 27 | 4.2 GB | 2.7 s | 538 MB | 7.4 s | |
+| Most runs abandoned, on one machine (`d13684a`) | 40, under a load of 170 | 6.2 GB | 22.6 s | 567 MB | 27 s | 113 s |
+| | 70, nearly idle | 7.3 GB | 7.3, 5.5 and 3.7 s | 620 to 930 MB | 3.8 s | 60 s |
 
-Each night added about 0.06 s to the first two waits. If that is linear, then 35 kept nights of twelve times as many books add about 26 s, to the 10 s and the minute of a first night.
-So a rebuilt server should be inside its 3 minutes, and a restart somewhat over its 30 s. Neither was measured at that size.
+**The disk levels off,** but later than retention does. From night 49 to night 70 it moved between 6.9 and 7.8 GB, with no trend. A server rebuilt on night 70 took 4.5 GB, so the rest is space that the store has not yet reclaimed.
+We had forgotten that in the sizing guide, which now allows for it. Results would add about 0.3 GB if every run were computed.
+
+**How it scales.** Full size has twelve times the books. We reached 5 million of its 14 million kept books with 200,000 firms and 30 nights, of which 29 were abandoned (`497cf26`, four cores a server, no backups). A restart then took 14 s, and a rebuilt server took part after 33 to 37 s.
+In proportion, that is **about 40 s for a restart, which misses our 30**, and 95 s for a rebuild. The cost is the replicated state, which lists every kept book and is read whole.
+On a first night at full size, 20 ms apart and during a run, a rebuilt server held the books in use after 131 s and had caught up after 151. The larger state of night 40 might take that past our 3 minutes.
+
+**Surprises**
+- Books count as in use until a run is published. After 27 abandoned runs and no published one, a restart took 13 s and a rebuild 72 s, since both had to go through every book.
+- A machine with three of the seven servers vanished during night 19. We followed [the guide for three disks at once](../docs/replace-a-dead-disk.md#three-disks-at-once). All seven served again after 81 s, and the run finished.
+- In the series of 5 million books, sending took 75 and 190 s on nights 29 and 30, and 28 s on the next. We have not explained that.
