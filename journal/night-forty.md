@@ -31,7 +31,7 @@ All these had a tenth of the firms, of whom 33,000 sent each night, with a sixth
 
 | Series | Night | Disk | Restart, until it takes part | Memory after it | Empty disk, until it takes part | Until it holds all |
 |---|---|---|---|---|---|---|
-| Every run computed, on two machines (`ba615d9`) | 1 | 0.24 GB | 1.9 s | 371 MB | 4.8 s | 5.1 s |
+| Every run computed, on two machines (`35a90fc`) | 1 | 0.24 GB | 1.9 s | 371 MB | 4.8 s | 5.1 s |
 | | 14 | 2.5 GB | 1.2 s | 436 MB | 3.5 s | 31 s |
 | 11 runs abandoned, on separate machines (`7ba413b`) | 27 | 4.2 GB | 2.7 s | 538 MB | 7.4 s | |
 | Most runs abandoned, on one machine (`d13684a`) | 40, under a load of 170 | 6.2 GB | 22.6 s | 567 MB | 27 s | 113 s |
