@@ -2,21 +2,24 @@
 //!
 //! `cargo bench -p gridlock-adversary --bench faults -- [--firms N] [SCENARIO]...`
 //!
-//! Every night must give the firms the same setoffs.
+//! Every night must publish the seed that the firms' books fix, and give the setoffs of a rehearsal with it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Parser, ValueEnum};
 use gridlock_adversary::PLOT_FILE;
+use gridlock_clearing::{Coins, Job, Mode, rehearse};
 use gridlock_client::{Client, Options};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_cluster::{SimulatedFirms, Watch};
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_economies::{Books, check};
-use gridlock_protocol::{RunId, RunStatus, ScheduleMode, ServerId};
+use gridlock_protocol::{Charter, Publication, RunId, RunStatus, ScheduleMode, ServerId};
 use gridlock_server::Settings;
+use gridlock_sharing::Seeds;
 use tokio::time::sleep;
 
 const RUN: RunId = RunId::FIRST;
@@ -100,6 +103,7 @@ impl Scenario {
 struct Night {
     took: Duration,
     status: RunStatus,
+    coins: Coins,
     setoffs: Vec<u64>,
 }
 
@@ -108,19 +112,36 @@ async fn main() -> anyhow::Result<()> {
     let Args { firms, scenarios, .. } = Args::parse();
     let scenarios = if scenarios.is_empty() { Scenario::value_variants() } else { &scenarios };
     let economy = Recipe::plain(Kind::Market, firms, 30 * firms as usize, 1).generate();
-    let (books, mut first_setoffs) = (Books::of(&economy), None);
+    let books = Books::of(&economy);
     for &scenario in scenarios {
-        let Night { took, status, setoffs } = loop {
+        let Night { took, status, coins, setoffs } = loop {
             if let Some(night) = play(scenario, &books).await? {
                 break night;
             }
         };
         check(&economy, &setoffs)?;
-        ensure!(*first_setoffs.get_or_insert_with(|| setoffs.clone()) == setoffs, "the results differ");
+        ensure!(setoffs == rehearsal(&books, coins)?, "the result differs from its rehearsal");
         println!("{scenario:?}: {took:.1?}, {} intervals redone", status.segments_redone);
         status.strikes.iter().for_each(|setback| println!("    {setback}"));
     }
     Ok(())
+}
+
+/// The coins that the books fix, from what the firms alone know. The roster is in the order of their tags.
+fn expected_coins(simulated: &SimulatedFirms<'_>, charter: &Charter) -> anyhow::Result<Coins> {
+    let mut roster = BTreeMap::new();
+    for &firm in &simulated.firms {
+        let (owner, book) = (simulated.owner(firm), simulated.sealed_book(charter, firm)?);
+        roster.insert(owner.tag, owner.seeds(book.header().salt));
+    }
+    Ok(Coins { seed: Seeds::pool(roster.values(), &Publication::seed_label(RUN)) })
+}
+
+fn rehearsal(books: &Books<'_>, coins: Coins) -> anyhow::Result<Vec<u64>> {
+    let (job, input) = books.job(Mode::Fixed, false)?;
+    let job = Job { coins, ..job };
+    let statements = rehearse(&job, &input, |_| {})?.statements;
+    Ok(books.reconcile(&books.read_statements(&job, &statements)?)?)
 }
 
 /// Gives up if the first committee happens to leave the first culprit or the victim out.
@@ -162,9 +183,12 @@ async fn play(scenario: Scenario, books: &Books<'_>) -> anyhow::Result<Option<Ni
     let mut visits = Vec::new();
     simulated.fetch(&client, RUN, |visit| visits.push(visit)).await?;
     visits.sort_by_key(|visit| visit.firm);
-    let told = visits.into_iter().map(|visit| Ok(visit.outcome?.context("a firm was left out")?.setoffs));
-    let setoffs = books.reconcile(&told.collect::<anyhow::Result<Vec<_>>>()?)?;
-    Ok(Some(Night { took, status: run_status(&client).await?, setoffs }))
+    let told = visits.into_iter().map(|visit| visit.outcome?.context("a firm was left out"));
+    let told = told.collect::<anyhow::Result<Vec<_>>>()?;
+    let coins = expected_coins(&simulated, client.charter())?;
+    ensure!(told.iter().all(|told| told.seed.0 == coins.seed), "the published seed is not the books'");
+    let setoffs = books.reconcile(&Vec::from_iter(told.into_iter().map(|told| told.setoffs)))?;
+    Ok(Some(Night { took, status: run_status(&client).await?, coins, setoffs }))
 }
 
 /// As the last server sees it, which is honest.

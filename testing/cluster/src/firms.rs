@@ -110,6 +110,12 @@ impl<'a> SimulatedFirms<'a> {
         self.actor(firm).owner()
     }
 
+    /// The book that a firm sends.
+    pub fn sealed_book(&self, charter: &Charter, firm: usize) -> Result<SealedBook, BookError> {
+        let actor = self.actor(firm);
+        Ok(actor.seal(charter, &actor.owner(), &self.books.book(firm)?))
+    }
+
     /// What the operators must sign to enrol them.
     pub fn members(&self, charter: &Charter) -> Result<Vec<Member>, Invalid> {
         let max_slots = charter.limits().max_book_slots;
