@@ -119,7 +119,7 @@ The two builds took turns on an idle machine, with four cores for each server: `
 | As it is | 240.0, 238.0, 241.6 | 131.5, 128.8, 134.2 | 135, 131, 134 | 6.5, 6.6, 6.5 |
 | Pages kept | 230.2, 232.2, 228.3 | 125.4, 124.0, 123.8 | 120, 123, 124 | 8.4, 8.4, 8.3 |
 
-**It gains 4% of the time for 28% more memory, so we did not take it.** At full size we have about a tenth to spare under 12 GiB. Most of the rise came at once, at the checkpoint after the shuffle,
+**It gains 4% of the time for 28% more memory, so we did not take it.** At full size we have nothing to spare under 12 GiB. Most of the rise came at once, at the checkpoint after the shuffle,
 whose freed buffers the sort apparently does not reuse. Returning pages once at that point might keep the gain without most of the cost, and we did not try it.
 
 We had supposed that the join's shuffle is the peak. At this size it took 6.0 GiB, and a step of PDHG took 6.5. The checkpoints were under 9 s of the 240, so intervals twice as long could save under 2%,
