@@ -12,3 +12,15 @@ One entry for each key decision: the problem, the options with their numbers, an
 | The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md) |
 | Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
 | Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |
+
+## Bugs
+
+One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
+
+Servers:
+
+Firms:
+
+Clearing:
+
+Tests:
