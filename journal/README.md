@@ -21,6 +21,8 @@ Servers:
 
 Firms:
 
+- [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
+
 Clearing:
 
 Tests:

@@ -30,9 +30,9 @@ impl Sent {
         })
     }
 
-    /// The newest book that was saved from here.
+    /// The newest book that was saved.
     pub fn newest(firm: &Firm) -> Result<Option<Self>> {
-        firm.receipts()?.pop().map(|saved| Self::of(firm, saved.admission.book)).transpose()
+        firm.saved_book()?.map(|book| Self::of(firm, book)).transpose()
     }
 
     /// Unless it stays for as long as the book does.

@@ -5,7 +5,8 @@
 //! confirmed.json             when that was last known to be the charter in force
 //! firm.key                   the key: the one file that cannot be fetched again
 //! firm.json                  the id, the padding and the other choices
-//! invoices.json              the list, as last edited
+//! invoices.json              the list, as last edited, and the books that it follows
+//! newest.json                the newest book, when five servers last agreed on it
 //! unsaved.json               whether the servers may hold another book than that list makes
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
@@ -26,16 +27,20 @@ use gridlock_protocol::{
     Attested, BookId, Charter, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey, StatementBundle,
     VERSION, decode, encode, version_of,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use zeroize::Zeroizing;
 
-use crate::{Choices, Error, Listed, SealedBook, files};
+use crate::{BookRef, Choices, Error, Listed, SealedBook, files};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
+const NEWEST: &str = "newest.json";
 const UNSAVED: &str = "unsaved.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
@@ -50,6 +55,14 @@ pub struct Profile {
     pub id: FirmId,
     pub padding: Padding,
     pub choices: Choices,
+}
+
+/// These are one file, so that an old list cannot come back without being known as old.
+#[derive(Default, Serialize, Deserialize)]
+struct List<T> {
+    /// The admitted book that the list comes from, and then those made from it since, whatever became of them.
+    follows: Vec<BookRef>,
+    invoices: T,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,16 +171,39 @@ impl Directory {
     }
 
     /// Empty if there has never been a list here.
-    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
-        if files::exists(&self.0.join(INVOICES)) { self.read_json(INVOICES) } else { Ok(Vec::new()) }
+    fn read_list<T: DeserializeOwned + Default>(&self) -> Result<List<T>, Error> {
+        if files::exists(&self.0.join(INVOICES)) { self.read_json(INVOICES) } else { Ok(List::default()) }
     }
 
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        Ok(self.read_list()?.invoices)
+    }
+
+    /// The books that the list follows.
+    pub fn followed(&self) -> Result<Vec<BookRef>, Error> {
+        Ok(self.read_list::<IgnoredAny>()?.follows)
+    }
+
+    /// Edits the list, which goes on following the same books.
     pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
-        if self.invoices().is_ok_and(|old| old == invoices) {
+        let old: List<Vec<Listed>> = self.read_list()?;
+        if old.invoices == invoices {
             return Ok(());
         }
         self.write_unsaved(true)?;
-        self.write_json(INVOICES, &invoices)
+        self.write_list(invoices, &old.follows)
+    }
+
+    pub fn write_list(&self, invoices: &[Listed], follows: &[BookRef]) -> Result<(), Error> {
+        self.write_json(INVOICES, &List { follows: follows.into(), invoices })
+    }
+
+    pub fn newest(&self) -> Result<Option<BookRef>, Error> {
+        files::exists(&self.0.join(NEWEST)).then(|| self.read_json(NEWEST)).transpose()
+    }
+
+    pub fn write_newest(&self, newest: BookRef) -> Result<(), Error> {
+        self.write_json(NEWEST, &newest)
     }
 
     pub fn is_unsaved(&self) -> Result<bool, Error> {

@@ -6,6 +6,8 @@ use gridlock_book::BookError;
 use gridlock_net::NetError;
 use gridlock_protocol::{CharterError, Invalid, Refusal, RunId, ServerId};
 
+use crate::BookRef;
+
 /// Why something could not be done.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -65,6 +67,13 @@ pub enum Error {
         /// The last such run.
         run: RunId,
     },
+    /// See [`Firm::newer_book`](crate::Firm::newer_book).
+    #[error(
+        "the servers hold a newer book than the list here. It was saved from another computer, or after this folder \
+         was backed up. Take it over with `recover` and repeat your change, or send all your open invoices anew. If \
+         none of you sent it, have the operators replace your key"
+    )]
+    NewerBook(BookRef),
     /// Numbers and ids do not fit in the backup.
     #[error("the invoices' numbers and ids are too long to store: leave out the longest")]
     Backup,
@@ -114,6 +123,7 @@ impl Error {
             Self::NoSetoff { .. } => "no_setoff",
             Self::NotAttested(_) => "not_attested",
             Self::StatementsLost { .. } => "statements_lost",
+            Self::NewerBook(_) => "newer_book",
             Self::File { .. } => "file",
             Self::Charter { .. } => "bad_charter",
             Self::CharterTooOld => "charter_too_old",

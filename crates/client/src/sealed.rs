@@ -131,6 +131,12 @@ impl SealedBook {
         Draft { sequence, accounts_for, shape, slots, backup }
     }
 
+    /// Whether its seeds are those that this key gives. Nobody without the key can make such a book.
+    pub(crate) fn is_under(&self, owner: &Owner) -> bool {
+        let seeds = owner.seeds(self.header().salt);
+        Pair::all().all(|pair| self.header().admits(&self.body, pair, seeds.get(pair)))
+    }
+
     /// Checks that body and seeds are those that the header names.
     pub fn check(&self) -> Result<(), Invalid> {
         self.body.check(self.header())?;

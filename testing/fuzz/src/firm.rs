@@ -68,7 +68,7 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
         (format!("books/{}.book", book.id()), encode(&book)),
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
         ("receipts/1.json".into(), json(json!(saved(&book)))),
-        ("invoices.json".into(), json(json!(list()))),
+        ("invoices.json".into(), json(json!({"follows": [], "invoices": list()}))),
         ("members.bin".into(), encode(&vec![MemberPrefix::of(owner.tag)])),
         ("attestations/3.bin".into(), ATTESTED.clone()),
         (

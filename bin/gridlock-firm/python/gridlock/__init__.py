@@ -69,6 +69,7 @@ class Firm:
 
         Each invoice is a dict with `side` ("payable" or "receivable"), `counterparty`, `number` and `amount_cents`, and
         perhaps `name`, `issued` and `due`. `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
+        If this replaces a book that was saved from another folder, the result says how they differ, in `replaced_newer_book`.
         """
         with tempfile.TemporaryDirectory(dir=self.folder if self.folder.is_dir() else None) as scratch:
             path = Path(scratch, "invoices.csv")
@@ -79,7 +80,7 @@ class Firm:
             return self.run("send", path, booked_through=booked_through, **options)
 
     def status(self):
-        """The next cutoff, whether a book is saved, and the runs that have a statement."""
+        """The next cutoff, whether a book is saved, whether it is newer than this folder's (`has_newer_book`), and the runs that have a statement."""
         return self.run("status")
 
     def statements(self, after=0):

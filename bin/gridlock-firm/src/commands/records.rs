@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use gridlock_book::{Side, normalise_firm_id};
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
-use gridlock_client::Listed;
+use gridlock_client::{Error, Listed};
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -120,7 +120,9 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
     let has_unsaved_changes = session.firm.has_unsaved_changes()?;
+    let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
     text += match (&account.book, has_unsaved_changes) {
+        _ if let Some(newer) = &newer => newer,
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) => {
             "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"
@@ -139,7 +141,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
         text,
     )
 }
@@ -174,7 +176,7 @@ pub fn verify(session: &Session, out: Output) -> Result<()> {
 }
 
 pub async fn recover(session: &Session, out: Output) -> Result<()> {
-    session.firm.recover().await?;
+    session.recover().await?;
     let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
     // The book knows the id that went with each name, so that need not be asked again.
     session.change_settings(|settings| {

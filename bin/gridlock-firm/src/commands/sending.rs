@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{Differences, Import, Money, Problem, Severity, Source};
-use gridlock_client::Doubt;
+use gridlock_client::{Doubt, Error};
 use gridlock_protocol::{Receipt, day_of};
 use jiff::civil::Date;
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ use super::count;
 use super::{Output, printable};
 use crate::failure::Failure;
 use crate::partner_list::name;
-use crate::session::{Booked, Earlier, Session, describe_doubt};
+use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
 use crate::taking_part::Sent;
 
 /// How long the two slowest servers get after the book is saved.
@@ -61,8 +61,11 @@ impl Files {
 
 pub async fn check(session: &Session, files: &Files, out: Output) -> Result<()> {
     let import = files.import(session).await?.context("name the files to check")?;
+    let newer = session.look_for_a_newer_book().await.err();
+    newer.iter().for_each(|error| eprintln!("Take care: {error}."));
     let changes = session.changes(&import.items, Earlier::Withdraw)?;
     let mut report = summary(&import, changes.as_ref());
+    report["has_newer_book"] = json!(matches!(newer, Some(Error::NewerBook(_))));
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
     let errors = import.count(Severity::Error);
     if errors == 0 || !out.json {
@@ -97,13 +100,21 @@ pub struct Send {
 
 pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     let Some(import) = args.files.import(session).await? else {
-        ensure!(!session.firm.invoices()?.is_empty(), Failure::new("no_invoices", "name the files to send"));
+        if session.firm.invoices()?.is_empty() {
+            session.look_for_a_newer_book().await?;
+            bail!(Failure::new("no_invoices", "name the files to send"));
+        }
         if args.as_stated {
             session.firm.confirm_invoices(|_| true)?;
         }
         return save(session, json!({}), out).await;
     };
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
+    // The changes are shown against the servers' newest book.
+    let fetched = session.fetch().await;
+    if args.add {
+        session.ensure_list_is_current().context("nothing was sent")?;
+    }
     let changes = session.changes(&import.items, earlier)?;
     let report = summary(&import, changes.as_ref());
     if !out.json {
@@ -119,10 +130,10 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         bail!(Failure::new("no_invoices", message).with_report(report));
     }
 
-    session.fetch().await.context("not saved")?;
+    fetched.context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier).context("nothing was sent")?;
-    save(session, report, out).await
+    save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
 }
 
 #[derive(clap::Args)]
@@ -146,8 +157,12 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
         "no such invoice is listed. If withdrawing it failed before, run `{} send`",
         crate::program()
     );
-    ensure!(withdrawn > 0 || args.all, Failure::new("no_such_invoice", missing));
-    save(session, json!({"withdrawn": withdrawn}), out).await
+    if withdrawn == 0 && !args.all {
+        session.look_for_a_newer_book().await?;
+        bail!(Failure::new("no_such_invoice", missing));
+    }
+    let sending = if args.all { Sending::Whole } else { Sending::Edit };
+    save_as(session, sending, json!({"withdrawn": withdrawn}), out).await
 }
 
 #[derive(clap::Args)]
@@ -169,7 +184,10 @@ pub struct PayDay {
 pub async fn pay_day(session: &Session, args: PayDay, out: Output) -> Result<()> {
     let which = named(Some(&args.counterparty), args.number.as_deref());
     let invoices = session.firm.set_pay_day(which, args.date.map(day_of))?;
-    ensure!(invoices > 0, Failure::new("no_such_invoice", "no such invoice is listed"));
+    if invoices == 0 {
+        session.look_for_a_newer_book().await?;
+        bail!(Failure::new("no_such_invoice", "no such invoice is listed"));
+    }
     save(session, json!({"invoices": invoices}), out).await
 }
 
@@ -182,24 +200,46 @@ fn named(id: Option<&str>, number: Option<&str>) -> impl Fn(&Invoice) -> bool {
     }
 }
 
-/// Sends the list, and prints `report` with the receipts added.
+/// Whether a sending may replace a newer book than the folder knows.
+#[derive(Clone, Copy)]
+pub enum Sending {
+    /// It may, and says so: a person has just given the whole list.
+    Whole,
+    /// It may not: it builds on the list here, or nobody is there to be told.
+    Edit,
+}
+
+/// Sends the list after an edit, and prints `report` with the receipts added.
 pub async fn save(session: &Session, report: Value, out: Output) -> Result<()> {
+    save_as(session, Sending::Edit, report, out).await
+}
+
+async fn save_as(session: &Session, sending: Sending, report: Value, out: Output) -> Result<()> {
     let show = |receipt: &Receipt| {
         if !out.json {
             eprintln!("  receipt from {}", printable(&session.firm.charter().operator(receipt.server).name));
         }
     };
-    save_showing(session, report, out, show).await.map(drop)
+    save_showing(session, sending, report, out, show).await.map(drop)
 }
 
 /// The same, showing each receipt as it comes. Gives a sentence for each invoice that was held back.
 pub async fn save_showing(
     session: &Session,
+    sending: Sending,
     mut report: Value,
     out: Output,
     show: impl Fn(&Receipt),
 ) -> Result<Vec<String>> {
-    let saved = session.firm.send(show).await.context("not saved")?;
+    let tell = |changes: Differences| {
+        eprint!("{REPLACES_A_NEWER_BOOK}{}", printable(&describe_changes(&changes)?));
+        report["replaced_newer_book"] = json!(changes);
+        Ok(())
+    };
+    let saved = match sending {
+        Sending::Whole => session.send_whole(tell, show).await.context("not saved")?,
+        Sending::Edit => session.firm.send(show).await.context("not saved")?,
+    };
     if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
         eprintln!("{}", crate::session::SUSPENDED);
     }

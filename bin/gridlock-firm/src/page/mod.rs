@@ -87,6 +87,7 @@ impl App {
             ("PUT", "file") => return self.add_file(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,
+            ("POST", "recover") => return self.recover().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,
@@ -145,6 +146,7 @@ pub fn sentence(error: &anyhow::Error) -> String {
             cooperative, and choose it under “The cooperative's file”"
                 .into()
         }
+        Some(Error::NewerBook(_)) => format!("{error:#}").replace(" with `recover`", ""),
         _ => format!("{error:#}").replace(crate::session::AS_STATED, ""),
     };
     let mut chars = text.chars();

@@ -72,8 +72,12 @@ impl App {
             }
         }
 
-        let mut book = None;
-        if let Some(Saved { admission, receipts }) = firm.receipts()?.pop() {
+        let newer = self.session.ensure_list_is_current().err();
+        let has_newer_book = matches!(newer, Some(Error::NewerBook(_)));
+        let trouble = trouble.or(newer.map(|error| sentence(&error.into())));
+        let (mut book, newest) = (None, firm.saved_book()?);
+        let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
+        if let Some(Saved { admission, receipts }) = own {
             let has_expired = has_expired(firm, admission.run, cooperative.open_run).await;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
@@ -83,7 +87,10 @@ impl App {
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         overview["trouble"] = json!(trouble.or(fetched.is_suspended.then(|| SUSPENDED.into())));
-        overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
+        overview["has_newer_book"] = json!(has_newer_book);
+        overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
+        overview["is_unsaved"] =
+            json!(!has_newer_book && !self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Padding};
-use gridlock_bookkeeping::{Item, Severity};
+use gridlock_bookkeeping::{Differences, Item, Severity};
 use gridlock_client::Choices;
 use gridlock_protocol::{Receipt, RunId, day_of};
 use jiff::civil::Date;
@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use super::{App, sentence};
 use crate::failure;
-use crate::session::{Booked, Earlier, describe_doubt};
+use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -33,6 +33,8 @@ pub struct Progress {
     receipts: Vec<u8>,
     /// Why each invoice that was held back is.
     held_back: Vec<String>,
+    /// That a newer book is replaced, and how it differs.
+    replaced: Option<String>,
     /// Whether confirming the amounts would help.
     may_confirm: bool,
     outcome: Option<Outcome>,
@@ -83,6 +85,12 @@ impl App {
         self.start(Edit::PayDay(invoice, date))
     }
 
+    /// Takes over a newer book.
+    pub async fn recover(&self) -> Result<Value> {
+        let _one_at_a_time = self.draft.lock().await;
+        self.session.recover().await.map(|()| Value::Null)
+    }
+
     /// Answers whether a book is being sent for it.
     pub async fn choose(self: &Arc<Self>, choices: Choices) -> Result<Value> {
         let _one_at_a_time = self.draft.lock().await;
@@ -114,6 +122,10 @@ impl App {
     async fn send(&self, edit: Edit) -> Result<RunId> {
         let firm = &self.session.firm;
         self.session.fetch().await?;
+        let is_whole = matches!(edit, Edit::Replace(..) | Edit::Withdraw(None));
+        if !is_whole {
+            self.session.ensure_list_is_current()?;
+        }
         let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
         match edit {
             Edit::Replace(items, order) => {
@@ -145,7 +157,16 @@ impl App {
                 }
             });
         };
-        let saved = firm.send(show).await?;
+        let tell = |Differences { added, changed, dropped, .. }| {
+            let (added, changed, dropped) = (added.len(), changed.len(), dropped.len());
+            let text = format!(
+                "{REPLACES_A_NEWER_BOOK} Against it: {added} new, {changed} changed, {dropped} dropped."
+            );
+            self.progress.send_modify(|progress| progress.replaced = Some(text));
+            Ok(())
+        };
+        let saved =
+            if is_whole { self.session.send_whole(tell, show).await? } else { firm.send(show).await? };
         let held_back = firm.doubts()?.iter().map(describe_doubt).collect();
         self.progress.send_modify(|progress| progress.held_back = held_back);
         Ok(saved.admission.run)

@@ -6,7 +6,7 @@ use gridlock_book::{Padding, Side};
 use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
-use super::Firm;
+use super::{BookRef, Firm};
 use crate::{Error, backup::OpenBook, client::AccountReplies, directory::Profile};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
@@ -46,12 +46,13 @@ impl Firm {
 
     /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
     /// [choices](Self::choices) and at least its [padding](Self::padding). This is for a directory that holds only
-    /// a key, be it the old one or its replacement.
+    /// a key, be it the old one or its replacement, or that has met a [newer book](Self::newer_book).
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         self.check_trusting_period()?;
         let account = self.account().await?;
         self.catch_up(&account).await?;
+        let follows = [BookRef::newest_in(&account)];
         if let Some(newest) = &account.book {
             let OpenBook { rows, choices, padding, .. } = OpenBook::of(&self.directory.book(newest.id())?)?;
             let profile = self.directory.profile()?;
@@ -63,7 +64,10 @@ impl Firm {
                 hide_partners: padding.hide_partners || profile.padding.hide_partners,
             };
             self.directory.write_profile(&Profile { choices, padding, ..profile })?;
-            self.directory.write_invoices(&Vec::from_iter(rows.into_iter().map(|row| row.listed)))?;
+            self.directory.write_list(&Vec::from_iter(rows.into_iter().map(|row| row.listed)), &follows)?;
+            self.directory.write_unsaved(false)?;
+        } else if self.newer_book()?.is_some() {
+            self.directory.write_list(&[], &follows)?;
             self.directory.write_unsaved(false)?;
         }
         Ok(())
@@ -72,6 +76,7 @@ impl Firm {
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         self.note_charter_in_force()?;
+        self.note_newest(account)?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);

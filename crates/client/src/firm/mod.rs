@@ -3,6 +3,7 @@
 mod charter;
 mod fetch;
 mod members;
+mod newer;
 mod notices;
 mod send;
 
@@ -19,7 +20,7 @@ use gridlock_protocol::{
 };
 use serde::Serialize;
 
-pub use self::{fetch::Fetched, members::Members};
+pub use self::{fetch::Fetched, members::Members, newer::BookRef};
 use crate::{
     Basis, Choices, Client, Doubt, Error, Listed, Owner,
     backup::OpenBook,
@@ -169,11 +170,19 @@ impl Firm {
         self.directory.is_unsaved()
     }
 
-    /// The invoices of the newest book that was saved from here, with amounts as they were given. They differ from
-    /// the list if that was changed and then not saved.
+    /// The newest book that is here and is known to be admitted, wherever it was sent from.
+    pub fn saved_book(&self) -> Result<Option<BookId>, Error> {
+        let own = self.receipts()?.pop().map(|saved| (saved.admission.sequence, Some(saved.admission.book)));
+        let newest = own.max(self.directory.newest()?.map(|book| (book.sequence, book.id)));
+        let here = self.directory.book_ids()?;
+        Ok(newest.and_then(|(_, id)| id).filter(|id| here.contains(id)))
+    }
+
+    /// The invoices of [that book](Self::saved_book), with amounts as they were given. They differ from the list if
+    /// that was changed and then not saved.
     pub fn saved_invoices(&self) -> Result<Option<Vec<Invoice>>, Error> {
-        let Some(saved) = self.receipts()?.pop() else { return Ok(None) };
-        Ok(Some(self.sent_as(saved.admission.book)?.0.into_iter().map(|listed| listed.invoice).collect()))
+        let Some(book) = self.saved_book()? else { return Ok(None) };
+        Ok(Some(self.sent_as(book)?.0.into_iter().map(|listed| listed.invoice).collect()))
     }
 
     /// The list, with amounts less the setoffs in all statements fetched so far, and without [`Self::doubts`].
@@ -341,7 +350,14 @@ impl Firm {
         }
         let header = |&id| Ok(self.directory.book(id)?.header().clone());
         let mut headers = runs_of.keys().map(header).collect::<Result<Vec<_>, Error>>()?;
-        headers.sort_by_key(|header| header.sequence);
+        // Of the attempts with one sequence number, the one that was admitted comes last, or else the latest.
+        let (followed, newest) = (self.directory.followed()?, self.directory.newest()?);
+        let saved: HashSet<_> = self.receipts()?.iter().map(|saved| saved.admission.book).collect();
+        headers.sort_by_cached_key(|header| {
+            let (id, book) = (header.id(), BookRef::of(header));
+            let is_admitted = !runs_of[&id].is_empty() || saved.contains(&id) || newest == Some(book);
+            (header.sequence, is_admitted, followed.iter().position(|&it| it == book), id)
+        });
 
         let mut history = History::default();
         for id in headers.iter().map(BookHeader::id) {

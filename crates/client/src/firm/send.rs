@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use gridlock_book::{Book, Entry};
 use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId, Saved};
 
-use super::Firm;
+use super::{BookRef, Firm};
 use crate::{
     Draft, Error, Listed, SealedBook,
     backup::{self, OpenBook, Row},
@@ -22,7 +22,8 @@ impl Firm {
     ///
     /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those
     /// of a run that is still in progress are taken off by the servers, on shares. An invoice that is
-    /// among [`Self::doubts`] is held back.
+    /// among [`Self::doubts`] is held back. It fails with [`Error::NewerBook`] rather than undo a book that was
+    /// saved from elsewhere.
     pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
         let _lock = self.directory.lock()?;
         self.directory.write_unsaved(true)?;
@@ -31,8 +32,15 @@ impl Firm {
             self.check_trusting_period()?;
             let account = self.client.account(&self.owner).await?;
             self.catch_up(&account).await?;
+            let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
+            if !newest.is_known_to(&followed) {
+                return Err(Error::NewerBook(newest));
+            }
             let book = self.next_book(&account)?;
             self.directory.write_book(&book)?;
+            let attempt = BookRef::of(book.header());
+            followed.retain(|it| it.sequence > newest.sequence && *it != attempt);
+            self.directory.write_list(&self.invoices()?, &[&[newest], &followed[..], &[attempt]].concat())?;
             crate::files::kept().await;
             match self.client.save_watching(&book, &mut watch).await {
                 Ok(saved) => {
@@ -71,17 +79,17 @@ impl Firm {
         let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
         let backup = backup::pack(shape, choices, padding, rows)?;
 
-        // Books whose fate is unknown count too, so that none of them can overtake this one.
-        let newest = headers.iter().map(|header| header.sequence).fold(account.sequence, u64::max);
-        let draft = Draft { sequence: newest, accounts_for: account.published, shape, slots: bytes, backup };
+        let sequence = account.sequence;
+        let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };
         let seal = |draft| SealedBook::seal(self.charter(), &self.owner, draft);
-        // The same book again is a retry, if it is not admitted yet or was saved for the open run.
+        // A book that was saved for the open run is only sent again, unless an attempt since could yet overtake it.
         let again = seal(draft.clone());
         let is_current =
             |saved: &Saved| saved.admission.book == again.id() && saved.admission.run >= account.open_run;
-        let is_retry = headers.contains(again.header())
-            && (newest > account.sequence || receipts.iter().any(is_current));
-        Ok(if is_retry { again } else { seal(Draft { sequence: newest + 1, ..draft }) })
+        let is_retry =
+            receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
+        // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
+        Ok(if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) })
     }
 
     /// Finds books whose last statement is gone. Servers keep it until a later book accounts for it, so

@@ -66,6 +66,8 @@ type Key = (FirmTag, Side, FirmTag, u64);
 
 pub struct Model {
     pub conduct: [Conduct; SERVERS],
+    /// Servers are too busy for all other books.
+    pub takes_books_of: fn(&BookHeader) -> bool,
     members: HashMap<FirmTag, PublicKey>,
     books: HashMap<BookId, Stored>,
     closed: u64,
@@ -102,7 +104,16 @@ impl Cooperative {
         let (charter, keys, sockets) = Self::found(limits).await;
         let (members, books, closed, abandoned, published, setoffs) = Default::default();
         let conduct = [Conduct::Honest; SERVERS];
-        let model = Model { conduct, members, books, closed, abandoned, published, setoffs };
+        let model = Model {
+            conduct,
+            takes_books_of: |_| true,
+            members,
+            books,
+            closed,
+            abandoned,
+            published,
+            setoffs,
+        };
         let this =
             Arc::new(Self { charter, keys, scratch: tempfile::tempdir().unwrap(), model: model.into() });
         for (server, socket) in ServerId::ALL.into_iter().zip(sockets) {
@@ -253,6 +264,7 @@ impl Cooperative {
     fn store(&self, me: ServerId, deposit: Deposit) -> Result<(), Refusal> {
         deposit.check(me)?;
         let (header, model) = (deposit.signed.header.clone(), &mut *self.model());
+        (model.takes_books_of)(&header).then_some(()).ok_or(Refusal::Busy)?;
         let key = model.members.get(&header.firm).ok_or(Refusal::UnknownFirm)?;
         deposit.signed.verify(self.charter.id(), key).map_err(|_| Refusal::Unauthorised)?;
         let open = RunId(model.closed + 1);

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod cooperative;
+mod folders;
 mod liars;
 mod nights;
 mod quorums;
@@ -36,6 +37,12 @@ fn mutual(firm: &Firm, a_owes: u64, b_owes: u64) -> Vec<Invoice> {
 async fn send(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) -> Saved {
     firm.replace_invoices(invoices, basis).unwrap();
     firm.send(|_| {}).await.unwrap()
+}
+
+/// Lets a new directory replace whatever book the servers hold.
+async fn supersede(firm: &Firm) {
+    firm.fetch_statements().await.unwrap();
+    firm.newer_book().unwrap().into_iter().for_each(|newer| firm.supersede(newer).unwrap());
 }
 
 /// Firms A and B, who have saved books in which they owe each other 100 and 150 cents.

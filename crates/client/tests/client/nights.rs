@@ -6,7 +6,7 @@ use gridlock_protocol::{Digest, Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
     cooperative::{Conduct, Cooperative},
-    figures, invoice, mutual, send, two_firms,
+    figures, invoice, mutual, send, supersede, two_firms,
 };
 
 pub const SHORT_MEMORY: Limits = Limits {
@@ -135,6 +135,7 @@ async fn a_firm_is_shown_all_setoffs_after_every_run_of_its_book_is_erased() {
         let new = firm.fetch_statements().await.unwrap().new;
         assert_eq!(new.iter().map(|run| figures(firm, run.0)[0].1).sum::<u64>(), 80);
     }
+    supersede(&b).await;
     send(&a, mutual(&a, 20, 70), Basis::AfterRun(RunId(4))).await;
     send(&b, mutual(&b, 100, 150), Basis::AsIssued).await;
     assert_eq!(cooperative.night(1000), 20);
@@ -202,6 +203,7 @@ async fn a_recovered_firm_hides_as_much_as_it_did() {
     for (min_slots_a_side, hide_partners) in [(0, true), (16, false), (200, true), (0, false)] {
         let (old, padding) = (cooperative.enrol("A", &key), Padding { min_slots_a_side, hide_partners });
         old.set_padding(padding).unwrap();
+        supersede(&old).await;
         let invoices = (0..30).map(|i| invoice(Side::Payable, "B", &i.to_string(), 1));
         send(&old, invoices.collect(), Basis::AsIssued).await;
 
@@ -249,6 +251,8 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
     a.client().save(&stolen).await.unwrap();
     cooperative.night(30);
 
+    let Err(Error::NewerBook(stolen)) = a.send(|_| {}).await else { panic!("the firm must be told") };
+    a.supersede(stolen).unwrap();
     assert_eq!(a.send(|_| {}).await.unwrap().admission.sequence, 78);
     assert_eq!(figures(&a, 1), [(100, 30), (150, 30)]);
     assert_eq!(open_amounts(&a), [70, 120]);

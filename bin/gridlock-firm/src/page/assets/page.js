@@ -55,7 +55,7 @@ async function saveBook(how, order) {
 }
 
 /** Returns whether it is over. */
-function showProgress({ receipts, held_back, may_confirm, outcome }) {
+function showProgress({ receipts, held_back, replaced, may_confirm, outcome }) {
   const servers = firm.operators.map((name, i) => {
     const isSigned = receipts.includes(i + 1);
     return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
@@ -64,7 +64,7 @@ function showProgress({ receipts, held_back, may_confirm, outcome }) {
   const verdict = outcome === null ? [`Not saved yet: ${receipts.length} of the 5 receipts needed.`]
     : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
     : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
-  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict),
+  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict), replaced && el("p", { className: "bad" }, replaced),
     held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
   if (outcome !== null) {
     $("stated").checked = false;
@@ -91,7 +91,8 @@ function cutoffView({ servers_up, open_run, next_cutoff, running }) {
   ];
 }
 
-function bookView(book, isUnsaved) {
+function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
+  if (is_from_elsewhere) return quiet("The servers' newest book has no receipts on this computer.");
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
   if (isUnsaved) return quiet(`Your earlier book was saved for run ${book.run}.`);
@@ -132,6 +133,13 @@ async function showFirm() {
   $("tell-question").hidden = !firm.gives_reasons && !firm.choices.tells_partners;
 }
 
+function showChoices() {
+  $("hide").checked = firm.hides_partners;
+  $("stands-days").value = firm.choices.stands_days ?? "";
+  $("drop-days").value = firm.choices.days_before_paying ?? "";
+  $("tell").checked = firm.choices.tells_partners;
+}
+
 function newPageView(hash) {
   return [
     el("strong", {}, "The cooperative has a new version of this page. "), "Save it in place of this one, and check that its fingerprint (SHA-256) is ",
@@ -160,20 +168,25 @@ function joiningView() {
   ];
 }
 
+function troubleView({ trouble, has_newer_book }) {
+  const takeOver = guarded(() => call("POST", "recover").then(showFirm).then(showChoices).then(showOverview));
+  return [trouble, has_newer_book && [" ", link("Take the newer book over", takeOver)]];
+}
+
 async function showOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere]);
   const runs = overview.statements.length;
   if (overview.amendments !== shownAmendments) await showFirm();
   shownAmendments = overview.amendments;
   if (lasting !== shownOverview) {
     fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
-    fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
+    fill($("enrolment"), overview.is_enrolled ? troubleView(overview) : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
     $("unsaved").hidden = !overview.is_unsaved;
     await showOpenInvoices();
-    fill($("book"), bookView(overview.book, overview.is_unsaved));
+    fill($("book"), bookView(overview));
     fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
   }
   if (runs !== shownRuns && !isSending) {
@@ -201,10 +214,7 @@ await start().catch((error) => {
 });
 await showFirm();
 $("work").hidden = false;
-$("hide").checked = firm.hides_partners;
-$("stands-days").value = firm.choices.stands_days ?? "";
-$("drop-days").value = firm.choices.days_before_paying ?? "";
-$("tell").checked = firm.choices.tells_partners;
+showChoices();
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
 $("send-again").onclick = guarded(() => saveBook("send-again"));

@@ -1,0 +1,48 @@
+//! One firm in several folders, against seven real servers.
+
+use std::fs;
+
+use gridlock_protocol::Limits;
+use serde_json::json;
+
+use crate::firm::{CHARTER, Workdir};
+
+#[test]
+fn every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let rows = "payable,b,1,500.00\npayable,b,2,70.00";
+    workdir.send("A", rows, "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.run("firm withdraw --dir laptop --counterparty b --number 1").unwrap();
+
+    let on_a = |words: &str| format!("firm --dir A {words}");
+    for words in ["check open.csv", "status"] {
+        assert_eq!(workdir.run(&on_a(words)).unwrap()["has_newer_book"], true, "{words}");
+    }
+    for words in [
+        "watch open.csv --once",
+        "send",
+        "send --add open.csv",
+        "withdraw --counterparty b --number 2",
+        "withdraw --counterparty b --number 9",
+        "pay-day --counterparty b 2040-01-01",
+        "choose --drop-out-days 3",
+        "list-for --counterparty b --out list.json",
+    ] {
+        assert_eq!(workdir.error_of(&on_a(words)), "newer_book", "{words}");
+    }
+
+    // The export still has the paid bill, and must not undo the book that is taken over.
+    assert_eq!(workdir.run(&on_a("recover")).unwrap()["invoices"], 1);
+    assert_eq!(workdir.error_of(&on_a("watch open.csv --once")), "old_files");
+    assert_eq!(workdir.run("firm status --dir laptop").unwrap()["has_newer_book"], false);
+    fs::write(dir.path().join("open.csv"), "side,counterparty,number,amount\npayable,b,3,1.00").unwrap();
+    assert_eq!(workdir.run(&on_a("watch open.csv --once")).unwrap()["event"], "saved");
+
+    let replaced = workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].clone();
+    assert_eq!(replaced["dropped"][0]["number"], json!("3"));
+    assert!(workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].is_null());
+}

@@ -1,0 +1,97 @@
+//! Noticing that the servers hold a newer book than the one that the list comes from.
+//!
+//! The key may be on a second computer or with a thief, and the directory may come back from a backup. So the list is
+//! stored with the books that it follows, and is sent only while the servers' newest is one of them. A book is
+//! noted there before it leaves, so that a sending which failed or was killed is not taken for a stranger's.
+//!
+//! Each book has the sequence number after the servers' newest, and servers admit one book for each number. That makes
+//! a sending a compare-and-swap: of two computers that race, one is refused.
+
+use std::collections::HashMap;
+
+use gridlock_protocol::{Account, BookHeader, BookId};
+use serde::{Deserialize, Serialize};
+
+use super::Firm;
+use crate::{Error, Listed, backup::OpenBook, directory::Profile, history::key};
+
+/// One of a firm's books, by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookRef {
+    /// Its sequence number.
+    pub sequence: u64,
+    /// Its id, unless the servers no longer keep it.
+    pub id: Option<BookId>,
+}
+
+impl BookRef {
+    /// The newest in an account. Before the first book its sequence number is 0.
+    pub(super) fn newest_in(account: &Account) -> Self {
+        Self { sequence: account.sequence, id: account.book.as_ref().map(BookHeader::id) }
+    }
+
+    pub(super) fn of(header: &BookHeader) -> Self {
+        Self { sequence: header.sequence, id: Some(header.id()) }
+    }
+
+    /// Whether it is one of `followed`, or older than all of them.
+    pub(super) fn is_known_to(self, followed: &[Self]) -> bool {
+        let is_it = |it: &Self| it.sequence == self.sequence && (self.id.is_none() || it.id == self.id);
+        let oldest = followed.iter().map(|it| it.sequence).min().unwrap_or(1);
+        self.sequence < oldest.max(1) || followed.iter().any(is_it)
+    }
+}
+
+impl Firm {
+    /// The servers' newest book as of the last fetch or sending, if the list here does not come from it. Then
+    /// [`Self::send`] refuses until [`Self::recover`] or [`Self::supersede`]. It needs no network.
+    pub fn newer_book(&self) -> Result<Option<BookRef>, Error> {
+        let followed = self.directory.followed()?;
+        Ok(self.directory.newest()?.filter(|newest| !newest.is_known_to(&followed)))
+    }
+
+    /// Whether this account has a newer book than the list comes from. It has if the list cannot be read.
+    pub fn is_behind(&self, account: &Account) -> bool {
+        !BookRef::newest_in(account).is_known_to(&self.directory.followed().unwrap_or_default())
+    }
+
+    /// Lets the next sending replace this newer book. Call it only when somebody has just given the whole list anew,
+    /// and tell them.
+    ///
+    /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
+    /// invoices, and its choices unless those were changed here.
+    pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        if let Some(id) = newer.id
+            && self.is_under_present_key(id)?
+        {
+            let (theirs, choices) = self.sent_as(id)?;
+            let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
+            let pay_days: HashMap<_, _> = theirs.iter().map(|it| (identity(it), it.pay_day)).collect();
+            for listed in &mut list {
+                listed.pay_day = pay_days.get(&identity(listed)).copied().unwrap_or(listed.pay_day);
+            }
+            let last = self.directory.followed()?.last().and_then(|last| last.id);
+            let last = last.and_then(|id| OpenBook::of(&self.directory.book(id).ok()?).ok());
+            let profile = self.directory.profile()?;
+            if profile.choices == last.map(|book| book.choices).unwrap_or_default() {
+                self.directory.write_profile(&Profile { choices, ..profile })?;
+            }
+        }
+        self.directory.write_unsaved(true)?;
+        self.directory.write_list(&list, &[newer])
+    }
+
+    /// Whether this book is here and its seeds come from the firm's present key. If not, it may be a thief's.
+    pub fn is_under_present_key(&self, id: BookId) -> Result<bool, Error> {
+        Ok(self.directory.book_ids()?.contains(&id) && self.directory.book(id)?.is_under(&self.owner))
+    }
+
+    /// Keeps what five servers have said, for [`Self::newer_book`].
+    pub(super) fn note_newest(&self, account: &Account) -> Result<(), Error> {
+        let newest = BookRef::newest_in(account);
+        let is_noted = self.directory.newest().is_ok_and(|noted| noted == Some(newest));
+        if is_noted { Ok(()) } else { self.directory.write_newest(newest) }
+    }
+}

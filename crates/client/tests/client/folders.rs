@@ -1,0 +1,160 @@
+//! One key in several directories: no saved book is undone without a word.
+
+use std::fs;
+
+use gridlock_book::{Day, Padding, Side};
+use gridlock_client::{Basis, Choices, Error, Firm};
+use gridlock_protocol::{Limits, Refusal, Response, SecretKey};
+
+use crate::{
+    cooperative::{
+        Conduct::{self, Honest, Liar},
+        Cooperative,
+    },
+    invoice,
+    liars::BRIEFLY,
+    mutual, send, two_firms,
+};
+
+/// Stores a book, and gives no receipt for it.
+const NO_RECEIPT: Conduct = Liar(|response| match response {
+    Response::Receipt(_) => Refusal::Busy.into(),
+    other => other,
+});
+
+async fn second_computer(cooperative: &Cooperative, key: &SecretKey) -> Firm {
+    let firm = cooperative.enrol("A", key);
+    firm.recover().await.unwrap();
+    firm
+}
+
+async fn withdraw(firm: &Firm, number: &str) -> Result<(), Error> {
+    firm.withdraw_invoices(|invoice| invoice.number == number).unwrap();
+    firm.send(|_| {}).await.map(drop)
+}
+
+fn numbers(firm: &Firm) -> Vec<String> {
+    firm.invoices().unwrap().into_iter().map(|listed| listed.invoice.number).collect()
+}
+
+#[tokio::test]
+async fn a_stale_list_is_not_sent_although_two_liars_hide_the_newer_book() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    withdraw(&office, "1").await.unwrap();
+    cooperative.model().conduct[..2].fill(Liar(|mut response| {
+        if let Response::Account(account) = &mut response {
+            (account.sequence, account.book) = (1, None);
+        }
+        response
+    }));
+    laptop.fetch_statements().await.unwrap();
+    for _ in 0..2 {
+        assert!(matches!(withdraw(&laptop, "2").await, Err(Error::NewerBook(_))));
+    }
+    assert_eq!(cooperative.night(1000), 0);
+
+    laptop.recover().await.unwrap();
+    assert_eq!((numbers(&laptop), laptop.newer_book().unwrap()), (vec!["2".to_owned()], None));
+    withdraw(&laptop, "2").await.unwrap();
+    assert!(matches!(office.send(|_| {}).await, Err(Error::NewerBook(_))));
+    assert!(office.newer_book().unwrap().is_some());
+}
+
+#[tokio::test]
+async fn two_liars_cannot_make_up_a_newer_book() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    let boaster = Liar(|mut response| {
+        if let Response::Account(account) = &mut response {
+            account.sequence += 1;
+        }
+        response
+    });
+    cooperative.model().conduct.fill(Liar(|_| Refusal::Busy.into()));
+    cooperative.model().conduct[..2].fill(boaster);
+    assert!(!a.fetch_statements().await.unwrap().complete);
+    assert_eq!(a.newer_book().unwrap(), None);
+    cooperative.model().conduct[2..].fill(Honest);
+    withdraw(&a, "1").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_sending_that_got_no_receipts_is_not_taken_for_a_strangers() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.model().conduct.fill(NO_RECEIPT);
+    a.withdraw_invoices(|invoice| invoice.number == "1").unwrap();
+    let is_admitted = async { while a.account().await.unwrap().sequence < 2 {} };
+    // The sending is dropped, as if its program had been killed.
+    tokio::select! {
+        _ = a.send(|_| {}) => panic!("it has no receipts"),
+        () = is_admitted => {}
+    }
+    cooperative.model().conduct.fill(Honest);
+    a.fetch_statements().await.unwrap();
+    assert_eq!(a.newer_book().unwrap(), None);
+    withdraw(&a, "2").await.unwrap();
+}
+
+/// Each has asked for the account before the other's book is admitted, and one has a failed attempt behind it.
+#[tokio::test]
+async fn of_two_computers_that_race_one_is_refused() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let books = || fs::read_dir(cooperative.scratch.path().join("A-2/books")).unwrap().count();
+    let until_books = async |count| {
+        while books() < count {
+            tokio::time::sleep(BRIEFLY / 100).await;
+        }
+    };
+    cooperative.model().takes_books_of = |_| false;
+    laptop.set_padding(Padding { min_slots_a_side: 16, hide_partners: false }).unwrap();
+    laptop.add_invoices(vec![invoice(Side::Payable, "B", "3", 1)], Basis::AsIssued).unwrap();
+    tokio::select! {
+        _ = laptop.send(|_| {}) => panic!("it has no receipts"),
+        () = until_books(2) => {}
+    }
+    laptop.add_invoices(vec![invoice(Side::Payable, "B", "4", 1)], Basis::AsIssued).unwrap();
+    let overtake = async {
+        until_books(3).await;
+        cooperative.model().takes_books_of = |header| header.shape.slots() < 32;
+        withdraw(&office, "1").await.unwrap();
+        cooperative.model().takes_books_of = |_| true;
+    };
+    let (outcome, ()) = tokio::join!(laptop.send(|_| {}), overtake);
+    assert!(matches!(outcome, Err(Error::NewerBook(_))));
+    assert_eq!(cooperative.night(1000), 0);
+}
+
+#[tokio::test]
+async fn an_old_list_that_is_put_back_alone_is_known_as_old() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    let path = cooperative.scratch.path().join("A-0/invoices.json");
+    let old = fs::read(&path).unwrap();
+    withdraw(&a, "1").await.unwrap();
+    fs::write(path, old).unwrap();
+    assert!(matches!(withdraw(&a, "2").await, Err(Error::NewerBook(_))));
+}
+
+#[tokio::test]
+async fn a_whole_new_list_keeps_the_newer_books_pay_days_and_choices() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let choices = Choices { stands_days: Some(7), ..Choices::default() };
+    office.set_choices(choices).unwrap();
+    office.set_pay_day(|invoice| invoice.number == "1", Some(Day(60_000))).unwrap();
+    office.send(|_| {}).await.unwrap();
+
+    laptop.replace_invoices(mutual(&laptop, 90, 150), Basis::AsIssued).unwrap();
+    crate::supersede(&laptop).await;
+    send(&laptop, mutual(&laptop, 90, 150), Basis::AsIssued).await;
+    assert_eq!(
+        (laptop.invoices().unwrap()[0].pay_day, laptop.choices().unwrap()),
+        (Some(Day(60_000)), choices)
+    );
+}
