@@ -18,6 +18,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
 
 Servers:
+- [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
+- [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 
 Firms:
 

@@ -212,6 +212,7 @@ impl Terms {
             limits.statement_retention_runs,
             limits.max_book_slots,
             limits.max_run_slots,
+            limits.max_kept_megabytes,
             limits.max_books_a_run,
             limits.refresh_every_runs,
         ];

@@ -150,6 +150,7 @@ fn bad_charters_say_what_is_wrong() {
         ("22:00", "25:00", "line "),
         ("book_expiry_runs", "book_expiry_days", "unknown field"),
         ("book_expiry_runs = 30", "book_expiry_runs = 0", "zero"),
+        ("[limits]", "[limits]\nmax_kept_megabytes = 0", "zero"),
         ("enrolment_signatures = 3", "enrolment_signatures = 2", "from 3 to 7"),
         ("one.example:7400", "one.example", "host:port"),
         (&second, &first, "listed twice"),

@@ -16,6 +16,8 @@ use crate::symmetry::{Anonymous, Unordered};
 const LIARS: usize = 2;
 const HOUR_MS: i64 = 3_600_000;
 const LATE_BOOK_IS_OUT: &str = "a book that was sent after the cutoff is not in the run";
+const LATE_COMPLETION_IS_OUT: &str =
+    "a book that is completed once the cutoff is known to have passed is not in the run";
 const NOT_EARLY: &str = "no run closes before its cutoff";
 
 /// Cutoffs are at midnight.
@@ -65,6 +67,8 @@ struct World {
     servers: Unordered<Server>,
     today: Day,
     was_saved_in_time: bool,
+    /// Whether the early book was still unsaved when four honest servers had told the log that the cutoff has passed.
+    was_left_too_late: bool,
     /// The first run's books, as they were when it closed.
     input: Option<Vec<BookId>>,
 }
@@ -118,7 +122,8 @@ impl Model for Close {
             .for_each(|id| state.apply(&self.charter, id, Command::Clock(today.noon_ms())));
         let server = |index| Server { is_liar: index < LIARS, reading: Some(today), attestations: [None; 2] };
         let servers = Unordered(std::array::from_fn(server));
-        let empty = World { state, servers, today, was_saved_in_time: false, input: None };
+        let empty =
+            World { state, servers, today, was_saved_in_time: false, was_left_too_late: false, input: None };
         let attest =
             |world, server| self.next_state(&world, Action::Attest { server, sent: today, dated: today });
         let saved = ServerId::ALL.into_iter().try_fold(empty.clone(), attest);
@@ -157,6 +162,9 @@ impl Model for Close {
         }
         world.was_saved_in_time |=
             world.today == BeforeTheCutoff && self.has_receipts(&world, BeforeTheCutoff);
+        let know =
+            world.servers.iter().filter(|server| !server.is_liar && server.reading == Some(AfterTheCutoff));
+        world.was_left_too_late |= know.count() >= 4 && !self.has_receipts(&world, BeforeTheCutoff);
         world.input = before.input.clone().or_else(|| self.input(&world));
         for (id, server) in ServerId::ALL.into_iter().zip(world.servers.iter_mut()) {
             server.attestations = world.state.attestations(id);
@@ -172,6 +180,9 @@ impl Model for Close {
             }),
             Property::always(LATE_BOOK_IS_OUT, |model: &Self, world: &World| {
                 world.book_in_first_run() != Some(model.books[1])
+            }),
+            Property::always(LATE_COMPLETION_IS_OUT, |model: &Self, world: &World| {
+                !world.was_left_too_late || world.book_in_first_run() != Some(model.books[0])
             }),
             Property::always(
                 "a book that was saved before the cutoff is in the run",

@@ -92,7 +92,8 @@ impl Firm {
     /// Tries every statement that any server mentions. A malicious server can waste a few seconds by this.
     async fn follow_unconfirmed(&self, accounts: &[Account]) -> Result<(), Error> {
         let here = self.directory.runs()?;
-        let kept = self.charter().limits().statement_retention_runs as usize + MOST_BEYOND_RETENTION;
+        let kept =
+            MOST_BEYOND_RETENTION.saturating_add(self.charter().limits().statement_retention_runs as usize);
         let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
         let fetch = |run| {
             let firm = self.clone().with_timeout(UNCONFIRMED_TIMEOUT.min(self.client.timeout()));

@@ -54,7 +54,10 @@ impl State {
             return Vec::new();
         }
         let mut changed = self.make_room_for_word(author, &book);
-        self.firms.entry(book.firm).and_modify(|firm| firm.count_holder(author, book, now_ms));
+        self.firms.entry(book.firm).and_modify(|firm| {
+            firm.count_holder(author, book, now_ms);
+            firm.redate_pending(self.calendar.earliest_dates_ms());
+        });
         changed.extend(self.try_to_admit(charter, book.firm));
         changed
     }
@@ -74,7 +77,7 @@ impl State {
         let (book, period, run) = firm.held_by_five().into_iter().find_map(|(book, readings_ms)| {
             let period = self.calendar.period_of_book(&charter.terms().schedule, readings_ms)?;
             let run = match period {
-                Period::OpenRun => firm.earliest_run(self.open),
+                Period::OpenRun => self.open,
                 Period::NextRun => self.open.next(),
                 Period::Later => return None,
             };
@@ -117,7 +120,7 @@ impl State {
 
     /// Where a book stands: admitted, `None` if five attestations would admit it now, or refused.
     pub fn verdict(&self, charter: &Charter, book: &Summary) -> Result<Option<Admission>, Refusal> {
-        self.verdict_for(charter, book, self.firm(book.firm)?.earliest_run(self.open))
+        self.verdict_for(charter, book, self.firm(book.firm)?.likely_run(self.open))
     }
 
     /// The same, where a new book would be for `run`.
