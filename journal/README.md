@@ -24,6 +24,8 @@ Servers:
 Firms:
 
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
+- [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
+- [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 
 Clearing:
 

@@ -103,6 +103,22 @@ async function bookkeeping(page, link, bakery) {
     await page.locator("#contacts").waitFor({ state: "hidden" });
   });
 
+  await step("contacts come from a list that is chosen as one, and not from a dropped file", async () => {
+    const csv = (name, text) => ({ name, mimeType: "text/csv", buffer: Buffer.from(text) });
+    const list = csv("list.csv", `Name,VatId\nNewcomer,${HOTEL}\n`);
+    await page.locator("#picker").setInputFiles([list, csv("new.csv", "side,counterparty,name,number,amount\npayable,,Newcomer,1,1.00\n")]);
+    await page.getByLabel("Id of Newcomer").waitFor();
+    const [chooser] = await Promise.all([page.waitForEvent("filechooser"), page.locator("#choose-contacts").click()]);
+    await chooser.setFiles(list);
+    await see("Remembered from list.csv: 1 id.");
+    await page.locator("#contacts").waitFor({ state: "hidden" });
+    for (const name of ["list.csv", "new.csv"]) {
+      const row = page.locator("#files li", { hasText: name });
+      await row.getByText("Remove").click();
+      await row.waitFor({ state: "hidden" });
+    }
+  });
+
   await step("nothing is called saved while three servers are paused, and two do not matter", async () => {
     signal([5, 6, 7], "SIGSTOP");
     await press("Send 9 invoices");

@@ -1,6 +1,6 @@
 //! What a firm has told us once and should not be asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::normalise_firm_id;
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,39 @@ pub enum SettingsError {
 impl Settings {
     /// Remembers a contact's id, or with `None` that it is not a member.
     pub fn set_contact(&mut self, name: &str, firm_id: Option<&str>) -> Result<(), SettingsError> {
-        if let Some(blank) = [Some(name), firm_id].into_iter().flatten().find(|text| key(text).is_empty()) {
-            return Err(SettingsError::Blank(blank.to_owned()));
+        self.set_contacts([(name, firm_id)])
+    }
+
+    /// The same for many, or for none if one is blank.
+    pub fn set_contacts<'a>(
+        &mut self,
+        contacts: impl IntoIterator<Item = (&'a str, Option<&'a str>)>,
+    ) -> Result<(), SettingsError> {
+        let mut by_key = BTreeMap::new();
+        for (name, firm_id) in contacts {
+            if let Some(blank) = [Some(name), firm_id].into_iter().flatten().find(|text| key(text).is_empty())
+            {
+                return Err(SettingsError::Blank(blank.to_owned()));
+            }
+            by_key.insert(key(name), (name.trim().to_owned(), firm_id.map(normalise_firm_id)));
         }
-        self.forget_contact(name);
-        self.contacts.insert(name.trim().to_owned(), firm_id.map(normalise_firm_id));
+        self.contacts.retain(|known, _| !by_key.contains_key(&key(known)));
+        self.contacts.extend(by_key.into_values());
         Ok(())
+    }
+
+    /// Remembers those of a list's names that have one id, and says how many rows those are. A name that the list
+    /// gives to two firms is forgotten, so that it is asked about.
+    pub fn learn_contacts(&mut self, list: &[(String, String)]) -> usize {
+        let rows = || list.iter().filter(|(name, id)| !key(name).is_empty() && !key(id).is_empty());
+        let mut ids = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, id) in rows() {
+            ids.entry(key(name)).or_default().insert(key(id));
+        }
+        self.contacts.retain(|known, _| !ids.contains_key(&key(known)));
+        let plain: Vec<_> = rows().filter(|(name, _)| ids[&key(name)].len() == 1).collect();
+        self.set_contacts(plain.iter().map(|(name, id)| (&**name, Some(&**id)))).expect("none is blank");
+        plain.len()
     }
 
     /// Forgets a contact, however its name was spelt.

@@ -439,3 +439,19 @@ fn a_vat_id_with_one_wrong_digit_is_warned_of() {
     let import = import(&[Source::new("file", rows.into())], firm, &settings());
     assert_eq!((import.items.len(), import.count(Severity::Warning)), (3, 2));
 }
+
+/// One at a time, these took hours.
+#[test]
+fn a_long_list_of_contacts_is_learnt_but_for_a_name_that_two_firms_have() {
+    let mut list: Vec<_> = (0..100_000).map(|i| (format!("Firm {i}"), format!("DE{i}"))).collect();
+    let more =
+        [("Eifel Mill", "DE1"), ("eifel mill", "DE2"), ("Café Morgenrot", "DE3"), ("Hotel Rheinblick", "")];
+    list.extend(more.map(|(name, id)| (name.into(), id.into())));
+    let mut settings = settings();
+    assert_eq!(settings.learn_contacts(&list), 100_001);
+    let others = settings.contacts.keys().filter(|name| !name.starts_with("Firm"));
+    assert_eq!(
+        Vec::from_iter(others),
+        ["Café Morgenrot", "Hotel Rheinblick", "Molkerei Süd", "Total Energy Services"]
+    );
+}

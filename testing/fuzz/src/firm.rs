@@ -135,7 +135,7 @@ fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
         ("PUT", "charter", "", COOPERATIVE.to_toml().into()),
         ("PUT", "file", "notice", format!("NOTICE OF SETOFF\n----- Proof -----\n{proof}").into()),
         ("PUT", "file", "list", text(json!({"from": "F1", "to": "F0", "invoices": invoices()}))),
-        ("PUT", "file", "contacts", b"Name,VAT ID\nMiller,DE811111111\n".into()),
+        ("PUT", "contacts", "contacts", b"Name,VAT ID\nMiller,DE811111111\n".into()),
         ("DELETE", "file", "list", Vec::new()),
         ("POST", "side", "", text(json!({"name": "list", "side": Side::Payable}))),
         ("POST", "mapping", "", text(columns)),

@@ -1,13 +1,12 @@
 //! What the firm holds: statements and receipts.
 
-use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use gridlock_book::{Side, normalise_firm_id};
+use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
-use gridlock_client::{Error, Listed};
+use gridlock_client::Error;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -178,39 +177,8 @@ pub fn verify(session: &Session, out: Output) -> Result<()> {
 pub async fn recover(session: &Session, out: Output) -> Result<()> {
     session.recover().await?;
     let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
-    // The book knows the id that went with each name, so that need not be asked again.
-    session.change_settings(|settings| {
-        let named = invoices.iter().map(|Listed { invoice, .. }| (&*invoice.name, &*invoice.counterparty));
-        for (name, id) in plain_contacts(session.firm.id().as_str(), named.collect()) {
-            settings.contacts.entry(name.to_owned()).or_insert(Some(id.to_owned()));
-        }
-        Ok(())
-    })?;
+    // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
     let text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
     out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
-}
-
-/// The names, each with its id, that can mean only one firm. A supplier writes its own name on an
-/// e-invoice, and may have taken another firm's name or id.
-fn plain_contacts<'a>(own_id: &'a str, mut named: Vec<(&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
-    let ids = named.iter().map(|&(_, id)| (id, id)).chain([(own_id, own_id)]);
-    let mut meanings = HashMap::<String, HashSet<String>>::new();
-    for (text, id) in named.iter().copied().chain(ids) {
-        meanings.entry(normalise_firm_id(text)).or_default().insert(normalise_firm_id(id));
-    }
-    named.retain(|(name, _)| !name.is_empty() && meanings[&normalise_firm_id(name)].len() == 1);
-    named
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn recovery_does_not_give_a_supplier_the_name_or_id_of_another() {
-        let honest = [("Eifel Mill", "DE1"), ("Hotel", "DE2"), ("", "DE3")];
-        let impostor = [("EIFEL MILL.", "DE6"), ("de 2", "DE6"), ("DE8", "DE6")];
-        assert_eq!(plain_contacts("DE8", [impostor, honest].concat()), [("Hotel", "DE2")]);
-    }
 }

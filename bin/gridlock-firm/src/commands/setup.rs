@@ -2,11 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use gridlock_book::{Padding, normalise_firm_id};
-use gridlock_bookkeeping::{
-    DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, check_vat_id, read_contacts,
-};
+use gridlock_bookkeeping::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, check_vat_id};
 use gridlock_client::Firm;
 use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
@@ -14,7 +12,7 @@ use serde_json::json;
 use super::Output;
 use super::count;
 use crate::Modes;
-use crate::session::{Session, learn_contacts};
+use crate::session::{Session, contacts_in};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -92,17 +90,13 @@ pub struct Contact {
 pub fn contact(session: &Session, args: Contact, out: Output) -> Result<()> {
     if let Some(path) = &args.from {
         let settings = session.settings()?;
-        let lists: Option<Vec<_>> =
-            Source::gather(path)?.iter().map(|it| read_contacts(it, &settings)).collect();
-        let Some(contacts) = lists.map(|lists| lists.concat()) else {
-            bail!(
-                "{} needs a column \"Name\" or \"ContactName\", and one \"TaxNumber\" or \"Firm id\"",
-                path.display()
-            );
-        };
-        let learnt = session.change_settings(|settings| Ok(learn_contacts(settings, &contacts)))?;
+        let lists: Result<Vec<_>> =
+            Source::gather(path)?.iter().map(|it| contacts_in(it, &settings)).collect();
+        let contacts = lists?.concat();
+        let learnt = session.change_settings(|settings| Ok(settings.learn_contacts(&contacts)))?;
         let without = contacts.len() - learnt;
-        let text = format!("Remembered {}. {without} had no id.", count(learnt, "contact"));
+        let text =
+            format!("Remembered {}. {without} had no id, or a name with several.", count(learnt, "contact"));
         return out.print(json!({"remembered": learnt, "without_id": without}), text);
     }
     let Some(name) = &args.name else {

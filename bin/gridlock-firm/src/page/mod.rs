@@ -85,6 +85,7 @@ impl App {
             ("GET", "progress") => return Ok(json!(*self.progress.borrow())),
             ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
             ("PUT", "file") => return self.add_file(name, body).await,
+            ("PUT", "contacts") => return self.add_contacts(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,
             ("POST", "recover") => return self.recover().await,
@@ -102,9 +103,9 @@ impl App {
                             settings.set_meaning(question, is_debt);
                         }
                         ("POST", "contacts") => {
-                            for (name, id) in from_slice::<Vec<(String, Option<String>)>>(&body)? {
-                                settings.set_contact(&name, id.as_deref())?;
-                            }
+                            let answers: Vec<(String, Option<String>)> = from_slice(&body)?;
+                            settings
+                                .set_contacts(answers.iter().map(|(name, id)| (&**name, id.as_deref())))?;
                         }
                         ("DELETE", "contact") => settings.forget_contact(&name),
                         _ => bail!("there is no such setting"),

@@ -31,8 +31,7 @@ export async function change(method, path, body, name) {
 async function add(files) {
   $("learnt").hidden = true;
   for (const [name, file] of files) {
-    const { contacts, comparison, notice } = await call("PUT", "file", file, name);
-    if (contacts !== undefined) fill($("learnt"), `${name} is a list of contacts. Remembered: ${plural(contacts, "id")}.`).hidden = false;
+    const { comparison, notice } = await call("PUT", "file", file, name);
     if (notice !== undefined) fill($("learnt"), genuine(notice)).hidden = false;
     if (comparison !== undefined) fill($("learnt"), comparison.map((line) => el("p", {}, line))).hidden = false;
   }
@@ -168,6 +167,13 @@ $("mapping-cancel").onclick = () => $("mapping").close();
 $("mapping-form").onchange = () => ($("mapping-alert").hidden = true);
 $("picker").onchange = guarded(async () => {
   await add([...$("picker").files].map((file) => [file.name, file])).finally(() => ($("picker").value = ""));
+});
+$("choose-contacts").onclick = () => $("contacts-picker").click();
+$("contacts-picker").onchange = guarded(async () => {
+  const [file] = $("contacts-picker").files;
+  const { contacts } = await call("PUT", "contacts", file, file.name).finally(() => ($("contacts-picker").value = ""));
+  fill($("learnt"), `Remembered from ${file.name}: ${plural(contacts, "id")}.`).hidden = false;
+  await change("GET", "review");
 });
 document.ondragover = (event) => {
   event.preventDefault();
