@@ -28,5 +28,6 @@ Firms:
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 
 Clearing:
+- [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
 
 Tests:

@@ -15,19 +15,30 @@ pub struct Checked {
     refused: Bits,
 }
 
+impl Checked {
+    pub fn total(&self) -> &Int {
+        &self.total
+    }
+
+    pub fn refused(&self) -> &Bits {
+        &self.refused
+    }
+}
+
 /// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
-/// every firm balances, at full width, all setoffs are zero.
+/// every firm balances, at full width, all setoffs are zero. So they are if the scalar `copies_differ` is set.
 pub fn check(
     machine: &mut Machine,
     layout: &Layout,
     confirmed: Sides<Int>,
     setoffs: Sides<Int>,
+    copies_differ: Bits,
 ) -> Result<Checked, Abort> {
     let slots = Sides::from_fn(|side| layout.slots_on(side));
     let sums = Sides::from_fn(|side| slots[side].sum(&setoffs[side]));
     let exceeds = |side| slots[side].any(&confirmed[side].is_below(&setoffs[side]));
     let unbalanced = (&sums[Payable] - &sums[Receivable]).is_nonzero();
-    let refused = machine.any(&(unbalanced | exceeds(Payable) | exceeds(Receivable)))?;
+    let refused = machine.any(&(unbalanced | exceeds(Payable) | exceeds(Receivable)))? | copies_differ;
     Ok(Checked {
         setoffs: Sides::from_fn(|side| setoffs[side].when(&!refused.fill(setoffs[side].span()))),
         total: machine.total(&sums[Payable])?.when(&!&refused),
@@ -87,7 +98,8 @@ mod tests {
         for case in 0..256 {
             let proposed = [[0, 2], [4, 6]].map(|shifts| shifts.map(|shift| case >> shift & 3));
             let confirmed = Sides(CONFIRMED.map(of_firms));
-            let checked = check(&mut machine, &layout, confirmed, Sides(proposed.map(of_firms))).unwrap();
+            let (setoffs, copies_differ) = (proposed.map(of_firms), Bits::constant(&Span::scalar(1), false));
+            let checked = check(&mut machine, &layout, confirmed, Sides(setoffs), copies_differ).unwrap();
 
             let is_valid = proposed[0] == proposed[1] && proposed[0].iter().all(|&cents| cents <= 1);
             let kept = proposed[0].map(|cents| if is_valid { cents as u64 } else { 0 });

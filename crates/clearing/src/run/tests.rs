@@ -172,3 +172,52 @@ fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
     let names: Vec<String> = run.parts().into_iter().map(|id| id.name).collect();
     assert_eq!(names, ["ends of accounts", "open amounts", "shuffled records"]);
 }
+
+/// A run until it is optimal, up to the end of its distribution. Firm 0 owes firm 1 two `debts`, and is owed `back`.
+fn distributed(debts: [u64; 2], back: u64) -> (Job, Run) {
+    let invoices = [(0, 1, debts[0]), (0, 2, debts[1]), (1, 3, back)];
+    let books = [0, 1].map(|firm| {
+        let entries = invoices.map(|(debtor, reference, amount_cents)| Entry {
+            side: if debtor == firm { Side::Payable } else { Side::Receivable },
+            counterparty: FirmTag(1 - firm),
+            reference: ReferenceTag(reference),
+            amount_cents,
+        });
+        Book::lay_out(&entries, Padding::default()).unwrap()
+    });
+    let firms = (0..).zip(&books).map(|(tag, book)| Participant::up_to_date(FirmTag(tag), book.shape));
+    let job = Job { firms: firms.collect(), mode: Mode::UNTIL_OPTIMAL, ..night().0 };
+    let input = books.map(|book| book.bytes).concat();
+    let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
+    while !run.parts().iter().any(|id| id.name.starts_with("setoffs")) {
+        run.step(&mut clear).unwrap();
+    }
+    (job, run)
+}
+
+/// The total and the claim of a night whose optimum is 60, if the part of this `name` is that of `other`.
+fn ending_with_parts_of(other: &Run, name: &str) -> (u128, Option<bool>) {
+    let (job, run) = distributed([40, 30], 30);
+    let part = |id: PartId| (id.clone(), if id.name == name { other } else { &run }.part(&id));
+    let mut run = Run::resume(&job, &run.cursor(), run.parts().into_iter().map(part).collect()).unwrap();
+    let mut clear = Clear::new(1);
+    while !run.is_done() {
+        run.step(&mut clear).unwrap();
+    }
+    let Output { audit, certified, .. } = run.finish();
+    let audit = Audit::from_bytes(&audit.to_bytes().try_into().unwrap());
+    assert!(audit.upper_bound_cents >= 60);
+    (audit.total_cents, certified)
+}
+
+/// The debtor's copies are 15 and 15, and the creditor's 30 and 0. Each is within its invoice, and both firms balance.
+#[test]
+fn setoffs_are_refused_if_the_two_firms_copies_differ() {
+    assert_eq!(ending_with_parts_of(&distributed([15, 15], 30).1, "setoffs of payables"), (0, Some(false)));
+}
+
+#[test]
+fn valid_setoffs_are_certified_only_if_they_are_the_flow_that_was_proved() {
+    assert_eq!(ending_with_parts_of(&distributed([40, 30], 30).1, "best flows"), (60, Some(true)));
+    assert_eq!(ending_with_parts_of(&distributed([40, 30], 35).1, "best flows"), (60, Some(false)));
+}
