@@ -29,5 +29,10 @@ Firms:
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
+- [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
+- [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
+- [A night that lost much counts as settled](bug-settled-but-short.md)
+- [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
+- [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
 
 Tests:

@@ -9,6 +9,7 @@ mod oblivious;
 mod options;
 mod quality;
 mod shapes;
+mod shortfalls;
 mod sparse;
 mod validity;
 

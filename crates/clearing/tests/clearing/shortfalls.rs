@@ -1,0 +1,84 @@
+//! Economies on which a run has fallen far short of the largest setoff. Those that still do are expected to fail.
+
+use fastrand::Rng;
+use gridlock_clearing::Mode;
+use gridlock_economies::generate::{Kind, Recipe};
+use gridlock_economies::{Economy, Row};
+
+use crate::common::*;
+
+/// The share of the optimum that a run clears, and whether it counts as settled.
+fn share(rows: Vec<Row>, mode: Mode) -> (f64, bool) {
+    let best = best_total(&rows);
+    let audit = clear(&Economy::numbered(rows), mode).audit;
+    (audit.total_cents as f64 / best as f64, !audit.fell_back)
+}
+
+/// A market, and colluders in layers, each of whom owes all in the next layer and trades with two honest firms.
+/// A chain of further colluders makes the first solve fail. Returns what the honest firms keep of their optimum.
+fn share_beside_a_dense_band(firms: u32, depth: u32, width: u32, seed: u64) -> f64 {
+    const TIE: u64 = 150_000;
+    const CHAIN: u32 = 300;
+    let market = Recipe::plain(Kind::Market, firms, 30 * firms as usize, seed).generate();
+    let (honest, mut random) = (market.rows(), Rng::with_seed(seed));
+    let (chain, band) = (market.firms().len() as u32, market.firms().len() as u32 + CHAIN);
+    let mut debts = Vec::new();
+    for place in 0..(depth - 1) * width {
+        let next = band + (place / width + 1) * width;
+        debts.extend((next..next + width).map(|to| (band + place, to, 6 * TIE / u64::from(width))));
+    }
+    for from in chain..band - 2 {
+        debts.extend([(); 2].map(|()| (from, from + random.u32(1..=2), 3 * TIE / 2)));
+    }
+    for colluder in (band..band + depth * width).chain([chain, band - 1]) {
+        let [one, other] = [(); 2].map(|()| &honest[random.usize(..honest.len())]);
+        debts.extend([(one.creditor, colluder, TIE), (colluder, other.debtor, TIE)]);
+    }
+    let uneven =
+        |(from, to, cents): (u32, u32, u64)| Row::new(from, to, random.u64(cents / 2..3 * cents / 2));
+    let rows = honest.iter().copied().chain(debts.into_iter().map(uneven)).collect();
+    let setoffs = clear(&Economy::numbered(rows), Mode::Fixed).setoffs;
+    setoffs[..honest.len()].iter().sum::<u64>() as f64 / best_total(honest) as f64
+}
+
+/// Firms in a circle, each of which owes the next two between 100.00 and 100,000.00.
+fn two_ahead(firms: u32, seed: u64) -> Vec<Row> {
+    let mut random = Rng::with_seed(seed);
+    let row = |i: u32| Row::new(i / 2, (i / 2 + 1 + i % 2) % firms, (1e4 * 1e3f64.powf(random.f64())) as u64);
+    (0..2 * firms).map(row).collect()
+}
+
+#[test]
+#[should_panic(expected = "known bug: a dense band")]
+fn a_dense_band_of_colluders_leaves_honest_firms_four_fifths() {
+    let share = share_beside_a_dense_band(1000, 17, 100, 1);
+    assert!(share >= 0.8, "known bug: a dense band leaves honest firms {share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a long circle")]
+fn a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared() {
+    let ring = (0..100).map(|i| Row::new(i, (i + 1) % 100, 100_000 + u64::from(i * 7919 % 20_000)));
+    let taxes = (0..300).map(|i| Row::new(i / 3, 100 + i % 3, 500_000));
+    let (share, _) = share(ring.chain(taxes).collect(), Mode::Fixed);
+    assert!(share >= 0.99, "known bug: a long circle clears {share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a settled night")]
+fn a_night_that_lost_over_a_hundredth_is_not_settled() {
+    for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 2 }] {
+        for seed in 0..4 {
+            let (share, is_settled) = share(two_ahead(100, seed), mode);
+            assert!(share >= 0.99 || !is_settled, "known bug: a settled night clears {share}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: deep supply chains")]
+fn deep_supply_chains_come_within_a_ten_thousandth() {
+    let economy = Recipe::plain(Kind::Deep, 2000, 60_000, 3).generate();
+    let (share, _) = share(economy.rows().to_vec(), Mode::Fixed);
+    assert!(share >= 0.9999, "known bug: deep supply chains clear {share}");
+}
