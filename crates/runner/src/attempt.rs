@@ -51,13 +51,16 @@ pub(crate) fn serve(
         timetable: cx.host.state().unwrap_or_default().timetable(estimate),
         progress_ppm: active.checkpoint.map_or(0, |last| last.progress_ppm).into(),
     };
+    // The timeout may fall while we wait.
+    let has_time_to_connect =
+        |now: &ActiveRun| context.selected_at.elapsed() < now.timeout() * CONNECT_TIMEOUTS;
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
         channels: compute::tuning(&books.roster.job).channels(),
         least_rate: compute::least_rate(cx),
         timeout: active.timeout() * CONNECT_TIMEOUTS,
-        is_wanted: &|| computing(cx, active).is_some(),
+        is_wanted: &|| computing(cx, active).is_some_and(|(now, _)| has_time_to_connect(&now)),
     };
     let Links { heartbeats, control, lanes, connections: _open } =
         match Links::connect(&cx.port, &plan, &context.meter) {

@@ -94,12 +94,12 @@ impl<'a> CheckpointWriter<'a> {
             }
             if !attempt.attested.contains_key(&cx.me) {
                 ballot.cast();
-            } else if Instant::now()
-                > *deadline.get_or_insert_with(|| {
-                    Instant::now() + stored_in + self.context.time_to_attest(now.timeout())
-                })
-            {
-                self.context.meter.halt(attempt.complaint_of_delay());
+            } else {
+                // The timeout may fall while we wait.
+                let from_now = Instant::now() + stored_in + self.context.time_to_attest(now.timeout());
+                if Instant::now() > *deadline.insert(deadline.map_or(from_now, |it| from_now.min(it))) {
+                    self.context.meter.halt(attempt.complaint_of_delay());
+                }
             }
             cx.pause();
         }

@@ -46,7 +46,7 @@ pub enum Vote {
         /// Of the work since the checkpoint before.
         timing: Timing,
     },
-    /// I stand by with the last checkpoint on my disk, and could replace this committee.
+    /// I stand by with the last checkpoint on my disk, if there is one, and could replace this committee.
     ReadyToTakeOver,
     /// This result is verified and on my disk.
     Finish(Box<Outcome>),

@@ -14,13 +14,14 @@
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
 //! | `committees`, `evidence`, `suspicions` | Which committee is tried next, and what is remembered against it |
-//! | `work`, `nights`, `timetable`, `tolerance`, `slowdown` | How long work may take, and whether a committee keeps to that |
+//! | `work`, `nights`, `timetable`, `tolerance`, `slowdown`, `doublings` | How long work may take, and whether a committee keeps to that |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
 //! | `roster` | The public description of a run's input |
 
 mod attempt;
 mod committees;
+mod doublings;
 mod duty;
 mod entry;
 mod evidence;
@@ -110,6 +111,10 @@ pub struct ActiveRun {
     finishers: Servers,
     /// How often the list of committees was refilled since the last checkpoint.
     refills_in_vain: u32,
+    /// Those who have stood by since the list was last refilled.
+    stood_by: Servers,
+    /// How often it was refilled before one of those had reported ready.
+    refills_too_soon: u32,
 }
 
 /// What an attempt has come to.
@@ -137,6 +142,8 @@ impl RunState {
             night: Night::default(),
             finishers: Servers::default(),
             refills_in_vain: 0,
+            stood_by: Servers::default(),
+            refills_too_soon: 0,
         });
     }
 
@@ -198,9 +205,14 @@ impl RunState {
         self.may_abandon(run).then(|| self.end_run()).is_some()
     }
 
-    /// Voids all votes since the last checkpoint, and holds that against nobody. The result must not be fixed.
-    pub fn end_attempt(&mut self) {
-        self.active.iter_mut().for_each(ActiveRun::next_attempt);
+    /// For a `seat` that has a new operator. Voids all votes since the last checkpoint, holds that against nobody, and
+    /// forgets what the former operator may have done. The result must not be fixed.
+    pub fn replace_operator(&mut self, seat: ServerId) {
+        Arc::make_mut(&mut self.experience).suspicions.forget(seat);
+        if let Some(active) = &mut self.active {
+            active.committees.forget(active.run, seat);
+            active.next_attempt();
+        }
     }
 
     /// Ends a published run's retention. Servers then erase its files.
@@ -230,11 +242,11 @@ impl RunState {
 }
 
 impl ActiveRun {
-    /// How long a silence must last to count as a failure.
+    /// How long a silence must last to count as a failure. It can fall at any moment, when a stand-by reports.
     pub fn timeout(&self) -> Duration {
         match &self.stage {
             RunStage::Computing(attempt) => {
-                FIRST_TIMEOUT * (1 << self.committees.doublings(attempt.members()))
+                FIRST_TIMEOUT * (1 << self.committees.doublings.of(attempt.members(), attempt.stand_bys))
             }
             _ => FIRST_TIMEOUT,
         }

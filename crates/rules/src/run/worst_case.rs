@@ -98,7 +98,8 @@ impl Search {
             let mut next = now.clone();
             match ending {
                 Move::Complaint(complainant, complaint) => {
-                    next.abort(&AbortedAttempt { attempt_number: 0, committee, complainant, complaint });
+                    let abort = AbortedAttempt { attempt_number: 0, committee, complainant, complaint };
+                    next.abort(&abort, Servers::default());
                 }
                 Move::SendSlowly => {
                     let slowdown = Some(Slowdown::NONE.doubled());

@@ -86,7 +86,7 @@ impl State {
             // Nothing that the former operator has said may count toward anything further.
             self.calendar.withdraw(seat);
             self.firms.values_mut().for_each(|firm| _ = firm.void_pending(|_| false));
-            self.runs.end_attempt();
+            self.runs.replace_operator(seat);
             self.want_refresh();
             self.amendments.unaware = ServerId::ALL.into_iter().filter(|&other| other != seat).collect();
         }

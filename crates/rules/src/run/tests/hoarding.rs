@@ -1,0 +1,192 @@
+//! Liars who use the absence, slowness or failure of an honest server to gain time or committees.
+
+use super::*;
+
+const HOUR_S: u64 = 3600;
+
+/// How long the committee may sit still.
+fn credit(active: &ActiveRun) -> Duration {
+    active.timeout().mul_f64(Tolerance::USUAL.delay.div_duration_f64(FIRST_TIMEOUT))
+}
+
+impl Log {
+    /// Those who are `up` cast what the selection asks of them after it has `lasted` so long.
+    fn answer_selection(&mut self, up: Servers, lasted: Duration) {
+        for me in up.iter() {
+            let RunStage::Selecting(call) = &self.active().stage else { return };
+            for vote in self.active().selection_votes(call, me, [0; 32], lasted) {
+                self.cast(Servers::of([me]), vote);
+            }
+        }
+    }
+
+    fn stand_by(&mut self, up: Servers) {
+        let RunStage::Computing(attempt) = &self.active().stage else { return };
+        let stand_bys = up.among(attempt.members().others());
+        self.cast(
+            stand_bys.iter().filter(|&it| attempt.awaits_stand_by(it)).collect(),
+            Vote::ReadyToTakeOver,
+        );
+    }
+
+    /// As if every committee but `clear` had failed a check on an earlier night.
+    fn with_all_caught_but(clear: &[Servers]) -> Self {
+        let (mut log, mut suspicions) = (Log::new(), Suspicions::default());
+        for committee in Servers::committees().filter(|it| !clear.contains(it)) {
+            suspicions.add(RUN, suspicions::Grounds::Lie, committee);
+        }
+        log.state.active = None;
+        Arc::make_mut(&mut log.state.experience).suspicions = suspicions;
+        log.state.begin(RUN.next());
+        log
+    }
+}
+
+#[test]
+fn a_timeout_that_was_doubled_while_two_were_down_does_not_outlast_their_return() {
+    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    log.selection(five);
+    for _ in 0..MAX_DOUBLINGS {
+        log.complain(ServerId::ALL[0], None);
+        log.selection(five);
+        log.cast(five, Vote::Refill);
+    }
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT * (1 << MAX_DOUBLINGS));
+    log.stand_by(servers(&[6]));
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
+}
+
+#[test]
+fn an_accomplice_who_stands_by_does_not_keep_a_doubled_timeout_alive() {
+    let (mut log, five, accomplice) = (Log::new(), servers(&[1, 2, 3, 4, 5]), servers(&[6]));
+    log.selection(five);
+    for _ in 0..MAX_DOUBLINGS {
+        log.stand_by(accomplice);
+        log.complain(ServerId::ALL[0], None);
+        log.selection(five);
+        log.cast(five, Vote::Refill);
+    }
+    log.stand_by(Servers::ALL);
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
+}
+
+#[test]
+fn liars_who_stand_by_cannot_keep_the_honest_five_short_of_time() {
+    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    let mut companies = [&[][..], &[6], &[7], &[6, 7]].map(servers).into_iter().cycle();
+    log.selection(five);
+    for _ in 0..4 * MAX_DOUBLINGS {
+        log.stand_by(companies.next().unwrap());
+        log.complain(ServerId::ALL[0], None);
+        log.selection(five);
+        log.cast(five, Vote::Refill);
+    }
+    log.stand_by(Servers::ALL);
+    assert_eq!(log.active().timeout(), FIRST_TIMEOUT * (1 << MAX_DOUBLINGS));
+}
+
+/// Server 7 is away for 11 minutes of every hour, and the run needs ten hours of the honest five. A liar sends only
+/// heartbeats, and ends the attempt itself if a refill can come before the absentee is back.
+#[test]
+fn a_run_ends_although_an_honest_server_is_away_again_and_again() {
+    let (absentee, away_s, interval_s) = (ServerId::ALL[6], 11 * 60, 20);
+    for (liars, dead, most_hours) in
+        [(servers(&[1]), servers(&[2]), 15), (servers(&[1, 2]), servers(&[]), 20)]
+    {
+        let (mut log, honest) = (Log::new(), liars.and(dead).others());
+        let (mut now, mut stage, mut since) = (0, (0, 0, false), 0);
+        while u64::from(log.active().next_checkpoint()) * interval_s < 10 * HOUR_S {
+            now += 1;
+            assert!(now < most_hours * HOUR_S, "{liars} leave the run at {:?}", log.active().checkpoint);
+            let up = if now % HOUR_S < away_s { dead.others().without(absentee) } else { dead.others() };
+            let (active, committee) = (log.active(), log.committee());
+            let stage_now = (active.attempt_number, active.next_checkpoint(), committee.is_some());
+            if std::mem::replace(&mut stage, stage_now) != stage_now {
+                since = now;
+            }
+            let lasted = Duration::from_secs(now - since);
+            let Some(committee) = committee else {
+                log.answer_selection(up, lasted);
+                continue;
+            };
+            let witness = committee.among(honest).iter().next().unwrap();
+            if !committee.is_within(up) {
+                log.cast(Servers::of([witness]), Vote::Complain(RunFault::Disconnected.by(absentee)));
+            } else if committee == honest {
+                if lasted.as_secs() == interval_s {
+                    log.interval(
+                        interval_s as u32,
+                        interval_s as u32 - 1,
+                        Servers::default(),
+                        Servers::default(),
+                    );
+                }
+            } else if now % HOUR_S + active.wait_before_refill(up).as_secs() + 3 < away_s {
+                log.complain(committee.among(liars).iter().next().unwrap(), None);
+            } else if lasted > credit(active) {
+                log.cast(Servers::of([witness]), Vote::Complain(RunFault::Overdue.by_someone()));
+            }
+            log.stand_by(up.among(honest));
+        }
+    }
+}
+
+/// No honest server fails. Server 7 only needs 20 s more than the others to get ready, or to fetch a new checkpoint.
+#[test]
+fn two_liars_cannot_take_an_hour_for_each_step_because_an_honest_server_is_slow_to_get_ready() {
+    let ([liar, accomplice, .., slow], delay) = (ServerId::ALL, Duration::from_secs(20));
+    // The accomplice stays away, so the quick servers can form only one committee.
+    let (up, second) = (Servers::ALL.without(accomplice), Duration::from_secs(1));
+    for sits_still_from in [Duration::ZERO, Duration::from_secs(HOUR_S)] {
+        let (mut log, mut clock) = (Log::new(), Duration::ZERO);
+        while log.active().next_checkpoint() <= 100 {
+            let began = clock;
+            while log.committee().is_none() {
+                log.answer_selection(
+                    if clock - began < delay { up.without(slow) } else { up },
+                    clock - began,
+                );
+                clock += second;
+            }
+            if log.committee() == Some(up.without(liar)) {
+                break;
+            }
+            if credit(log.active()) > sits_still_from {
+                log.stand_by(up);
+                clock += delay + credit(log.active()) - second;
+            }
+            log.interval(2, 1, Servers::default(), Servers::default());
+            log.complain(liar, None);
+        }
+        assert!(clock < Duration::from_secs(2400), "100 steps took {clock:?}");
+    }
+}
+
+#[test]
+fn known_liars_get_no_committee_back_when_the_honest_five_fail_or_lag() {
+    let (honest, [.., six, seven]) = (servers(&[3, 4, 5, 6, 7]), ServerId::ALL);
+    let mut log = Log::with_all_caught_but(&[honest]);
+    for (complainant, complaint) in [
+        (seven, RunFault::Restarted.by(seven)),
+        (six, RunFault::Silent.by(seven)),
+        (six, RunFault::Overdue.by_someone()),
+    ] {
+        assert_eq!(log.selection(Servers::ALL), Some(honest));
+        log.cast(Servers::of([complainant]), Vote::Complain(complaint));
+        assert_eq!(log.selection(Servers::ALL), Some(honest));
+        log.interval(60, 20, Servers::default(), Servers::ALL);
+        log.interval(20, 20, Servers::default(), Servers::ALL);
+    }
+    assert_eq!((log.committee(), log.active().setbacks.handovers), (Some(honest), 0));
+}
+
+/// Servers 1 and 2 lied once, and are now honest. Servers 6 and 7 have begun to.
+#[test]
+fn a_run_ends_although_old_evidence_is_against_the_only_five_who_can_finish() {
+    let clear = [servers(&[3, 4, 5, 6, 7]), servers(&[2, 4, 5, 6, 7])];
+    let (mut log, liars) = (Log::with_all_caught_but(&clear), servers(&[6, 7]));
+    while let Some(liar) = log.selection(Servers::ALL).unwrap().among(liars).iter().next() {
+        assert!(log.active().attempt_number < 21 * 3);
+        log.cast(Servers::of([liar]), Vote::Complain(RunFault::Disconnected.by_someone()));
+    }
+}
