@@ -21,6 +21,12 @@ Servers:
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 
+- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
+- [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
+- [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
+- [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
+- [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
+
 Firms:
 
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
@@ -36,3 +42,5 @@ Clearing:
 - [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
 
 Tests:
+
+- [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)

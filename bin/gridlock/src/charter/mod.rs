@@ -24,6 +24,7 @@ use self::proposal::{Proposal, Signing};
 use crate::mode_flags::ModeFlags;
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which of the operators' common tasks to do.
 #[derive(clap::Args)]
@@ -169,9 +170,9 @@ async fn close(args: Close) -> anyhow::Result<Report> {
     let client = args.signing.charter.connect().await?;
     let run = match args.run {
         Some(run) => RunId(run),
-        None => witnessed(&client, |status| status.open_run).await.context(
-            "fewer than three servers say which run is open: see `gridlock status`, or give --run",
-        )?,
+        None => witnessed(&client, |status| status.open_run)
+            .await
+            .context("fewer than three servers say which run is open: see `gridlock status`")?,
     };
     let mode = args.mode.mode();
     args.signing.begin(&client, Proposal::Close(Endorsed::new(EarlyClose { run, mode }))).await
@@ -210,6 +211,20 @@ async fn witnessed<T: Ord>(client: &Client, value: impl Fn(Status) -> Option<T>)
             let mut values: Vec<T> = statuses.into_iter().filter_map(&value).collect();
             values.sort();
             return values.into_iter().nth_back(WITNESSES - 1);
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Whether three servers, and so an honest one, say this. They get a moment to hear of what has just happened.
+async fn is_witnessed(client: &Client, claim: impl Fn(&Status) -> bool) -> bool {
+    let began = Instant::now();
+    loop {
+        if witnessed(client, |status| Some(claim(&status))).await == Some(true) {
+            return true;
+        }
+        if began.elapsed() > NEWS_TIMEOUT {
+            return false;
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }

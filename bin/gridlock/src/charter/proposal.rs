@@ -8,15 +8,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, DecodeError, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
-    Refresh, Rescheduling, ScheduleMode, SecretKey, VERSION, version_of,
+    Refresh, Rescheduling, ScheduleMode, SecretKey, Signable, VERSION, version_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::enrolment::{self, OwnList};
-use super::{CharterFile, Report, amendment, load_key, suspension};
+use super::{CharterFile, Report, amendment, is_witnessed, load_key, suspension};
 
 const BATCHES_IN_FLIGHT: usize = 8;
+/// Enough that nobody can make two proposals with one code.
+const CODE_BYTES: usize = 20;
 
 /// Who signs a new proposal, and where it goes if that is not enough.
 #[derive(clap::Args)]
@@ -42,6 +44,9 @@ pub struct Sign {
     /// if it is complete.
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
+    /// The code that was printed when you were shown this proposal. An enrolment takes your own list instead.
+    #[arg(long, value_name = "CODE", requires = "keys")]
+    shown: Option<String>,
     #[command(flatten)]
     list: OwnList,
 }
@@ -99,6 +104,12 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     {
         suspension::check(&client, &args.keys, &batch.message).await.context("nothing was signed")?;
     }
+    ensure!(
+        args.keys.is_empty() || args.shown == proposal.code(client.charter()),
+        "nothing was signed: first look at the proposal, without --key, and then give the code that it shows as --shown. \
+         {}",
+        proposal.describe(client.charter())
+    );
     let mut replaced = String::new();
     for record in records.iter().filter(|record| record.replaces.is_some() && !args.keys.is_empty()) {
         replaced +=
@@ -119,6 +130,9 @@ impl Proposal {
         out: Option<&Path>,
     ) -> anyhow::Result<Report> {
         let charter = client.charter();
+        if !keys.is_empty() {
+            self.check_is_due(client).await.context("nothing was signed")?;
+        }
         for path in keys {
             self.endorse(charter, &load_key(path)?).with_context(|| path.display().to_string())?;
         }
@@ -132,16 +146,61 @@ impl Proposal {
         } else if missing > 0 && !keys.is_empty() {
             bail!("{missing} more operators must sign: give --out FILE, and pass that file on");
         }
+        let code = self.code(charter);
         let outcome = if missing == 0 {
             self.submit(client).await?;
             "Done: five servers confirm it.".into()
         } else {
+            let own = code.as_ref().map_or("--firms FILE".into(), |code| format!("--shown {code}"));
             format!(
-                "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE`."
+                "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE {own}`."
             )
         };
-        let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "firms": self.records() });
+        let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "code": code, "firms": self.records() });
         Ok(Report { text: format!("{}\n{outcome}", self.describe(charter)), json })
+    }
+
+    /// What a signer gives to prove that it was shown this very proposal. An enrolment is compared with a list instead.
+    fn code(&self, charter: &Charter) -> Option<String> {
+        let digest = match self {
+            Self::Enrol(_) => return None,
+            Self::Suspension(batch) => batch.message.digest(charter.id()),
+            Self::Amend(wish) => wish.message.digest(charter.id()),
+            Self::Refresh(wish) => wish.message.digest(charter.id()),
+            Self::Close(wish) => wish.message.digest(charter.id()),
+            Self::Abandon(wish) => wish.message.digest(charter.id()),
+            Self::Reschedule(wish) => wish.message.digest(charter.id()),
+        };
+        Some(digest.0[..CODE_BYTES].iter().map(|byte| format!("{byte:02x}")).collect())
+    }
+
+    /// Fails if the proposal is about something that is still to come. The servers would refuse it now, and any one of
+    /// them could keep it and use it then.
+    async fn check_is_due(&self, client: &Client) -> anyhow::Result<()> {
+        let (is_due, claim) = match self {
+            Self::Enrol(_) | Self::Suspension(_) | Self::Amend(_) => return Ok(()),
+            Self::Close(Endorsed { message: wish, .. }) => (
+                is_witnessed(client, |status| status.open_run >= Some(wish.run)).await,
+                format!("run {} is open", wish.run),
+            ),
+            Self::Abandon(Endorsed { message: wish, .. }) => (
+                is_witnessed(client, |status| status.run.as_ref().is_some_and(|it| it.run >= wish.run)).await,
+                format!("run {} has begun", wish.run),
+            ),
+            Self::Reschedule(Endorsed { message: wish, .. }) => (
+                is_witnessed(client, |status| {
+                    status.open_run >= Some(wish.run) && status.calendar_revision >= wish.revision
+                })
+                .await,
+                format!("run {} is open, with the calendar that this would change", wish.run),
+            ),
+            Self::Refresh(Endorsed { message: wish, .. }) => (
+                is_witnessed(client, |status| status.refreshed >= wish.after).await,
+                "the refresh before this one is done".into(),
+            ),
+        };
+        ensure!(is_due, "fewer than three servers say that {claim}: see `gridlock status`");
+        Ok(())
     }
 
     /// The records that it enrols or gives a new key.

@@ -25,6 +25,12 @@ async fn an_abandoned_run_says_so_and_the_next_clears_its_books() {
     cooperative.until_all_seven_serve().await;
     drafts.iter().for_each(|path| std::fs::remove_dir(path).and_then(|()| std::fs::write(path, "")).unwrap());
     cluster.operators().close(client, RunId::FIRST, ScheduleMode::Fixed).await.unwrap();
+    // One server could keep a request for a later run, and use it when that has come.
+    for early in [abandon(2), format!("charter close --charter charter.toml --run 3{keys}")] {
+        let refusal = command(dir.path(), &format!("{early} --out early.json")).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("nothing was signed"));
+        assert!(!dir.path().join("early.json").exists());
+    }
     gridlock(dir.path(), &abandon(1));
     assert!(gridlock(dir.path(), "status --charter charter.toml").contains("Run 1 was abandoned"));
     drafts

@@ -32,6 +32,7 @@ fn pass_round(dir: &Path, proposal: &str, signers: u8) {
         answer(dir, &format!("charter {proposal} {CHARTER} --key server-1/identity.key --out p.json"));
     for signer in 2..=signers {
         assert_eq!(outcome["signatures_missing"], signers + 1 - signer);
+        let meant = outcome["code"].as_str().map_or(meant.into(), |code| format!(" --shown {code}"));
         outcome =
             answer(dir, &format!("charter sign p.json {CHARTER} --key server-{signer}/identity.key{meant}"));
     }

@@ -30,9 +30,20 @@ fn a_suspended_firm_has_no_setoffs_and_keeps_its_statements_and_its_book() {
     let refusal = workdir.run(&format!("charter sign forged.json {}", key(2))).unwrap_err();
     assert!(refusal.contains("does more than suspend"), "{refusal}");
 
-    [2, 3]
-        .iter()
-        .for_each(|&server| _ = workdir.run(&format!("charter sign b.json {}", key(server))).unwrap());
+    // Nor does anybody sign one unseen, or in the belief that it is another proposal.
+    let code_of = |file: &str| {
+        let shown = workdir.run(&format!("charter sign {file} {CHARTER}")).unwrap();
+        format!(" --shown {}", shown["code"].as_str().unwrap())
+    };
+    workdir.run(&format!("charter close --out close.json {}", key(1))).unwrap();
+    for meant in [String::new(), code_of("close.json")] {
+        let refusal = workdir.run(&format!("charter sign b.json {}{meant}", key(2))).unwrap_err();
+        assert!(refusal.contains("nothing was signed") && refusal.contains("SUSPEND B"), "{refusal}");
+    }
+
+    for server in [2, 3] {
+        workdir.run(&format!("charter sign b.json {}{}", key(server), code_of("b.json"))).unwrap();
+    }
     assert_eq!(workdir.run("firm status --dir B").unwrap()["is_suspended"], true);
     assert_eq!(workdir.clear("A", 1)["setoff_cents"], 500);
     assert_eq!(workdir.to_book("B"), [0]);

@@ -75,6 +75,28 @@ async fn forgers_who_poison_recovery_and_snoop() {
     }
 }
 
+/// While two honest servers are down, a liar has its committee's timeout doubled to 640 s, with which it could sit still
+/// for 64 minutes. The other corrupt server only snoops.
+async fn two_return_to_a_hoarded_timeout(flags: &str) {
+    let mut trial = Trial::with([(1, &format!("snoop --hoards-timeout 640 {flags}")), (4, "snoop")]).await;
+    trial.cluster.kill(&trial.honest[3..]);
+    trial.close_as_things_are().await;
+    let log = trial.cluster.server_dir(trial.liars[0]).join("log");
+    trial.until(trial.honest[0], |_| fs::read_to_string(&log).unwrap().contains("sitting still")).await;
+    trial.cluster.start_all().unwrap();
+    trial.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hoarder_who_sends_only_heartbeats_is_not_waited_for_once_others_are_back() {
+    two_return_to_a_hoarded_timeout("").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hoarder_who_withholds_its_vote_is_not_waited_for_once_others_are_back() {
+    two_return_to_a_hoarded_timeout("--withholds-its-vote").await;
+}
+
 /// One test for each lie on its own, with what operators must then be told.
 macro_rules! alone {
     ($($name:ident: $lies:literal $(=> $reason:literal)?,)*) => {$(

@@ -98,15 +98,20 @@ impl Trial {
 
     /// Closes the next run. One honest server sleeps through the first committee selection, so that a liar is chosen.
     pub async fn close(&mut self) {
-        (self.run, self.expected) = (self.run.next(), self.firms.close(self.run.next()));
         self.cluster.pause(self.honest[4]);
-        self.cluster.operators().close(&self.client, self.run, ScheduleMode::Fixed).await.unwrap();
+        self.close_as_things_are().await;
         let has_begun = |run: &RunStatus| {
             run.run == self.run
                 && (!run.committee.is_empty() || run.segments_redone > 0 || run.progress > 0.0)
         };
         self.until(self.honest[3], |status| status.run.as_ref().is_some_and(has_begun)).await;
         self.cluster.resume(self.honest[4]);
+    }
+
+    /// Closes the next run, with the servers that are up.
+    pub async fn close_as_things_are(&mut self) {
+        (self.run, self.expected) = (self.run.next(), self.firms.close(self.run.next()));
+        self.cluster.operators().close(&self.client, self.run, ScheduleMode::Fixed).await.unwrap();
     }
 
     /// Firms send the next night's books and ask for their statements until each has the right one.
