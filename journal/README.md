@@ -32,6 +32,8 @@ Firms:
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
+- [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
+- [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

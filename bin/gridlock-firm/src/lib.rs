@@ -9,6 +9,7 @@
 
 #![cfg_attr(target_family = "wasm", allow(dead_code, reason = "the commands use the rest"))]
 
+mod amendments;
 #[cfg(target_family = "wasm")]
 mod browser;
 #[cfg(not(target_family = "wasm"))]

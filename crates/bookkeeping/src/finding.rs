@@ -104,6 +104,11 @@ pub enum Problem {
         "invoice {number} is changed by {by}, so its amount is in doubt. Take it from your accounts instead"
     )]
     Amended { number: String, by: Place },
+    #[error(
+        "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
+         and take what is still open from your accounts instead"
+    )]
+    Correction(String),
     #[error("invoice {number} is in {currency}, which the cooperative does not clear")]
     OtherCurrency { number: String, currency: String },
     #[error("invoice {number} is to be paid to {payee}, not to the seller")]
@@ -163,6 +168,7 @@ impl Problem {
             Self::Conflict { .. } => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
+            Self::Correction(_) => ("correction", LeftOut),
             Self::OtherCurrency { .. } => ("other_currency", LeftOut),
             Self::Assigned { .. } => ("assigned", LeftOut),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::record::{Parties, Reading};
 use crate::review::Review;
@@ -31,6 +31,26 @@ pub struct Import {
     pub files: Vec<FileSummary>,
     /// The names that need a firm id, and how many documents wait for each.
     pub unknown_contacts: BTreeMap<String, usize>,
+    /// The credit notes and corrections among the e-invoices. None of them is an item.
+    pub amendments: Vec<Amendment>,
+}
+
+/// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
+/// Its id and numbers are normalised.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Amendment {
+    /// That of the earlier invoices.
+    pub side: Side,
+    /// The other firm's id.
+    pub counterparty: String,
+    /// Its own number.
+    pub number: String,
+    /// Its own amount, which tells it from another with that number.
+    pub amount_cents: i64,
+    /// The numbers of the earlier invoices, if it gives any.
+    pub amends: Vec<String>,
+    /// It is itself the invoice that takes their place. After a credit note, any invoice may be.
+    pub is_correction: bool,
 }
 
 /// An invoice for the book.

@@ -40,7 +40,7 @@ mod workbook;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};
-pub use import::{FileSummary, Firm, Import, Item, Total, import};
+pub use import::{Amendment, FileSummary, Firm, Import, Item, Total, import};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use settings::{Field, Mapping, Settings, SettingsError};

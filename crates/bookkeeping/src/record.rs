@@ -42,6 +42,8 @@ pub(crate) struct Record {
 
 pub(crate) enum Kind {
     Invoice,
+    /// An e-invoice that may replace or include earlier ones.
+    Correction,
     Credit,
     /// Not a debt between the two parties, for this reason.
     Excluded(Problem),

@@ -213,6 +213,20 @@ fn einvoices_that_are_not_simply_owed() {
 }
 
 #[test]
+fn an_invoice_that_was_corrected_and_then_credited_is_left_out_in_any_order() {
+    let (ubl, credit) = (text("einvoices/ubl.xml"), text("credit-note.xml"));
+    let end = "</cac:BillingReference>";
+    let reference = &credit[credit.find("<cac:BillingReference>").unwrap()..credit.find(end).unwrap()];
+    let corrected =
+        ubl.replace(">380<", ">384<").replace("</Invoice>", &format!("{reference}{end}</Invoice>"));
+    for files in [[&credit, &corrected], [&corrected, &credit]] {
+        let sources = [0, 1].map(|i| Source::new(format!("{i}.xml"), files[i].clone().into_bytes()));
+        let import = import(&sources, FIRM, &settings());
+        assert!(import.items.is_empty() && findings(&import).contains("correction"));
+    }
+}
+
+#[test]
 fn hostile_xml_is_refused() {
     let entity = r#"<!DOCTYPE a [<!ENTITY x SYSTEM "file:///etc/passwd">]><Invoice><ID>&x;</ID></Invoice>"#;
     assert_eq!(findings(&read(entity)), "1 bad_xml");

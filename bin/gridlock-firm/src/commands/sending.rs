@@ -105,7 +105,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
             bail!(Failure::new("no_invoices", "name the files to send"));
         }
         if args.as_stated {
-            session.firm.confirm_invoices(|_| true)?;
+            session.confirm_list()?;
         }
         return save(session, json!({}), out).await;
     };
@@ -246,7 +246,7 @@ pub async fn save_showing(
     let doubts = session.firm.doubts()?;
     let warn = |doubt| {
         format!(
-            "Held back: {}. If the amount is right, send with --as-stated.",
+            "Held back: {}. Send with the --booked-through that is true, and to confirm add --as-stated.",
             printable(&describe_doubt(doubt))
         )
     };

@@ -131,19 +131,22 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     }
     assert_eq!(workdir.column("A", 1, "reason")[1], "dropped_out");
 
-    // A books the statement and B does not. Each is told once, and their amounts show which did.
+    // A books the statement and B does not. Each is told once, and what A has changed waits for its word.
     export("A", [50, 100, 0, 100, 0]);
     export("B", [100, 100, 100, 100, 150]);
-    for (firm, booked_through) in [("A", 1), ("B", 0)] {
+    for (firm, held_back) in [("A", 1), ("B", 0)] {
         // Servers would see a book come later after a setoff, if telling of that came first.
         let [saved, setoff] = &watch(firm)[..] else { panic!("two events") };
         assert_eq!(
             (&setoff["event"], &setoff["payables"]["setoff_cents"]),
             (&json!("setoff"), &json!(15_000))
         );
-        assert_eq!((&saved["booked_through"], &saved["held_back"]), (&json!(booked_through), &json!([])));
+        assert_eq!(saved["held_back"].as_array().unwrap().len(), held_back);
         assert!(watch(firm).is_empty());
     }
+    workdir.run("firm send --dir A A.csv --booked-through 1").unwrap();
+    export("A", [50, 100, 0, 100, 0]);
+    assert_eq!(watch("A")[0]["held_back"], json!([]));
     assert_eq!(read(dir.path(), "told").matches("set off EUR 150.00").count(), 2);
     assert_eq!(read(dir.path(), "connections"), "", "servers would see a later hang-up after a setoff");
     assert_eq!(read(dir.path(), "out-A/statement-1.csv").lines().count(), 4);

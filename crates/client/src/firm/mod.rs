@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_book::{Day, Invoice, Line, Padding};
+use gridlock_book::{Day, Entry, Invoice, Line, Padding};
 use gridlock_protocol::{
     Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey,
     day_of,
@@ -203,26 +203,18 @@ impl Firm {
 
     /// The same for a list that is not the firm's yet.
     pub fn doubts_about(&self, list: &[Listed]) -> Result<Vec<Doubt>, Error> {
-        Ok(self.doubts_about_each([list])?.concat())
-    }
-
-    /// The same for several, which reads the statements only once.
-    pub fn doubts_about_each(
-        &self,
-        lists: impl IntoIterator<Item: AsRef<[Listed]>>,
-    ) -> Result<Vec<Vec<Doubt>>, Error> {
-        let history = self.history()?.0;
-        let doubts = |list: &[Listed]| {
-            Ok(history.review(list, EVERY_RUN)?.into_iter().filter_map(|offer| offer.doubt).collect())
-        };
-        lists.into_iter().map(|list| doubts(list.as_ref())).collect()
+        let offers = self.history()?.0.review(list, EVERY_RUN)?;
+        Ok(offers.into_iter().filter_map(|offer| offer.doubt).collect())
     }
 
     /// Says that the amount and basis of these listed invoices are right, whatever speaks against them.
     pub fn confirm_invoices(&self, mut is_right: impl FnMut(&Invoice) -> bool) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
-        list.iter_mut().for_each(|listed| listed.is_confirmed |= is_right(&listed.invoice));
+        for listed in list.iter_mut().filter(|listed| is_right(&listed.invoice)) {
+            listed.is_confirmed = true;
+            listed.may_replace = None;
+        }
         self.directory.write_invoices(&list)
     }
 
@@ -232,6 +224,28 @@ impl Firm {
         invoices: impl Iterator<Item = &'a Invoice>,
     ) -> Result<Vec<RunId>, Error> {
         Ok(self.history()?.0.runs_with_setoffs(invoices))
+    }
+
+    /// Each invoice of any book here, with an amount of 0, and the last run in which it was set off. If it is in a
+    /// book that may have a statement yet to come, that is the run after the last statement.
+    pub fn last_setoffs(&self) -> Result<HashMap<Entry, Option<RunId>>, Error> {
+        let (history, headers) = self.history()?;
+        let last_run = self.directory.runs()?.pop();
+        let last_book = last_run.map(|run| self.directory.statement(self.charter(), run)).transpose()?;
+        let last_book = last_book.map(|bundle| bundle.slice.book);
+        let standing =
+            headers.iter().find(|header| Some(header.id()) == last_book).map_or(0, |it| it.sequence);
+        let mut last_setoffs = HashMap::new();
+        for header in &headers {
+            for slot in OpenBook::of(&self.directory.book(header.id())?)?.slots {
+                let invoice = Entry { amount_cents: 0, ..slot };
+                let last = last_setoffs.entry(invoice).or_insert_with(|| history.last_setoff(&key(&slot)));
+                if header.sequence >= standing && slot.amount_cents > 0 {
+                    *last = Some(RunId::after(last_run)).max(*last);
+                }
+            }
+        }
+        Ok(last_setoffs)
     }
 
     /// Makes these the whole list, oldest first. Whatever is left out is withdrawn.

@@ -45,12 +45,22 @@ pub struct Listed {
     pub listed_on: Day,
     /// When it will be paid, if the firm has said so. Listing it again without one keeps this.
     pub pay_day: Option<Day>,
+    /// Present if it may take the place of an invoice that was credited or corrected, and that was or may yet be
+    /// set off in this run. It is then held back.
+    pub may_replace: Option<RunId>,
 }
 
 impl Listed {
     /// With nothing confirmed, and no pay day.
     pub fn new(invoice: Invoice, basis: Basis) -> Self {
-        Self { invoice, basis, is_confirmed: false, listed_on: Day::default(), pay_day: None }
+        Self {
+            invoice,
+            basis,
+            is_confirmed: false,
+            listed_on: Day::default(),
+            pay_day: None,
+            may_replace: None,
+        }
     }
 }
 
@@ -231,6 +241,11 @@ impl History {
         let pasts = invoices.filter_map(|invoice| self.invoices.get(&key(&invoice.entry())));
         let runs: BTreeSet<_> = pasts.flat_map(|past| &past.totals).map(|total| total.run).collect();
         runs.into_iter().collect()
+    }
+
+    /// The last run with a setoff against this number.
+    pub fn last_setoff(&self, key: &Key) -> Option<RunId> {
+        self.invoices.get(key)?.totals.iter().map(|total| total.run).max()
     }
 
     /// For each invoice, each sum of setoffs that no statement here shows, with its last run.

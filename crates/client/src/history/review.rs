@@ -42,6 +42,10 @@ pub enum Reason {
     PartlyBooked,
     /// The number was set off in full and withdrawn, and is back with another amount that is said not to show that.
     Reused,
+    /// The number is back with another date of issue, as a new invoice or as a correction of the one that was set off.
+    Redated,
+    /// See [`Listed::may_replace`].
+    MayReplace,
 }
 
 impl fmt::Display for Reason {
@@ -55,6 +59,12 @@ impl fmt::Display for Reason {
             Self::Unconfirmed => "may or may not have been booked, for all that the amounts show",
             Self::PartlyBooked => "is a sum over several runs, and has to be booked whole",
             Self::Reused => "may belong to an earlier invoice with this number",
+            Self::Redated => {
+                "was made under another date of issue, and counts unless this is a new debt and no correction"
+            }
+            Self::MayReplace => {
+                "may have been made under the number of an invoice that was credited or corrected"
+            }
         })
     }
 }
@@ -112,6 +122,10 @@ impl History {
                 offer.doubt =
                     doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
             }
+            if let Some(run) = listed.may_replace {
+                offer.doubt =
+                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayReplace });
+            }
             if offer.doubt.is_some() {
                 offer.entry.amount_cents = 0;
             }
@@ -142,9 +156,19 @@ impl History {
             return Ok(Offer { entry, set_off: None, shown_cents: 0, reused_after: None, doubt: None });
         };
         let is_new = past.is_another_invoice(listed, now);
+        // It matters which invoice it is, unless the amount shows every setoff either way.
+        let is_redated =
+            is_new && !is_confirmed && past.total((*basis).max(past.reused_after.into())) < past.total(now);
+        let is_new = is_new && !is_redated;
         let reused_after = if is_new { past.last_setoff(now) } else { past.reused_after };
         let basis = (*basis).max(reused_after.into());
-        let doubt = if is_new || *is_confirmed { None } else { past.doubt(entry.amount_cents, basis, now) };
+        let doubt = if is_redated {
+            past.last_setoff(now).map(|run| (run, Reason::Redated))
+        } else if is_new || *is_confirmed {
+            None
+        } else {
+            past.doubt(entry.amount_cents, basis, now)
+        };
         let (total_cents, shown_cents) = (past.total(now), past.total(basis.min(now)));
         Ok(Offer {
             entry: Entry {

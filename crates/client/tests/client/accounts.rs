@@ -112,6 +112,16 @@ async fn a_number_used_again_does_not_inherit_the_old_setoffs() {
         invoices[0] = Invoice { issued: "2028-01-04".into(), ..invoices[0].clone() };
         invoices
     };
+    // It could as well be the old invoice, corrected, so the firms are asked once.
+    for firm in &firms {
+        send(firm, next_year(firm), Basis::AsIssued).await;
+        assert_eq!(reasons(firm), [Reason::Redated]);
+    }
+    assert_eq!(cooperative.night(30), 0);
+    for firm in &firms {
+        firm.confirm_invoices(|invoice| invoice.number == "1").unwrap();
+        firm.send(|_| {}).await.unwrap();
+    }
     for expected in [30, 10, 0] {
         for firm in &firms {
             send(firm, next_year(firm), Basis::AsIssued).await;

@@ -1,0 +1,137 @@
+//! Two honest firms that see the same files, and so would make the same mistake: no cent is set off twice.
+
+use std::fs;
+
+use gridlock_book::Side;
+use gridlock_protocol::Limits;
+use serde_json::{Value, json};
+
+use crate::firm::Workdir;
+
+impl Workdir<'_> {
+    /// The events of one round of `watch`.
+    pub fn watch(&self, firm: &str, words: &str) -> Vec<Value> {
+        let printed = crate::gridlock(self.0, &format!("--json firm watch --once --dir {firm} {words}"));
+        printed.lines().map(crate::json).collect()
+    }
+
+    /// Puts an e-invoice of this type in the inbox that all firms read.
+    fn issue(&self, [seller, buyer]: [&str; 2], number: &str, code: u32, euros: u32, names: Option<&str>) {
+        let party = |role, id| {
+            format!(
+                "<{role}><Party><PartyTaxScheme><CompanyID>{id}</CompanyID><TaxScheme><ID>VAT</ID></TaxScheme>\
+                 </PartyTaxScheme></Party></{role}>"
+            )
+        };
+        let reference = names.map_or(String::new(), |it| {
+            format!("<BillingReference><InvoiceDocumentReference><ID>{it}</ID></InvoiceDocumentReference></BillingReference>")
+        });
+        let day = 1 + euros % 7;
+        let xml = format!(
+            "<Invoice><ID>{number}</ID><IssueDate>2027-01-0{day}</IssueDate><InvoiceTypeCode>{code}</InvoiceTypeCode>\
+             <DocumentCurrencyCode>EUR</DocumentCurrencyCode>{reference}{}{}\
+             <LegalMonetaryTotal><PayableAmount>{euros}.00</PayableAmount></LegalMonetaryTotal></Invoice>",
+            party("AccountingSupplierParty", seller),
+            party("AccountingCustomerParty", buyer)
+        );
+        fs::create_dir_all(self.0.join("inbox")).unwrap();
+        fs::write(self.0.join(format!("inbox/{number}.xml")), xml).unwrap();
+    }
+
+    fn discard(&self, number: &str) {
+        fs::remove_file(self.0.join(format!("inbox/{number}.xml"))).unwrap();
+    }
+
+    /// Both firms look at the inbox. Gives the numbers of the bills that A holds back.
+    fn watch_the_inbox(&self) -> Vec<Value> {
+        let [events, _] = ["A", "B"].map(|firm| self.watch(firm, "inbox"));
+        let held_back = events[0]["held_back"].as_array().unwrap().iter().map(|it| &it["invoice"]);
+        held_back.filter(|it| it["side"] == json!(Side::Payable)).map(|it| it["number"].clone()).collect()
+    }
+}
+
+const TO_A: [&str; 2] = ["B", "A"];
+const TO_B: [&str; 2] = ["A", "B"];
+
+#[test]
+fn a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let numbers = ["41", "42", "43", "44", "45"];
+    numbers.iter().for_each(|number| workdir.issue(TO_A, number, 380, 1000, None));
+    workdir.issue(TO_B, "7", 380, 5000, None);
+    workdir.watch_the_inbox();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 500_000);
+
+    workdir.issue(TO_A, "41-K", 384, 900, Some("41"));
+    workdir.issue(TO_A, "42", 384, 900, Some("42"));
+    // Of a chain only the last is here. One is issued anew without a word, and one as a plain invoice.
+    workdir.issue(TO_A, "43-K2", 384, 900, Some("43-K1"));
+    workdir.issue(TO_A, "44", 380, 900, None);
+    workdir.issue(TO_A, "55", 380, 900, Some("45"));
+    ["43", "45"].iter().for_each(|number| workdir.discard(number));
+    workdir.issue(TO_A, "60", 380, 5, None);
+    workdir.issue(TO_B, "8", 380, 9000, None);
+    assert_eq!(workdir.watch_the_inbox(), ["44"]);
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 500);
+
+    // Accounts that have not booked the setoff show the correction whole.
+    let sent = workdir.send("A", "payable,b,41-K,900.00", " --booked-through 0").unwrap();
+    assert_eq!(sent["held_back"][0]["code"], "may_replace");
+    assert_eq!(
+        workdir.send("A", "payable,b,41-K,900.00", " --booked-through 1").unwrap()["held_back"],
+        json!([])
+    );
+}
+
+#[test]
+fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    // This one concerns nothing that was ever sent, so it holds nothing back.
+    workdir.issue(TO_B, "C0", 381, 10, Some("3"));
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(TO_B, "7", 380, 1000, None);
+    assert!(workdir.watch_the_inbox().is_empty());
+
+    // The credit note comes after the cutoff, and is gone before the new invoice is there.
+    workdir.as_operators("close --run 1");
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    assert!(workdir.watch_the_inbox().is_empty());
+    ["41", "C1"].iter().for_each(|number| workdir.discard(number));
+    workdir.issue(TO_A, "44", 380, 900, None);
+    workdir.issue(TO_B, "8", 380, 9000, None);
+    assert_eq!(workdir.watch_the_inbox(), ["44"]);
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 0);
+    assert_eq!(workdir.to_book("A"), [100_000, 0]);
+
+    for firm in ["A", "B"] {
+        workdir.run(&format!("firm send --dir {firm} --as-stated")).unwrap();
+    }
+    workdir.issue(TO_A, "45", 380, 1, None);
+    assert!(workdir.watch_the_inbox().is_empty());
+    assert_eq!(workdir.clear("A", 3)["setoff_cents"], 90_100);
+}
+
+/// 500.00 is set off each way. Nobody books that, and A pays the rest of its bill while B pays all of its own. The
+/// accounts are then just what they would be if both had booked.
+#[test]
+fn watch_does_not_take_a_payment_for_a_booked_setoff() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let both = |a_owes: &str, b_owes: &str| {
+        [("A", "payable,b", "receivable,b"), ("B", "receivable,a", "payable,a")].map(|(firm, one, other)| {
+            let rows = format!("side,counterparty,number,amount\n{one},{a_owes}\n{other},{b_owes}");
+            fs::write(dir.path().join("open.csv"), rows).unwrap();
+            workdir.watch(firm, "open.csv").remove(0)
+        })
+    };
+    both("1,1000.00", "2,500.00");
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 50_000);
+    let saved = both("1,500.00", "3,800.00");
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 0);
+    assert_eq!(saved.map(|it| it["held_back"][0]["code"].clone()), ["looks_booked"; 2]);
+}

@@ -1,0 +1,19 @@
+# A corrected or credited e-invoice was set off twice
+
+**How it showed.** An e-invoice of 1,000.00 was set off, and the supplier corrected it to 900.00. The correction went in whole, so 1,900.00 was set off on a debt of 900.00.
+Both firms read the same file and made the same mistake. The same happened with a credit note and a new invoice, and with the old number under a new date.
+An invoice that was corrected and then credited was sent if the credit note's file came first.
+
+**Cause.** Setoffs are remembered by number. The importer forgot what a correction replaces and kept one amendment for each invoice, and the client took another date of issue for another invoice.
+
+**Fix.** Following the references was rejected: a link of a chain may be in no file, and the original may be in a run that is still being cleared, whose setoffs the servers take off by number.
+
+- An e-invoice of type 384, or one that names an earlier invoice, is left out, and `watch` tells of it.
+- Every credit note and correction that is seen is kept in the firm's folder. If what it names was set off, or is in a book that may still be in a run, whatever may replace it is held back:
+  all invoices of that firm and side after a credit note, and a ledger's row with its number after a correction. That ends when the amount shows the run as booked, or when a person confirms after having been asked.
+- A number that comes back with another date is held back unless its setoffs are booked, or a person confirms that it is a new debt.
+
+A credit note that neither firm ever shows the program cannot be told from a paid invoice followed by a new one.
+
+**Tests.** `twice::a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date` and `twice::an_einvoice_that_follows_a_credit_note_waits_for_a_person` in `bin/gridlock/tests/cooperative`,
+and `an_invoice_that_was_corrected_and_then_credited_is_left_out_in_any_order` in `crates/bookkeeping`.
