@@ -34,6 +34,7 @@ Firms:
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
+- [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

@@ -35,4 +35,4 @@ Leaving all those out would exclude the very debts that setoff is for, so a bill
 ## `watch`
 
 It compares hashes and times of the files, which works on network folders and on Windows, where notifications differ. Files must be still for two seconds, since half an export would withdraw the other half. Its hard question is which statements are booked, for nobody is there to say.
-Demanding an answer would leave paid invoices in the book, which is the harm that it is there to prevent. So it tries every answer against the amounts, takes the one that leaves the fewest in doubt, and holds those back as a person's answer would.
+Demanding an answer would leave paid invoices in the book, which is the harm that it is there to prevent. At first it took the answer that left the fewest amounts in doubt, which [set cents off twice](bug-watch-guessed-what-was-booked.md). Now it goes by what a person last said.

@@ -70,7 +70,7 @@ impl Amendments {
         if self.open.is_empty() {
             return Ok(());
         }
-        let by_invoice = firm.last_setoffs()?;
+        let (by_invoice, unknown) = (firm.last_setoffs()?, firm.incomplete_through()?);
         let mut by_firm = HashMap::<_, Option<RunId>>::new();
         for (invoice, &run) in &by_invoice {
             let last = by_firm.entry((invoice.side, invoice.counterparty)).or_default();
@@ -80,7 +80,7 @@ impl Amendments {
         for amendment in std::mem::take(&mut self.open) {
             let scope @ (side, counterparty, _) = scope(&amendment);
             // A number that was never sent may be a correction's, so like no number at all it may stand for any.
-            let of_any = by_firm.get(&(side, counterparty)).copied().flatten();
+            let of_any = by_firm.get(&(side, counterparty)).copied().flatten().max(unknown);
             let of_named = amendment.amends.iter().map(|number| {
                 let invoice =
                     Entry { side, counterparty, reference: ReferenceTag::of(number), amount_cents: 0 };

@@ -15,9 +15,11 @@ fn statement(setoffs_cents: [u64; 3]) -> Result<Statement, StatementError> {
         (invoice, Line { open_cents: cents, setoff_cents, told: gridlock_book::Told::Nothing })
     });
     let [cooperative, firm, currency, date] = ["Rhine", "DE800000000", "EUR", "2027-01-04"].map(String::from);
-    Statement::new(Heading { cooperative, firm, currency, run: 7, summed_from: None, date }, lines, |_, _| {
-        None
-    })
+    Statement::new(
+        Heading { cooperative, firm, currency, run: 7, summed_from: None, incomplete: false, date },
+        lines,
+        |_, _| None,
+    )
 }
 
 #[test]

@@ -8,6 +8,7 @@
 //! invoices.json              the list, as last edited, and the books that it follows
 //! newest.json                the newest book, when five servers last agreed on it
 //! unsaved.json               whether the servers may hold another book than that list makes
+//! coverage.json              up to which run no statement is missing
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -42,6 +43,7 @@ const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
 const NEWEST: &str = "newest.json";
 const UNSAVED: &str = "unsaved.json";
+const COVERAGE: &str = "coverage.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -63,6 +65,15 @@ struct List<T> {
     /// The admitted book that the list comes from, and then those made from it since, whatever became of them.
     follows: Vec<BookRef>,
     invoices: T,
+}
+
+/// How far the statements here are known to be all that there are.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// The latest run that five servers called published, at a time when all that they kept was here.
+    pub agreed_through: Option<RunId>,
+    /// See [`Firm::incomplete_through`](crate::Firm::incomplete_through).
+    pub incomplete_through: Option<RunId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -212,6 +223,14 @@ impl Directory {
 
     pub fn write_unsaved(&self, is_unsaved: bool) -> Result<(), Error> {
         self.write_json(UNSAVED, &is_unsaved)
+    }
+
+    pub fn coverage(&self) -> Result<Coverage, Error> {
+        if files::exists(&self.0.join(COVERAGE)) { self.read_json(COVERAGE) } else { Ok(Coverage::default()) }
+    }
+
+    pub fn write_coverage(&self, coverage: Coverage) -> Result<(), Error> {
+        self.write_json(COVERAGE, &coverage)
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {

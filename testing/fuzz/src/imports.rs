@@ -165,7 +165,8 @@ fn read(source: Source, settings: &Settings) {
     assert!(entries.iter().zip(book.slot_of).all(|(entry, slot)| slots[slot as usize] == *entry));
 
     let [cooperative, firm, currency, date] = ["C", "F", "EUR", "2026-01-01"].map(String::from);
-    let heading = Heading { cooperative, firm, currency, run: 2, summed_from: Some(1), date };
+    let heading =
+        Heading { cooperative, firm, currency, run: 2, summed_from: Some(1), incomplete: true, date };
     let lines = found.items.into_iter().map(|item| {
         let open_cents = item.invoice.amount_cents;
         (item.invoice, Line { open_cents, setoff_cents: open_cents, told: gridlock_book::Told::Nothing })

@@ -39,6 +39,11 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
         if !fetched.complete {
             eprintln!("Fewer than five servers agree, so there may be a newer statement.");
         }
+        for run in &fetched.waiting {
+            eprintln!(
+                "Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."
+            );
+        }
         if let [first, .., last] = fetched.new.as_slice() {
             eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
         }
@@ -64,9 +69,10 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
     };
     let bytes = format.render(&statement)?;
     std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    let note = statement.heading().note().map(|note| format!(" {note}")).unwrap_or_default();
     out.print(
-        json!({"run": run, "file": path}),
-        format!("Wrote the statement of run {run} to {}.", path.display()),
+        json!({"run": run, "file": path, "incomplete": statement.heading().incomplete}),
+        format!("Wrote the statement of run {run} to {}.{note}", path.display()),
     )
 }
 

@@ -65,10 +65,10 @@ impl App {
         for run in runs {
             if let Entry::Vacant(entry) = fetched.summaries.entry(run) {
                 let statement = self.session.statement(run)?;
-                let setoff = Money::cents(statement.total(Side::Payable).setoff_cents).to_string();
-                let Heading { date, summed_from, .. } = statement.heading();
+                let setoff = Money::cents(statement.setoff_cents()).to_string();
+                let Heading { date, summed_from, incomplete, .. } = statement.heading();
                 let unmatched = unmatched(&statement).count();
-                entry.insert(json!({"run": run, "summed_from": summed_from, "date": date, "setoff": setoff, "unmatched": unmatched}));
+                entry.insert(json!({"run": run, "summed_from": summed_from, "incomplete": incomplete, "date": date, "setoff": setoff, "unmatched": unmatched}));
             }
         }
 

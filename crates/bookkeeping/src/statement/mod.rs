@@ -20,6 +20,9 @@ pub struct Heading {
     /// Present if this is the sum of erased statements, from that run up to `run`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub summed_from: Option<u64>,
+    /// It is such a sum, and may lack some setoffs of those runs.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
     /// The day of the run's cutoff, which the servers have signed, as `YYYY-MM-DD`.
     pub date: String,
 }
@@ -29,6 +32,13 @@ impl Heading {
     pub fn note(&self) -> Option<String> {
         let (first, last) = (self.summed_from?, self.run);
         let runs = if first < last { format!("runs {first} to {last}") } else { format!("run {last}") };
+        if self.incomplete {
+            return Some(format!(
+                "INCOMPLETE: these may be only some of the setoffs of {runs}, whose own statements the servers no \
+                 longer keep. Book only what brings each invoice to its remainder, and agree the other invoices of \
+                 that time with your partners."
+            ));
+        }
         Some(format!(
             "These are all the setoffs of {runs}, whose own statements the servers no longer keep. \
              Book them like any other, less any that you have booked from those runs already."
@@ -133,8 +143,7 @@ impl Statement {
             total.remainder_cents += sums.remainder_cents;
             invoices.push(Row { side, counterparty, name, number, issued, due, sums, reason });
         }
-        // A sum that comes from a recovered book lacks the invoices that were no longer in that book.
-        if heading.summed_from.is_none() && payables.setoff_cents != receivables.setoff_cents {
+        if !heading.incomplete && payables.setoff_cents != receivables.setoff_cents {
             return Err(StatementError::Unbalanced);
         }
         invoices.sort_by_cached_key(|row| (row.side, row.firm().to_lowercase()));
@@ -146,12 +155,17 @@ impl Statement {
         &self.heading
     }
 
-    /// The totals of one side. Both sides have the same setoff.
+    /// The totals of one side. Both sides have the same setoff, unless it is [incomplete](Heading::incomplete).
     pub fn total(&self, side: Side) -> Sums {
         match side {
             Side::Payable => self.payables,
             Side::Receivable => self.receivables,
         }
+    }
+
+    /// What was set off on each side, or in an incomplete sum on the larger.
+    pub fn setoff_cents(&self) -> u64 {
+        self.payables.setoff_cents.max(self.receivables.setoff_cents)
     }
 
     /// The invoices of one side.

@@ -21,13 +21,14 @@ const HEADER: [&str; 10] = [
 
 impl Statement {
     /// Writes a row for each invoice with a setoff. Booked through one clearing account, the rows
-    /// leave that account at zero.
+    /// leave that account at zero, unless the statement is incomplete.
     pub fn write_csv(&self, mut out: impl io::Write) -> io::Result<()> {
         // Without a byte order mark, Excel garbles every name with an accent.
         out.write_all("\u{feff}".as_bytes())?;
         let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(out);
         csv.write_record(HEADER)?;
-        let reference = format!("Gridlock run {}", self.heading.run);
+        let caveat = if self.heading.incomplete { " (incomplete sum)" } else { "" };
+        let reference = format!("Gridlock run {}{caveat}", self.heading.run);
         for row in self.invoices.iter().filter(|row| row.sums.setoff_cents > 0) {
             let [open, setoff, remainder] =
                 [row.sums.open_cents, row.sums.setoff_cents, row.sums.remainder_cents]

@@ -7,7 +7,12 @@ use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
 use super::{BookRef, Firm};
-use crate::{Error, backup::OpenBook, client::AccountReplies, directory::Profile};
+use crate::{
+    Error,
+    backup::OpenBook,
+    client::AccountReplies,
+    directory::{Coverage, Profile},
+};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,25 +28,66 @@ pub struct Fetched {
     pub new: Vec<RunId>,
     /// Whether five servers confirmed that there are no others to fetch.
     pub complete: bool,
+    /// Statements that are here, but not among [`Firm::runs`] yet, since one before them may be missing.
+    pub waiting: Vec<RunId>,
+    /// Where the firm stands, if five servers agreed.
+    #[serde(skip)]
+    pub account: Option<Account>,
 }
 
 impl Firm {
     /// Fetches and verifies the statements that are not here yet. One honest server is enough.
     pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
         self.check_trusting_period()?;
-        let before = self.directory.runs()?;
+        let before = self.gapless_through()?;
         let replies = self.client.account_replies(&self.owner).await?;
         match &replies {
             AccountReplies::Agreed(account) => self.catch_up(account).await?,
             AccountReplies::Unconfirmed(accounts) => self.follow_unconfirmed(accounts).await?,
         }
-        let mut new: Vec<RunId> = self.directory.runs()?;
-        new.retain(|run| !before.contains(run));
-        if !new.is_empty() {
-            let summed = self.history()?.0.runs().into_iter().filter(|run| Some(run) > before.last());
-            new = summed.chain(new).collect::<BTreeSet<_>>().into_iter().collect();
-        }
-        Ok(Fetched { new, complete: matches!(replies, AccountReplies::Agreed(_)) })
+        let (through, mut waiting) = (self.gapless_through()?, self.directory.runs()?);
+        // A sum comes with a statement that is later than it.
+        let has_news = through > before && waiting.last().copied() > before;
+        let mut new = if has_news { self.runs()? } else { Vec::new() };
+        new.retain(|&run| Some(run) > before);
+        waiting.retain(|&run| Some(run) > through);
+        let account = match replies {
+            AccountReplies::Agreed(account) => Some(*account),
+            AccountReplies::Unconfirmed(_) => None,
+        };
+        Ok(Fetched { new, complete: account.is_some(), waiting, account })
+    }
+
+    /// The last run up to which no statement is missing that could still be had. Two servers can leave any out, so
+    /// beyond what five have confirmed it goes only as far as every run has one here.
+    pub(super) fn gapless_through(&self) -> Result<Option<RunId>, Error> {
+        let extend = |through, run| if run == RunId::after(through) { Some(run) } else { through };
+        Ok(self.directory.runs()?.into_iter().fold(self.directory.coverage()?.agreed_through, extend))
+    }
+
+    /// The last run whose setoffs may be missing from [`Self::runs`] for good. Servers erase a book's statements once
+    /// a later book accounts for them. If that book came from another directory, or from one that is lost, it tells
+    /// only of the invoices that it still has.
+    pub fn incomplete_through(&self) -> Result<Option<RunId>, Error> {
+        Ok(self.directory.coverage()?.incomplete_through)
+    }
+
+    /// Call it once all that an agreed account mentions is here.
+    fn note_coverage(&self, account: &Account) -> Result<(), Error> {
+        let old = self.directory.coverage()?;
+        let Some(published) = account.published.filter(|&run| Some(run) > old.agreed_through) else {
+            return Ok(());
+        };
+        // No book that was sent from here accounts for more than had been agreed. A first book follows no other.
+        let accounted =
+            account.book.as_ref().filter(|book| book.sequence > 1).and_then(|book| book.accounts_for);
+        let last_erased = RunId(self.charter().oldest_retained(published).0.saturating_sub(1));
+        let lost =
+            accounted.map(|run| run.min(last_erased)).filter(|&run| run >= RunId::after(old.agreed_through));
+        self.directory.write_coverage(Coverage {
+            agreed_through: Some(published),
+            incomplete_through: lost.max(old.incomplete_through),
+        })
     }
 
     /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
@@ -83,10 +129,10 @@ impl Firm {
         for &run in account.statements.iter().filter(|run| !here.contains(run)) {
             firm.fetch_statement(run).await?;
         }
-        match newest {
-            Some(newest) => firm.fetch_book(newest.id()).await,
-            None => Ok(()),
+        if let Some(newest) = newest {
+            firm.fetch_book(newest.id()).await?;
         }
+        self.note_coverage(account)
     }
 
     /// Tries every statement that any server mentions. A malicious server can waste a few seconds by this.

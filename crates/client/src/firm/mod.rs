@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_book::{Day, Entry, Invoice, Line, Padding};
+use gridlock_book::{Day, Entry, Invoice, Line, Padding, Side};
 use gridlock_protocol::{
     Account, BookHeader, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey,
     day_of,
@@ -47,6 +47,8 @@ pub struct Statement {
     /// Present if this is the sum of erased statements, from that run up to `run`, as later statements
     /// and books show it. It is booked like any other, and has only the invoices with a setoff.
     pub summed_from: Option<RunId>,
+    /// It is such a sum, and may lack some setoffs of those runs: see [`Firm::incomplete_through`].
+    pub is_incomplete: bool,
     /// The book that the firm had in it, or for a sum in the next run with a statement.
     pub book: BookId,
     /// Whether the result was proved optimal, where the run's mode says.
@@ -316,17 +318,33 @@ impl Firm {
         self.client.account(&self.owner).await
     }
 
-    /// The runs with a [statement](Self::statement) here, oldest first. Together those show every setoff.
+    /// The runs with a [statement](Self::statement) here, oldest first. Together those show every setoff once,
+    /// but for [`Self::incomplete_through`]. The list grows only at its end, so a reader can go on from its last run.
     pub fn runs(&self) -> Result<Vec<RunId>, Error> {
-        Ok(self.history()?.0.runs())
+        let through = self.gapless_through()?;
+        Ok(self.history()?.0.runs().into_iter().filter(|&run| Some(run) <= through).collect())
     }
 
-    /// Verifies and reads the statement of one of [`Self::runs`]. It needs no network.
+    /// Verifies and reads the statement of one of [`Self::runs`], or of [`Fetched::waiting`]. It needs no network.
     pub fn statement(&self, run: RunId) -> Result<Statement, Error> {
         if !self.directory.runs()?.contains(&run) {
+            if Some(run) > self.gapless_through()? {
+                return Err(Error::NoStatement(run));
+            }
             let (first_run, lines) = self.history()?.0.summary(run).ok_or(Error::NoStatement(run))?;
+            let total =
+                |side| lines.iter().filter(|it| it.0.side == side).map(|it| it.1.setoff_cents).sum::<u64>();
+            let is_incomplete = Some(first_run) <= self.incomplete_through()?
+                || total(Side::Payable) != total(Side::Receivable);
             let book = self.directory.statement(self.charter(), self.certified_by(run)?)?.slice.book;
-            return Ok(Statement { run, summed_from: Some(first_run), book, certified: None, lines });
+            return Ok(Statement {
+                run,
+                summed_from: Some(first_run),
+                is_incomplete,
+                book,
+                certified: None,
+                lines,
+            });
         }
         let bundle = self.directory.statement(self.charter(), run)?;
         let book = self.directory.book(bundle.slice.book)?;
@@ -335,7 +353,7 @@ impl Firm {
         }
         let lines = OpenBook::of(&book)?.describe(book.read(&bundle)?);
         let certified = bundle.certificate.message.certified;
-        Ok(Statement { run, summed_from: None, book: book.id(), certified, lines })
+        Ok(Statement { run, summed_from: None, is_incomplete: false, book: book.id(), certified, lines })
     }
 
     /// The first run from `run` on whose own statement is here.

@@ -171,9 +171,15 @@ impl History {
                 if let Some(shown) = shown {
                     past.note(shown.min(run), row.shown_cents, || None);
                 }
-                let remainder = || Invoice { amount_cents: sent.amount_cents, ..row.listed.invoice.clone() };
+                // The slot has the same amount, unless the invoice was held back.
+                let amount_cents =
+                    row.listed.invoice.amount_cents.saturating_sub(cents.saturating_sub(row.shown_cents));
+                let first_run = RunId::after(shown.max(self.runs.range(..run).next_back().copied()));
                 past.note(run, cents, || {
-                    Some(Erased { first_run: RunId::after(shown), remainder: remainder() })
+                    Some(Erased {
+                        first_run,
+                        remainder: Invoice { amount_cents, ..row.listed.invoice.clone() },
+                    })
                 });
             }
             if let Some(past) = self.invoices.get_mut(&key(sent)).filter(|_| !row.is_held_back) {

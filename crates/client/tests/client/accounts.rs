@@ -155,3 +155,37 @@ async fn a_basis_among_erased_statements_is_not_guessed_at() {
     send(&a, mutual(&a, 80, 130), BOOKED).await;
     assert_eq!(reasons(&a), [Reason::PartlyBooked; 2]);
 }
+
+/// Only one of the two invoices is still in the book that accounts for their setoffs.
+#[tokio::test]
+async fn a_sum_that_may_lack_setoffs_says_so() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let ([a, b], [a_key, _]) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    send(&a, mutual(&a, 100, 150)[1..].into(), Basis::AsIssued).await;
+    assert_eq!([0; 2].map(|cents| cooperative.night(cents)), [0; 2]);
+    let heir = cooperative.enrol("A", &a_key);
+    heir.recover().await.unwrap();
+    assert_eq!(figures(&heir, 1), [(150, 30)]);
+    for (firm, is_incomplete) in [(&heir, true), (&a, false), (&b, false)] {
+        firm.fetch_statements().await.unwrap();
+        assert_eq!(firm.statement(RunId(1)).unwrap().is_incomplete, is_incomplete);
+        assert_eq!(firm.incomplete_through().unwrap(), is_incomplete.then_some(RunId(1)));
+    }
+}
+
+/// A sum is booked less what was booked from its runs, so it must not claim a run whose setoffs it leaves out.
+#[tokio::test]
+async fn a_sum_begins_after_the_statements_that_are_here() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let ([a, _], [a_key, _]) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    let other = cooperative.enrol("A", &a_key);
+    other.recover().await.unwrap();
+    cooperative.night(20);
+    a.send(|_| {}).await.unwrap();
+    assert_eq!([0; 2].map(|cents| cooperative.night(cents)), [0; 2]);
+    other.fetch_statements().await.unwrap();
+    assert_eq!(figures(&other, 2), [(70, 20), (120, 20)]);
+    assert_eq!(other.statement(RunId(2)).unwrap().summed_from, Some(RunId(2)));
+}

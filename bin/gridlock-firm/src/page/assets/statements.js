@@ -3,13 +3,14 @@
 import { $, call, el, fill, firm, guarded, link, plural, quiet, save } from "./common.js";
 import { list } from "./review.js";
 
-export function statementRow({ run, summed_from, date, setoff, unmatched }) {
+export function statementRow({ run, summed_from, incomplete, date, setoff, unmatched }) {
   // Other firms choose names that are in it, so it is never shown as HTML beside the firm's key.
   const download = (format, type) => guarded(async () => save(`statement-${run}.${format}`, type, await call("GET", "statement", undefined, `${run}.${format}`)));
   const details = guarded(() => showDetails(run, date, unmatched));
   return el("li", {},
     el("p", {}, el("strong", {}, `${firm.currency} ${setoff}`), " set off"),
     quiet(summed_from !== null && summed_from < run ? `Runs ${summed_from} to ${run}` : `Run ${run}`, ` · ${date}`),
+    incomplete ? el("p", { className: "bad" }, "This sum may be incomplete. Read it before you book it.") : [],
     el("p", { className: "downloads" },
       link("Read or print", download("html", "text/html")), link("CSV to book", download("csv", "text/csv")), link("JSON", download("json", "application/json")),
       setoff !== "0.00" && link("Notices", details),

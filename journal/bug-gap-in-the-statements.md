@@ -1,0 +1,15 @@
+# With a gap in its statements, a firm booked a setoff twice or never
+
+**How it showed.** Two liars mentioned only the last of three statements, while the honest servers were slow for two seconds. The client showed the first two as a sum of "erased" statements, and later the true ones as well:
+70 was booked for setoffs of 60. If the book had changed there was no sum, and `watch`, which goes on from its last run, never told of the earlier one. A single honest server that is still copying did the same.
+After `recover`, a sum with one side only said that it had "all the setoffs" of its run.
+
+**Cause.** Whatever statements were in the folder were taken for all that exist. And a sum that is made from a later book's backup has only the invoices that are still in that book.
+
+**Fix.** The folder notes the last published run on which five servers agreed when all that they kept had been fetched. Beyond it, the list of runs stops at the first gap and has no sums, so it grows only at its end.
+A statement after a gap can still be read by its number. `watch` reports a problem while fewer than five agree.
+
+The folder also notes when a book from elsewhere accounts for runs that were erased before it saw them. A sum that touches those runs, or whose sides differ, is marked incomplete in every form, and only such a statement may be unbalanced.
+A sum from a backup now begins after the statements that are here, and has the true remainder of an invoice that was held back.
+
+**Tests.** In `crates/client/tests/client`: the two `liars_who_leave_out_statements_…`, `a_sum_that_may_lack_setoffs_says_so` and `a_sum_begins_after_the_statements_that_are_here`.
