@@ -35,6 +35,7 @@ Firms:
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
 - [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
+- [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

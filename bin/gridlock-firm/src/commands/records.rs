@@ -103,12 +103,20 @@ fn as_text(statement: &Statement) -> Result<String> {
 }
 
 pub async fn status(session: &Session, out: Output) -> Result<()> {
-    let (cooperative, account) = tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
+    let (mut cooperative, account) =
+        tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
     let account = account?;
     // Only the statements themselves tell whether erased ones had setoffs.
     session.fetch().await?;
     let statements = session.firm.runs()?;
+    // Three servers may be behind the five, or ahead of them.
+    let is_known = cooperative.open_run == Some(account.open_run);
+    if !is_known {
+        cooperative.open_run = None;
+        cooperative.next_cutoff = None;
+    }
     let closes = match cooperative.next_cutoff {
+        None if !is_known => "at a time on which too few servers agree just now: ask again".to_owned(),
         Some(at) => at.to_zoned(session.time_zone()).strftime("on %a %-d %b at %H:%M %Z").to_string(),
         None => "when the operators ask".to_owned(),
     };

@@ -48,7 +48,8 @@ impl App {
         let (mut trouble, mut is_enrolled) = (None, true);
         let unpublished = Some(RunId::after(cooperative.published));
         let mut has_news = fetched.summaries.is_empty();
-        if cooperative.open_run.is_some() && fetched.complete_before != unpublished {
+        // One server is enough for a statement.
+        if cooperative.servers_up > 0 && fetched.complete_before != unpublished {
             has_news = true;
             let session = Session { firm: firm.clone().with_timeout(TIMEOUT) };
             match session.fetch().await {

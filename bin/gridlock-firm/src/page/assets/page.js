@@ -79,7 +79,7 @@ function timeLeft(until) {
 }
 
 function cutoffView({ servers_up, open_run, next_cutoff, running }) {
-  if (open_run === null) return el("p", { className: "bad" }, "The servers cannot be reached. Still trying.");
+  if (open_run === null) return el("p", { className: "bad" }, servers_up === 0 ? "The servers cannot be reached. Still trying." : `${servers_up} of 7 servers answer, and no three agree on the cutoff. Still trying.`);
   const at = next_cutoff && new Date(next_cutoff);
   const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
   return [
