@@ -17,14 +17,14 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// What one system call reads at most. It stays in the L2 cache while it is decrypted.
 pub(super) const READ_BYTES: usize = 128 << 10;
 /// The longest request or answer, other than a blob.
-const MAX_MESSAGE_BYTES: usize = 16 << 10;
+pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
 /// How servers call each other. Privacy rests on each end being who it is said to be, and on nobody listening in.
 pub trait Network: Send + Sync {
     /// Connects to a peer, which has proved who it is when this returns.
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection>;
 
-    /// Takes calls while `is_open`, each on a thread of its own. `answer` gets who has called, and what it said first.
+    /// Takes calls while `is_open`. `answer` gets who has called and what it said first, each on a thread of its own.
     fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>);
 }
 
@@ -166,13 +166,18 @@ impl<S: Stream + ?Sized> Connection<S> {
     pub fn recv<T: DeserializeOwned>(&mut self, deadline: Instant) -> io::Result<T> {
         let mut length = [0; 4];
         self.recv_bytes(&mut length, deadline)?;
-        let length = u32::from_le_bytes(length) as usize;
-        if length > MAX_MESSAGE_BYTES {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the message is too long"));
-        }
-        let mut bytes = vec![0; length];
+        let mut bytes = vec![0; message_bytes(length)?];
         self.recv_bytes(&mut bytes, deadline)?;
-        gridlock_protocol::decode(&bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        decode(&bytes)
+    }
+
+    /// Takes a short message from the inbox, if all of it is there.
+    pub(super) fn take_message<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some((&length, rest)) = self.inbox.make_contiguous().split_first_chunk() else { return Ok(None) };
+        let Some(bytes) = rest.get(..message_bytes(length)?) else { return Ok(None) };
+        let (message, taken) = (decode(bytes)?, length.len() + bytes.len());
+        self.inbox.drain(..taken);
+        Ok(Some(message))
     }
 
     /// Reads, and writes what the stream needs written, until `done`.
@@ -193,4 +198,13 @@ impl<S: Stream + ?Sized> Connection<S> {
     fn wait(&self, event: Event, deadline: Instant) -> io::Result<()> {
         self.stream.wait(event, deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?)
     }
+}
+
+fn message_bytes(length: [u8; 4]) -> io::Result<usize> {
+    let length = Some(u32::from_le_bytes(length) as usize).filter(|&length| length <= MAX_MESSAGE_BYTES);
+    length.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the message is too long"))
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    gridlock_protocol::decode(bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
 }

@@ -304,7 +304,7 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
     });
 }
 
-/// Else each would get a thread, however fast they come.
+/// Else each would get a handshake, however fast they come.
 #[test]
 fn calls_that_hang_up_at_once_use_up_the_places_of_their_address() {
     use std::io::Read;

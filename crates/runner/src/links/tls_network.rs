@@ -2,9 +2,10 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read, Write},
+os::unix::net::UnixStream,
     net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, mpsc::{self, Receiver}},
     thread,
     time::{Duration, Instant},
 };
@@ -16,12 +17,12 @@ use gridlock_net::{
 use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
-use rustix::net::Shutdown;
+use rustix::{event::{PollFd, PollFlags}, net::Shutdown};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use super::{
-    network::{Answer, Connection, Hello, Network},
-    tls_stream::{Session, TlsStream},
+    network::{Answer, Connection, Hello, MAX_MESSAGE_BYTES, Network, Stream},
+    tls_stream::{Session, TlsStream, wait_for_any},
 };
 
 /// How long a caller has to say who it is and what it wants.
@@ -32,25 +33,40 @@ const MAX_UNAUTHENTICATED: usize = 1024;
 /// a whole committee on one machine.
 const UNAUTHENTICATED_AN_ADDRESS: usize = 256;
 /// A call is not displaced by another from the same address before it has had this long. Turning the
-/// newcomer away takes no thread, and so is quick enough to keep the kernel's backlog from filling.
+/// newcomer away is quick enough to keep the kernel's backlog from filling.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Each costs a handshake and a thread. The burst holds the links of 16 attempts.
 pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 /// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
 const BACKLOG: i32 = 4096;
-/// Threads that take calls. Two liars with a thread each must not outrun them.
+/// Threads that take calls, each with another that greets them. Two liars with a thread each must not outrun them.
 const ACCEPT_THREADS: usize = 4;
 /// How long the first try to connect gets. Each further one gets a quarter more.
 const FIRST_TRY: Duration = Duration::from_millis(150);
 const POLL: Duration = Duration::from_millis(100);
 
 /// A caller that has not said who it is. One that hangs up instead keeps its place for [`GRACE_PERIOD`], or
-/// else a flood of calls that end at once would get a thread for each.
+/// else a flood of calls that end at once would get a handshake for each.
 struct Unauthenticated {
     address: IpAddr,
     since: Instant,
     /// Gone once the call has failed.
     socket: Weak<TcpStream>,
+}
+
+/// A call, until it has said who it is and what it wants.
+struct Greeting {
+    socket: Arc<TcpStream>,
+    wire: Connection<TlsStream>,
+    since: Instant,
+    /// Known once the handshake is done.
+    peer: Option<ServerId>,
+}
+
+impl Greeting {
+    fn awaited(&self) -> PollFd<'_> {
+        PollFd::new(&*self.socket, if self.wire.stream.tls().wants_write() { PollFlags::OUT } else { PollFlags::IN })
+    }
 }
 
 /// Makes the session that a new connection will use.
@@ -113,7 +129,17 @@ impl TlsNetwork {
     }
 
     fn take_calls(&self, is_open: impl Fn() -> bool, answer: Answer<'_>) {
-        thread::scope(|scope| {
+        let (arrive, arrivals) = mpsc::channel();
+        let (mut ring, bell) = loop {
+            match UnixStream::pair().and_then(|pair| pair.0.set_nonblocking(true).map(|()| pair)) {
+                Ok(pair) => break pair,
+                Err(_) if !is_open() => return,
+                Err(_) => thread::sleep(POLL),
+            }
+        };
+        // Dropping `ring` ends the greeter.
+        thread::scope(move |scope| {
+            scope.spawn(move || self.greet(arrivals, bell, answer));
             while is_open() {
                 let (socket, address) = match self.listener.accept() {
                     Ok((socket, address)) => (Arc::new(socket), address.ip()),
@@ -131,11 +157,9 @@ impl TlsNetwork {
                 }) {
                     continue;
                 }
-                let call =
-                    move || self.greet(socket).and_then(|(peer, hello, wire)| answer(peer, hello, wire));
-                if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, call) {
-                    tracing::warn!(%error, "cannot take a call on the run port");
-                }
+                arrive.send(socket).expect("the greeter has not panicked");
+                // If there is no room, it is still ringing.
+                ring.write_all(&[0]).ok();
             }
             self.unauthenticated.lock().drain(..).for_each(hang_up);
         });
@@ -160,18 +184,65 @@ impl TlsNetwork {
         true
     }
 
-    fn greet(&self, socket: Arc<TcpStream>) -> io::Result<(ServerId, Hello, Connection)> {
-        let deadline = Instant::now() + GREETING_TIME;
+    /// Hears out the `arrivals` until there are no more. They all share this thread, since the allocator gives every thread
+    /// 2 MiB. A byte comes through `bell` with each.
+    fn greet(&self, arrivals: Receiver<Arc<TcpStream>>, mut bell: UnixStream, answer: Answer<'_>) {
+        let (mut greetings, mut scratch) = (Vec::new(), vec![0; MAX_MESSAGE_BYTES]);
+        thread::scope(|scope| {
+            loop {
+                let mut sockets: Vec<_> = greetings.iter().map(Greeting::awaited).collect();
+                sockets.push(PollFd::new(&bell, PollFlags::IN));
+                if wait_for_any(&mut sockets, POLL).is_err() {
+                    thread::sleep(POLL);
+                }
+                let mut is_ready: Vec<_> = sockets.iter().map(|it| !it.revents().is_empty()).collect();
+                if is_ready.pop() == Some(true) && bell.read(&mut scratch).is_ok_and(|count| count == 0) {
+                    return;
+                }
+                for (mut greeting, is_ready) in std::mem::take(&mut greetings).into_iter().zip(is_ready) {
+                    let heard = if is_ready { self.listen_to(&mut greeting, &mut scratch) } else { Ok(None) };
+                    if matches!(heard, Ok(None)) && greeting.since.elapsed() < GREETING_TIME {
+                        greetings.push(greeting);
+                    } else if let Some(peer) = greeting.peer {
+                        let socket = Arc::as_ptr(&greeting.socket);
+                        self.unauthenticated.lock().retain(|caller| caller.socket.as_ptr() != socket);
+                        let Ok(Some(hello)) = heard else { continue };
+                        let wire = greeting.wire.erased();
+                        let call = move || answer(peer, hello, wire);
+                        if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, call) {
+                            tracing::warn!(%error, "cannot take a call on the run port");
+                        }
+                    }
+                }
+                greetings.extend(arrivals.try_iter().flat_map(|socket| self.begin_greeting(socket)));
+            }
+        });
+    }
+
+    fn begin_greeting(&self, socket: Arc<TcpStream>) -> io::Result<Greeting> {
         let tls = ServerConnection::new(self.answering.clone()).map_err(io::Error::other)?;
-        let mut wire = TlsStream::establish(socket.clone(), (self.wrap_session)(tls.into()), deadline)?;
-        let peer = tls::peer(&self.charter, wire.stream.tls()).ok_or(ErrorKind::PermissionDenied)?;
-        // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
-        if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
-            return Err(ErrorKind::QuotaExceeded.into());
+        let wire = TlsStream::begin(socket.clone(), (self.wrap_session)(tls.into()))?;
+        Ok(Greeting { socket, wire, since: Instant::now(), peer: None })
+    }
+
+    /// Takes the handshake as far as it goes without waiting, and gives the caller's first words once they are whole.
+    fn listen_to(&self, greeting: &mut Greeting, scratch: &mut [u8]) -> io::Result<Option<Hello>> {
+        let wire = &mut greeting.wire;
+        if wire.stream.flush()? {
+            wire.fill(scratch)?;
         }
-        let hello = wire.recv(deadline);
-        self.unauthenticated.lock().retain(|caller| caller.socket.as_ptr() != Arc::as_ptr(&socket));
-        Ok((peer, hello?, wire.erased()))
+        if !wire.stream.flush()? || wire.stream.tls().is_handshaking() {
+            return Ok(None);
+        }
+        if greeting.peer.is_none() {
+            let peer = tls::peer(&self.charter, wire.stream.tls()).ok_or(ErrorKind::PermissionDenied)?;
+            // Such a call keeps its place among the unauthenticated connections, so its address is soon turned away unheard.
+            if !self.calls.lock()[peer.index()].try_take(1, Instant::now()) {
+                return Err(ErrorKind::QuotaExceeded.into());
+            }
+            greeting.peer = Some(peer);
+        }
+        wire.take_message()
     }
 }
 

@@ -61,9 +61,16 @@ impl TlsStream {
     /// Completes the handshake, which proves to each end who the other is.
     pub fn establish(
         socket: Arc<TcpStream>,
-        mut session: Box<dyn Session>,
+        session: Box<dyn Session>,
         deadline: Instant,
     ) -> io::Result<Connection<Self>> {
+        let mut wire = Self::begin(socket, session)?;
+        wire.drive(deadline, |wire| !wire.stream.tls().is_handshaking())?;
+        Ok(wire)
+    }
+
+    /// Leaves the handshake to the caller.
+    pub fn begin(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
         // CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
@@ -75,9 +82,7 @@ impl TlsStream {
         }
         // Our callers bound what they queue, by flushing after each message.
         session.tls_mut().set_buffer_limit(None);
-        let mut wire = Connection::new(Box::new(Self { socket, session }));
-        wire.drive(deadline, |wire| !wire.stream.tls().is_handshaking())?;
-        Ok(wire)
+        Ok(Connection::new(Box::new(Self { socket, session })))
     }
 
     pub fn tls(&self) -> &rustls::Connection {
