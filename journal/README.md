@@ -20,6 +20,8 @@ One entry for each bug found since `07b5525`: how it showed, what caused it, how
 Servers:
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
+- [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)
+- [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)
 
 - [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
 - [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
@@ -48,3 +50,5 @@ Clearing:
 Tests:
 
 - [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)
+- [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
+- [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -59,7 +59,9 @@ pub struct ListenerLimits {
     pub connections: usize,
     /// One address's share of those.
     pub connections_an_address: usize,
-    /// One server's, once it has proved its key.
+    /// A web server that forwards browsers' calls. Each counts towards the address that it gives in `X-Forwarded-For`.
+    pub proxy: Option<IpAddr>,
+    /// One server's connections, once it has proved its key.
     pub connections_a_server: usize,
     /// Unanswered calls on one connection. Further ones wait in the socket.
     pub calls_a_connection: usize,
@@ -84,6 +86,7 @@ impl Default for ListenerLimits {
             memory_bytes_an_address: 640 << 20,
             connections: 16_384,
             connections_an_address: 8_192,
+            proxy: None,
             connections_a_server: 32,
             calls_a_connection: 4_096,
             first_calls_a_connection: 4_096,
@@ -109,7 +112,7 @@ pub struct Caller {
     pub server: Option<ServerId>,
     /// The connection, to which a signed question must be bound.
     pub session: Session,
-    /// Its network address.
+    /// Its network address, or the one that [`ListenerLimits::proxy`] gives for it.
     pub address: SocketAddr,
 }
 
@@ -353,11 +356,14 @@ where
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let (stream, mut first) = (TcpStream::from_std(stream)?, [0]);
+        let mut forwarded_for = None;
         // TLS begins with the byte 22, and a browser's request for a WebSocket with "GET".
         let opening = async {
             stream.peek(&mut first).await?;
             Ok::<_, io::Error>(match (self.audience, &first) {
-                (Audience::Public, b"G") => Either::Right(Box::pin(websocket::accept(stream)).await?),
+                (Audience::Public, b"G") => {
+                    Either::Right(Box::pin(websocket::accept(stream, &mut forwarded_for)).await?)
+                }
                 _ => Either::Left(stream),
             })
         };
@@ -366,6 +372,9 @@ where
             () = charge.pushed_out() => return Ok(()),
             opened = timeout_at(handshake_deadline, opening) => opened??,
         };
+        let is_proxied = self.limits.proxy.is_some_and(|it| it.to_canonical() == address.ip().to_canonical());
+        let address = forwarded_for.filter(|_| is_proxied).map_or(address, |it| (it, address.port()).into());
+        let Some(charge) = charge.pass_to(Spender::at(address.ip())) else { return Ok(()) };
         match opened {
             Either::Left(stream) => self.converse_over(stream, address, charge, handshake_deadline).await,
             Either::Right((stream, carry)) => {

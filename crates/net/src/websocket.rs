@@ -36,11 +36,17 @@ fn as_bytes<Incoming: AsRef<[u8]>, Error>(
     })
 }
 
-/// Answers a browser's request to open a WebSocket.
+/// Answers a browser's request to open a WebSocket. Sets `forwarded_for` to the address for which the last proxy says
+/// that it calls.
 #[cfg(not(target_family = "wasm"))]
-pub async fn accept(socket: tokio::net::TcpStream) -> io::Result<(DuplexStream, impl Future<Output = ()>)> {
+pub async fn accept(
+    socket: tokio::net::TcpStream,
+    forwarded_for: &mut Option<std::net::IpAddr>,
+) -> io::Result<(DuplexStream, impl Future<Output = ()> + use<>)> {
     use futures::{TryStreamExt, future::ready};
-    use tokio_tungstenite::tungstenite::{Error, Message, protocol::WebSocketConfig};
+    use tokio_tungstenite::tungstenite::{
+        Error, Message, handshake::server::Request, protocol::WebSocketConfig,
+    };
 
     let limits = WebSocketConfig::default()
         .read_buffer_size(MESSAGE_BYTES / 4)
@@ -48,7 +54,12 @@ pub async fn accept(socket: tokio::net::TcpStream) -> io::Result<(DuplexStream, 
         .max_write_buffer_size(2 * MESSAGE_BYTES)
         .max_frame_size(Some(MESSAGE_BYTES))
         .max_message_size(Some(MESSAGE_BYTES));
-    let socket = tokio_tungstenite::accept_async_with_config(socket, Some(limits)).await;
+    let read_header = |request: &Request, response| {
+        let last = request.headers().get_all("x-forwarded-for").iter().next_back();
+        *forwarded_for = last.and_then(|list| list.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
+        Ok(response)
+    };
+    let socket = tokio_tungstenite::accept_hdr_async_with_config(socket, read_header, Some(limits)).await;
     let (outgoing, incoming) = socket.map_err(io::Error::other)?.split();
     // Anything but data ends the stream, so a caller cannot keep us busy with pings or empty messages.
     let incoming = incoming.and_then(|message| match message {

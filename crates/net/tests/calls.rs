@@ -189,21 +189,7 @@ async fn a_websocket_carries_the_same_tls_in_short_messages() {
         let socket = TcpStream::connect(&charter.operator(FIRST).address).await.unwrap();
         tokio_tungstenite::client_async(charter.web_url(FIRST), socket).await.unwrap().0
     };
-    let mut socket = open().await;
-    let mut tls =
-        rustls::ClientConnection::new(tls::client_config(&charter, FIRST, None), tls::server_name()).unwrap();
-    std::io::Write::write_all(&mut tls.writer(), &[&frame_head(2)[..], b"hi"].concat()).unwrap();
-    let mut answer = Vec::new();
-    while !answer.ends_with(b"hi") {
-        while tls.wants_write() {
-            let mut bytes = Vec::new();
-            tls.write_tls(&mut bytes).unwrap();
-            socket.send(Message::binary(bytes)).await.unwrap();
-        }
-        tls.read_tls(&mut &socket.next().await.unwrap().unwrap().into_data()[..]).unwrap();
-        tls.process_new_packets().unwrap();
-        std::io::Read::read_to_end(&mut tls.reader(), &mut answer).ok();
-    }
+    assert!(Browser::open(&charter, "192.0.2.1").await.is_answered().await);
     for abuse in [Message::binary(vec![22; 17 << 10]), Message::binary(""), Message::text("hi")] {
         let mut socket = open().await;
         socket.send(abuse).await.unwrap();
@@ -211,6 +197,63 @@ async fn a_websocket_carries_the_same_tls_in_short_messages() {
             tokio::time::timeout(TIMEOUT, socket.next()).await.unwrap(),
             Some(Ok(Message::Binary(_)))
         ));
+    }
+}
+
+/// TLS in a WebSocket.
+struct Browser {
+    socket: tokio_tungstenite::WebSocketStream<TcpStream>,
+    tls: rustls::ClientConnection,
+}
+
+impl Browser {
+    async fn open(charter: &Charter, forwarded_for: &str) -> Self {
+        use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+
+        let mut request = charter.web_url(FIRST).into_client_request().unwrap();
+        request.headers_mut().insert("X-Forwarded-For", forwarded_for.parse().unwrap());
+        let socket = TcpStream::connect(&charter.operator(FIRST).address).await.unwrap();
+        let socket = tokio_tungstenite::client_async(request, socket).await.unwrap().0;
+        let tls = rustls::ClientConnection::new(tls::client_config(charter, FIRST, None), tls::server_name());
+        Self { socket, tls: tls.unwrap() }
+    }
+
+    async fn is_answered(&mut self) -> bool {
+        use futures::{SinkExt, StreamExt};
+        use tokio_tungstenite::tungstenite::Message;
+
+        let (Self { socket, tls }, mut answer) = (self, Vec::new());
+        std::io::Write::write_all(&mut tls.writer(), &[&frame_head(2)[..], b"hi"].concat()).unwrap();
+        while !answer.ends_with(b"hi") {
+            while tls.wants_write() {
+                let mut bytes = Vec::new();
+                tls.write_tls(&mut bytes).unwrap();
+                socket.send(Message::binary(bytes)).await.ok();
+            }
+            let Some(Ok(Message::Binary(bytes))) = socket.next().await else { return false };
+            tls.read_tls(&mut &bytes[..]).unwrap();
+            tls.process_new_packets().unwrap();
+            std::io::Read::read_to_end(&mut tls.reader(), &mut answer).ok();
+        }
+        true
+    }
+}
+
+#[tokio::test]
+async fn a_flood_through_the_proxy_pushes_out_no_other_browser_and_only_the_proxy_is_believed() {
+    for (proxy, is_ours) in [([127, 0, 0, 1], true), ([127, 0, 0, 2], false)] {
+        let limits =
+            ListenerLimits { connections_an_address: 4, proxy: Some(proxy.into()), ..without_timeouts() };
+        let charter = start(Audience::Public, limits, echo).await;
+        let mut firm = Browser::open(&charter, "2001:db8:1::1").await;
+        assert!(firm.is_answered().await);
+        // The flooder has a whole network, and says that it forwards for the firm.
+        let mut flood = Vec::new();
+        for host in 0..40 {
+            flood.push(Browser::open(&charter, &format!("2001:db8:1::1, 2001:db8:2::{host}")).await);
+            flood[host].is_answered().await;
+        }
+        assert_eq!(firm.is_answered().await, is_ours);
     }
 }
 

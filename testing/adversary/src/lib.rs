@@ -16,3 +16,5 @@ pub mod tap;
 pub const PLOT_FILE: &str = "plot";
 /// A folder in the server's directory. With `--tap`, each incarnation of the server writes a file there.
 pub const TAP_FOLDER: &str = "tap";
+/// While a file of this name is in a flooder's directory, it sends no false certificates, so that its true ones are heard.
+pub const TRUCE_FILE: &str = "truce";

@@ -1,7 +1,6 @@
 //! Disks that are lost, old, damaged or full, and what their operators see.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
@@ -197,7 +196,7 @@ async fn the_sample_settings_give_a_status_page_metrics_and_a_health_check() {
     fs::write(dir.settings_path(), sample).unwrap();
     assert!(dir.settings().unwrap().monitor.unwrap().ip().is_loopback());
 
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = gridlock_cluster::free_address().unwrap();
     dir.write_settings(&Settings { monitor: Some(address), ..Settings::default() }).unwrap();
     cooperative.cluster.kill(&ServerId::ALL[..1]);
     cooperative.restart_the_dead().await;

@@ -233,3 +233,32 @@ async fn a_firm_that_asks_for_its_large_book_a_thousand_times_at_once_is_put_off
     assert!(put_off.iter().all(|&count| count > 0));
     assert_eq!(it.client.book(greedy, large.id()).await.unwrap().id(), large.id());
 }
+
+/// Only Linux shows a process's memory in `/proc`.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_calls_to_the_run_port_take_no_thread_and_no_more_memory_than_is_stated() {
+    const CALLS: usize = 256;
+
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (server, charter) = (ServerId::ALL[0], cooperative.cluster.operators().charter());
+    let pid = crate::read(&cooperative.cluster.server_dir(server), "pid");
+    let figure = |name: &str| -> usize {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let (threads, kib) = (figure("Threads:"), figure("RssAnon:"));
+    // Each begins a handshake, so that its answer shows that the server has taken the call.
+    let call = |_| {
+        let mut socket = std::net::TcpStream::connect(&charter.operator(server).run_address).unwrap();
+        let config = gridlock_net::tls::client_config(charter, server, None);
+        let mut tls =
+            tokio_rustls::rustls::ClientConnection::new(config, gridlock_net::tls::server_name()).unwrap();
+        tls.write_tls(&mut socket).and_then(|_| socket.peek(&mut [0])).ok();
+        socket
+    };
+    let _calls: Vec<_> = (0..CALLS).map(call).collect();
+    assert!(figure("Threads:") < threads + CALLS / 2);
+    assert!(figure("RssAnon:") < kib + 200 * 1024, "that is what 1,024 may take");
+}

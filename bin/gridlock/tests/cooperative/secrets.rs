@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Child, Stdio};
 
@@ -90,8 +90,7 @@ struct Witness {
 impl Witness {
     async fn start() -> Self {
         let cooperative = Cooperative::start(&Founding { audited: true, ..Founding::default() }).await;
-        let monitors = ServerId::ALL.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let monitors = monitors.map(|listener| listener.local_addr().unwrap());
+        let monitors = ServerId::ALL.map(|_| gridlock_cluster::free_address().unwrap());
         let (processes, secrets, disks, pages) = Default::default();
         let mut witness = Self { cooperative, monitors, processes, secrets, disks, pages };
         witness.cooperative.cluster.kill(&ServerId::ALL);

@@ -3,9 +3,12 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read, Write},
-os::unix::net::UnixStream,
     net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    sync::{Arc, Weak, mpsc::{self, Receiver}},
+    os::unix::net::UnixStream,
+    sync::{
+        Arc, Weak,
+        mpsc::{self, Receiver},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -17,7 +20,10 @@ use gridlock_net::{
 use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use parking_lot::Mutex;
-use rustix::{event::{PollFd, PollFlags}, net::Shutdown};
+use rustix::{
+    event::{PollFd, PollFlags},
+    net::Shutdown,
+};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use super::{
@@ -41,6 +47,8 @@ pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 const BACKLOG: i32 = 4096;
 /// Threads that take calls, each with another that greets them. Two liars with a thread each must not outrun them.
 const ACCEPT_THREADS: usize = 4;
+/// Calls that one of those has taken, and its greeter has not yet seen.
+const MAX_ARRIVALS: usize = 256;
 /// How long the first try to connect gets. Each further one gets a quarter more.
 const FIRST_TRY: Duration = Duration::from_millis(150);
 const POLL: Duration = Duration::from_millis(100);
@@ -65,7 +73,10 @@ struct Greeting {
 
 impl Greeting {
     fn awaited(&self) -> PollFd<'_> {
-        PollFd::new(&*self.socket, if self.wire.stream.tls().wants_write() { PollFlags::OUT } else { PollFlags::IN })
+        PollFd::new(
+            &*self.socket,
+            if self.wire.stream.tls().wants_write() { PollFlags::OUT } else { PollFlags::IN },
+        )
     }
 }
 
@@ -129,7 +140,7 @@ impl TlsNetwork {
     }
 
     fn take_calls(&self, is_open: impl Fn() -> bool, answer: Answer<'_>) {
-        let (arrive, arrivals) = mpsc::channel();
+        let (arrive, arrivals) = mpsc::sync_channel(MAX_ARRIVALS);
         let (mut ring, bell) = loop {
             match UnixStream::pair().and_then(|pair| pair.0.set_nonblocking(true).map(|()| pair)) {
                 Ok(pair) => break pair,
@@ -209,12 +220,16 @@ impl TlsNetwork {
                         let Ok(Some(hello)) = heard else { continue };
                         let wire = greeting.wire.erased();
                         let call = move || answer(peer, hello, wire);
-                        if let Err(error) = thread::Builder::new().name("run-call".into()).spawn_scoped(scope, call) {
+                        if let Err(error) =
+                            thread::Builder::new().name("run-call".into()).spawn_scoped(scope, call)
+                        {
                             tracing::warn!(%error, "cannot take a call on the run port");
                         }
                     }
                 }
-                greetings.extend(arrivals.try_iter().flat_map(|socket| self.begin_greeting(socket)));
+                greetings.extend(
+                    arrivals.try_iter().take(MAX_ARRIVALS).flat_map(|socket| self.begin_greeting(socket)),
+                );
             }
         });
     }

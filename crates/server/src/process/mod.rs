@@ -11,6 +11,7 @@ mod runs;
 mod settings;
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -108,6 +109,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
                 tokio::spawn(serve_firms(
                     register(public)?,
                     node.clone(),
+                    settings.proxy,
                     middleware.api_handler(api_handler(api.clone(), metrics.clone())),
                 ));
                 if let Some(socket) = monitor {
@@ -226,9 +228,14 @@ fn api_handler(api: Api, metrics: Arc<Metrics>) -> Handler<Request, Response> {
     })
 }
 
-async fn serve_firms(socket: TcpListener, node: Node, handler: Handler<Request, Response>) {
+async fn serve_firms(
+    socket: TcpListener,
+    node: Node,
+    proxy: Option<IpAddr>,
+    handler: Handler<Request, Response>,
+) {
     let (charter, key) = ((*node.core.charter).clone(), node.core.key.clone());
-    let mut limits = ListenerLimits::public();
+    let mut limits = ListenerLimits { proxy, ..ListenerLimits::public() };
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
     limits.connections = limits.connections.min(files - OTHER_FILES.min(files / 2));
     gridlock_net::serve_api(socket, charter, key, limits, move |caller, request| handler(caller, request))

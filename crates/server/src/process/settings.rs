@@ -1,6 +1,6 @@
 //! What each operator chooses alone, in `server.toml`. All that the seven must agree on is in the charter.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ pub struct Settings {
     pub listen_peers: Option<String>,
     /// The same for its `run_address`.
     pub listen_runs: Option<String>,
+    /// The address from which the operator's web server forwards browsers' calls. It must set `X-Forwarded-For`.
+    pub proxy: Option<IpAddr>,
     /// Where to serve the status page, the metrics and the health check, over plain HTTP. Off by default.
     pub monitor: Option<SocketAddr>,
     /// How many threads compute. By default, one for each core.

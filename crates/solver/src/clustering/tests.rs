@@ -117,11 +117,11 @@ fn a_market_stays_whole_and_a_tube_stays_out_of_it() {
 /// To a walk that goes both ways, every link of this chain belongs to the market.
 #[test]
 fn debts_that_carry_nothing_do_not_bring_a_chain_in() {
-    for seed in 0..3 {
+    for (seed, cents) in (0..3).flat_map(|seed| [(seed, 600), (seed, 20_000)]) {
         let random = &mut fastrand::Rng::with_seed(seed.into());
         let mut accounts = market(random);
         for firm in COLLUDERS.start..COLLUDERS.end - 1 {
-            accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), 600, 0)]);
+            accounts.extend([(firm, firm + 1, 300, 300), (firm, random.usize(MARKET), cents, 0)]);
         }
         let longest = longest_intruder(accounts, seed);
         assert!(longest <= 8, "seed {seed}: {longest}");
@@ -213,4 +213,12 @@ fn one_firm_and_firms_without_debts_are_cut_too() {
     for firms in [1, 2, 300] {
         cut(firms, Vec::new(), &[], 0);
     }
+}
+
+/// Giant debts can make the first descent so coarse that it sees no ordinary account.
+#[test]
+fn a_market_stays_whole_without_a_flow_to_go_by() {
+    let mut accounts = market(&mut fastrand::Rng::with_seed(1));
+    accounts.iter_mut().enumerate().filter(|(i, _)| i % 20 > 0).for_each(|(_, (.., flow))| *flow = 0);
+    longest_intruder(accounts, 1);
 }

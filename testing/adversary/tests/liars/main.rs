@@ -10,6 +10,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use gridlock_adversary::TRUCE_FILE;
 use gridlock_adversary::liar::Lie;
 use gridlock_promises::record::{Load, Recording};
 use gridlock_promises::{check, history};
@@ -37,6 +38,8 @@ async fn night_and_recovery(trial: &mut Trial) {
     trial.until_all(|status| status.health == Health::Serving).await;
     trial.night().await;
 
+    // A server without its disk is a third fault, so the log needs the liars' help, and cannot have it while they are muted.
+    trial.liars.iter().for_each(|&it| fs::write(trial.cluster.server_dir(it).join(TRUCE_FILE), "").unwrap());
     for server in [wiped, rolled_back] {
         let began = Instant::now();
         trial.cluster.wipe(server).unwrap();

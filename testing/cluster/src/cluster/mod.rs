@@ -11,6 +11,7 @@ use gridlock_server::{ServerDir, Settings};
 use rustix::process::Signal;
 
 use crate::Operators;
+pub use ports::free_address;
 pub use process::Lifetime;
 
 const CHARTER: &str = "charter.toml";

@@ -1,12 +1,21 @@
 //! Free ports on this machine.
 
 use std::io;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
+
+use gridlock_protocol::SERVERS;
+
+use super::PORTS_A_SERVER;
 
 /// Below the ports that systems lend to outgoing connections. Port 0 would give one of those, and
 /// any client could then take it while its server is down for a restart. Some hosts lend from 16,384 up.
 const PORTS: Range<u16> = 10_000..16_384;
+
+/// An address on loopback that nobody else is given, for a server's monitor.
+pub fn free_address() -> io::Result<SocketAddr> {
+    Ok((Ipv4Addr::LOCALHOST, free_block(SERVERS as u16 * PORTS_A_SERVER)?).into())
+}
 
 /// The first of `count` ports in a row that are free on loopback.
 ///
