@@ -18,6 +18,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
 
 Servers:
+- [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
+- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 - [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)

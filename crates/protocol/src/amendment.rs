@@ -157,6 +157,18 @@ impl Charter {
         self.terms_after(|enactment| enactment.open_run <= run)
     }
 
+    /// The first run for which a book that is not replaced no longer stands. The `abandoned` runs, oldest first,
+    /// use up none of its own. An amended expiry holds for the books that stand then, and revives none.
+    pub fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
+        let mut end = self.terms_of(first_run).limits.expiry(first_run, abandoned);
+        for Enactment { amendment, open_run, .. } in self.enactments.iter().map(|it| &it.message) {
+            if first_run < *open_run && *open_run < end {
+                end = amendment.terms.limits.expiry(first_run, abandoned).max(*open_run);
+            }
+        }
+        end
+    }
+
     /// The terms whose keys sign the publication of `run`.
     pub(crate) fn signers_of(&self, run: RunId) -> &Terms {
         self.terms_after(|enactment| enactment.first_unpublished <= run)

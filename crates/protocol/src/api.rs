@@ -6,9 +6,10 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, AuditShare, BookHeader, BookId, CharterId, DecodeError, Deposit, Enactment, Endorsed,
-    Enrolment, Escrow, Invalid, Member, MemberPrefix, Night, PublicKey, Receipt, Refresh, Rescheduling,
-    RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status, VERSION, decode,
+    Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit,
+    Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, Night, PublicKey, Receipt,
+    Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status,
+    VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -260,6 +261,17 @@ pub struct Account {
     pub statements: Vec<RunId>,
     /// All runs that the operators have given up, oldest first. They decide which run was a book's last.
     pub abandoned: Vec<RunId>,
+    /// Its books that were over a quota which the operators cut: each one's sequence number, and the first run
+    /// that it was left out of.
+    pub ended: Vec<(u64, RunId)>,
+}
+
+impl Account {
+    /// The first run for which one of the firm's books no longer stands, unless another replaces it sooner.
+    pub fn end_of(&self, charter: &Charter, book: &Admission) -> RunId {
+        let ended = self.ended.iter().filter(|&&(sequence, _)| sequence == book.sequence);
+        ended.map(|&(_, run)| run).fold(charter.expiry(book.run, &self.abandoned), RunId::min)
+    }
 }
 
 /// Why a server said no.
@@ -290,7 +302,9 @@ pub enum Refusal {
     #[error("the request is not signed by the enrolled key: if the key was replaced, use the new one")]
     Unauthorised,
     /// The book has more slots than the firm may use.
-    #[error("the book is over the firm's quota of {max_slots} slots: ask the operators to raise it")]
+    #[error(
+        "the book is over the firm's quota of {max_slots} slots, in which each partner counts as several: ask the operators to raise it"
+    )]
     OverQuota {
         /// The quota.
         max_slots: u32,
@@ -328,8 +342,10 @@ pub enum Refusal {
     /// The server is catching up, or cannot use its disk.
     #[error("the server is unavailable: {0}")]
     Unavailable(String),
-    /// The open run has no room for a book of this size.
-    #[error("the run is full: send a smaller book, account for the latest run, or tell the operators")]
+    /// With the closed runs that it must catch up on, the book is over its quota, and no room is spare.
+    #[error(
+        "closed runs are waiting, and with them the book is over the quota: send it again once they are published"
+    )]
     RunFull,
     /// The run will never be published.
     #[error("the operators abandoned that run: nothing was set off, and its books stay for the next")]
@@ -353,6 +369,11 @@ pub enum Refusal {
     /// The book was sealed for servers of which one has been replaced.
     #[error("an operator has been replaced since this book was sealed: send it again")]
     OldEpoch,
+    /// The amended limits are less than the firms' quotas and standing books take.
+    #[error(
+        "the firms' quotas and books do not fit these limits: cut quotas first, or lower max_book_slots too"
+    )]
+    QuotasDoNotFit,
 }
 
 impl Refusal {

@@ -97,13 +97,12 @@ pub struct Limits {
     pub book_expiry_runs: u32,
     /// Statements of this many latest runs can be fetched.
     pub statement_retention_runs: u32,
-    /// The most slots in any book. A firm's enrolment may allow it fewer.
+    /// The most slots that any book may count for. A firm's quota may allow it fewer.
     pub max_book_slots: u32,
-    /// How full a run may be, in slots, before it refuses books that are larger than an equal share of this.
-    /// Smaller ones are taken up to twice as many, which is what the servers must have memory for.
+    /// The most that all firms' quotas may add up to, which is what the servers must have memory for.
     pub max_run_slots: u32,
-    /// The same for the megabytes of all books that are kept, for the open run or for earlier ones. The
-    /// servers must have disks for twice as many.
+    /// The disk that books may take, for the open run and for the kept ones. It bounds the quotas too: see
+    /// [`Self::run_slots`].
     pub max_kept_megabytes: u32,
     /// How many books one firm may save between two cutoffs.
     pub max_books_a_run: u32,
@@ -118,9 +117,26 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// The first run for which a book that is not replaced no longer stands. The `abandoned` runs, oldest
-    /// first, use up none of its own.
-    pub fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
+    /// The least quota that is left for a firm which has none of its own.
+    pub const LEAST_SHARE: u32 = 32;
+    /// The most that a book takes on a server's disk, for each slot that it counts for.
+    pub const KEPT_BYTES_A_SLOT: u64 = 152;
+    /// And besides.
+    pub const KEPT_BYTES_A_BOOK: u64 = 3584;
+    /// The circuit numbers the words of its input in 32 bits, and a counted slot brings ten at most.
+    const MOST_RUN_SLOTS: u32 = 400_000_000;
+
+    /// What the quotas of so many firms may add up to. The disk must hold a full book of each for every kept run,
+    /// the one in progress and the open one.
+    pub fn run_slots(&self, firms: usize) -> u64 {
+        let runs = u64::from(self.statement_retention_runs) + 2;
+        let bytes_a_run = u64::from(self.max_kept_megabytes) * 1_000_000 / runs;
+        let bytes_for_slots = bytes_a_run.saturating_sub(firms as u64 * Self::KEPT_BYTES_A_BOOK);
+        (bytes_for_slots / Self::KEPT_BYTES_A_SLOT).min(self.max_run_slots.min(Self::MOST_RUN_SLOTS).into())
+    }
+
+    /// See [`Charter::expiry`], of which this is the case without amendments.
+    pub(crate) fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
         let mut end = RunId(first_run.0 + u64::from(self.book_expiry_runs));
         for run in abandoned {
             if (first_run..end).contains(run) {
@@ -137,10 +153,10 @@ impl Default for Limits {
             book_expiry_runs: 30,
             statement_retention_runs: 35,
             max_book_slots: 1 << 23,
-            // Thirty million invoices, with the most padding that 400,000 books get by default.
+            // What fits in 32 GiB: see `docs/size-a-server.md`.
             max_run_slots: 72_000_000,
-            // A new book from each of 400,000 firms for each kept run.
-            max_kept_megabytes: 128_000,
+            // So many slots from 400,000 firms for each kept run, with the longest backups.
+            max_kept_megabytes: 460_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
             // About four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
@@ -216,7 +232,8 @@ impl Terms {
             limits.max_books_a_run,
             limits.refresh_every_runs,
         ];
-        require(!counts.contains(&0), CharterError::ZeroLimit)
+        require(!counts.contains(&0), CharterError::ZeroLimit)?;
+        require(limits.run_slots(1) >= Limits::LEAST_SHARE.into(), CharterError::NoRoom)
     }
 }
 
@@ -384,6 +401,11 @@ pub enum CharterError {
     /// A limit would forbid everything.
     #[error("no limit may be zero")]
     ZeroLimit,
+    /// The limits would let no firm be enrolled.
+    #[error(
+        "the limits leave room for no firm: raise max_run_slots or max_kept_megabytes, or lower statement_retention_runs"
+    )]
+    NoRoom,
     /// Its history cannot be read, or is not certified.
     #[error("the charter's history is damaged or forged")]
     History,

@@ -3,7 +3,7 @@
 use gridlock_book::FirmTag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, Endorsed, Invalid, PublicKey, Signable};
+use crate::{Charter, Digest, Endorsed, Invalid, Limits, PublicKey, Signable};
 
 /// The id that others write on a firm's invoices, exactly as it is enrolled. Any normalising is done
 /// before: here, texts that differ are different firms.
@@ -57,13 +57,22 @@ pub struct Member {
     /// The [digest](Self::digest) of the record that this one replaces, or `None` for a firm's first. A firm's
     /// records so form a hash chain: none can take effect twice, and each can be replaced.
     pub replaces: Option<Digest>,
-    /// The most slots in its book: all that it can add to a run.
+    /// Its quota, which is reserved for it in every run, or [`Self::EQUAL_SHARE`].
     pub max_slots: u32,
     /// Whether its invoices match nothing in the runs that close while this record is in force.
     pub is_suspended: bool,
 }
 
 impl Member {
+    /// In place of a quota: an equal share of the room that other firms' quotas leave.
+    pub const EQUAL_SHARE: u32 = u32::MAX;
+
+    /// The most slots that its book may count for, where an equal share is so many.
+    pub fn quota(&self, limits: &Limits, share: u32) -> u32 {
+        let own = if self.max_slots == Self::EQUAL_SHARE { share } else { self.max_slots };
+        own.min(limits.max_book_slots)
+    }
+
     /// A firm's first record.
     pub fn new(id: FirmId, key: PublicKey, max_slots: u32) -> Self {
         Self { id, key, replaces: None, max_slots, is_suspended: false }

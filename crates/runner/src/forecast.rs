@@ -14,7 +14,7 @@ const SECONDS_BESIDES_A_SLOT: f64 = 0.8e-6;
 /// The rate of the links is not measured for a small run.
 const USUAL_KILOBYTES_A_SECOND: u32 = 125_000;
 
-/// A member's peak memory. The buffers of its lanes grow with the job until it has all of them.
+/// A member's peak memory, by counted slots, which allow for accounts and missed runs. The buffers of its lanes grow with the job until it has all of them.
 const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
 const BYTES_A_SLOT: u64 = 370;
 const LANE_BYTES_A_SLOT: u64 = 1300;
@@ -26,7 +26,7 @@ static MEMORY_LIMIT_BYTES: LazyLock<Option<u64>> = LazyLock::new(memory_limit_by
 
 /// There is none before the run has books and the links have been measured.
 pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
-    let ((outline, mode), links) = (cx.host.outlook(), *cx.links.lock());
+    let ((outline, mode, counted_slots), links) = (cx.host.outlook(), *cx.links.lock());
     if outline.slots == 0 || links.round_trip_us == 0 {
         return None;
     }
@@ -38,10 +38,10 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     };
     let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
-    let lane_bytes = MOST_LANE_BYTES.min(LANE_BYTES_A_SLOT * outline.slots);
+    let lane_bytes = MOST_LANE_BYTES.min(LANE_BYTES_A_SLOT * counted_slots);
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,
-        memory_bytes: BYTES_OF_AN_IDLE_SERVER + BYTES_A_SLOT * outline.slots + lane_bytes,
+        memory_bytes: BYTES_OF_AN_IDLE_SERVER + BYTES_A_SLOT * counted_slots + lane_bytes,
         memory_limit_bytes: *MEMORY_LIMIT_BYTES,
     })
 }

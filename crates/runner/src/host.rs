@@ -28,9 +28,9 @@ pub trait Host: Send + Sync {
     /// until it sees the effect.
     fn submit(&self, entry: RunEntry);
 
-    /// What the open run would be if it closed now.
-    fn outlook(&self) -> (Outline, Mode) {
-        (Outline::default(), Mode::Fixed)
+    /// What the open run would be if it closed now, and the slots that its books count for.
+    fn outlook(&self) -> (Outline, Mode, u64) {
+        (Outline::default(), Mode::Fixed, 0)
     }
 
     /// Who is in the run in progress.

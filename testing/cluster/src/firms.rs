@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use gridlock_book::{Book, BookError};
 use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_backup_bytes};
-use gridlock_protocol::{Charter, FirmId, Invalid, Member, Publication, RunId, Saved, SecretKey};
+use gridlock_protocol::{Charter, FirmId, Invalid, Limits, Member, Publication, RunId, Saved, SecretKey};
+use gridlock_rules::state::counted_slots;
 use rayon::prelude::*;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -118,10 +119,16 @@ impl<'a> SimulatedFirms<'a> {
 
     /// What the operators must sign to enrol them.
     pub fn members(&self, charter: &Charter) -> Result<Vec<Member>, Invalid> {
-        let max_slots = charter.limits().max_book_slots;
+        let need = |firm| {
+            let shape = self.books.book(firm).map_err(|_| Invalid::Shape)?.shape;
+            Ok(counted_slots(shape, usual_backup_bytes(shape) as u32))
+        };
+        let needs: Vec<u64> =
+            (0..self.books.member_ids().len()).into_par_iter().map(need).collect::<Result<_, Invalid>>()?;
+        let quotas = quotas(&needs, charter.limits().run_slots(needs.len()));
         let member = |&firm: &usize| {
             let id = FirmId::new(&self.books.member_ids()[firm])?;
-            Ok(Member::new(id, self.owner(firm).key.public(), max_slots))
+            Ok(Member::new(id, self.owner(firm).key.public(), quotas[firm]))
         };
         self.firms.par_iter().map(member).collect()
     }
@@ -238,4 +245,19 @@ impl Actor {
         let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
         SealedBook::seal(charter, owner, draft)
     }
+}
+
+/// Quotas for books of these sizes that fit in so much `room`, if any do. As few firms as possible get their own,
+/// and all can double their books if there is room for that.
+fn quotas(needs: &[u64], room: u64) -> Vec<u32> {
+    let halves = std::iter::successors(Some(room / needs.len().max(1) as u64), |share| Some(share / 2));
+    let shares = halves.take_while(|&share| share >= u64::from(Limits::LEAST_SHARE));
+    let mut choices = [2, 1].into_iter().flat_map(|growth| shares.clone().map(move |share| (growth, share)));
+    let fits = |&(growth, share): &(u64, u64)| {
+        needs.iter().map(|need| share.max(growth * need)).sum::<u64>() <= room
+    };
+    let (growth, share) = choices.find(fits).unwrap_or((1, 0));
+    let quota =
+        |need: &u64| if growth * need <= share { Member::EQUAL_SHARE } else { (growth * need) as u32 };
+    needs.iter().map(quota).collect()
 }

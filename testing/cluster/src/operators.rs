@@ -3,7 +3,8 @@
 use gridlock_clearing::Audit;
 use gridlock_client::{Client, Error};
 use gridlock_protocol::{
-    Charter, EarlyClose, Endorsed, Enrolment, Member, QUORUM, RunId, ScheduleMode, SecretKey, Signable,
+    Charter, EarlyClose, Endorsed, Enrolment, Member, QUORUM, Refusal, RunId, ScheduleMode, SecretKey,
+    Signable,
 };
 use tokio::task::JoinSet;
 
@@ -44,6 +45,22 @@ impl Operators {
             }
         }
         Ok(turned_down)
+    }
+
+    /// Gives the quotas in these first records to firms that are enrolled with the same keys. If that fails, returns some for which it did.
+    pub async fn change_quotas(&self, client: &Client, wanted: Vec<Member>) -> Result<Vec<Member>, Error> {
+        let mut changes = Vec::new();
+        for member in wanted {
+            match client.member(member.id.tag(), &self.keys[0]).await {
+                Ok(old) if (old.key, old.max_slots) == (member.key, member.max_slots) => {}
+                Ok(old) if old.key == member.key => changes.push(old.successor(old.key, member.max_slots)),
+                Ok(_) | Err(Error::Refused(Refusal::UnknownFirm)) => return Ok(vec![member]),
+                Err(error) => return Err(error),
+            }
+        }
+        // Cuts may have to make room for the rest.
+        let turned_down = self.enrol(client, &changes).await?;
+        self.enrol(client, &turned_down).await
     }
 
     /// Has five operators close the open run now.

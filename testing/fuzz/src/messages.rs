@@ -163,6 +163,7 @@ fn responses() -> Vec<Response> {
         published: Some(run),
         statements: vec![run],
         abandoned: vec![run],
+        ended: vec![(1, run)],
     };
     vec![
         Refusal::Unavailable("why".into()).into(),

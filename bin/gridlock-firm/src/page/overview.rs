@@ -9,7 +9,7 @@ use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
 use gridlock_client::runtime::Instant;
 use gridlock_client::{Error, Firm};
-use gridlock_protocol::{Refusal, RunId, Saved, date_of};
+use gridlock_protocol::{Admission, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
 use super::draft::{SHOWN, shown};
@@ -31,6 +31,7 @@ pub struct Fetched {
     complete_before: Option<RunId>,
     summaries: BTreeMap<RunId, Value>,
     is_suspended: bool,
+    has_ended_books: bool,
     checked_at: Option<Instant>,
 }
 
@@ -55,8 +56,9 @@ impl App {
             match session.fetch().await {
                 Ok(outcome) => {
                     fetched.complete_before = unpublished.filter(|_| outcome.complete);
-                    fetched.is_suspended =
-                        outcome.complete && session.firm.account().await.is_ok_and(|it| it.is_suspended);
+                    let account = if outcome.complete { session.firm.account().await.ok() } else { None };
+                    fetched.is_suspended = account.as_ref().is_some_and(|it| it.is_suspended);
+                    fetched.has_ended_books = account.is_some_and(|it| !it.ended.is_empty());
                 }
                 Err(Error::Refused(Refusal::UnknownFirm)) => is_enrolled = false,
                 Err(error) => trouble = Some(sentence(&error.into())),
@@ -79,7 +81,8 @@ impl App {
         let (mut book, newest) = (None, firm.saved_book()?);
         let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {
-            let has_expired = has_expired(firm, admission.run, cooperative.open_run).await;
+            let has_expired =
+                has_expired(firm, &admission, cooperative.open_run, fetched.has_ended_books).await;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
                 "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
@@ -159,10 +162,12 @@ fn unmatched(statement: &Statement) -> impl Iterator<Item = (&Row, Reason)> {
 }
 
 /// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.
-async fn has_expired(firm: &Firm, first_run: RunId, open_run: Option<RunId>) -> bool {
-    let is_past = |abandoned: &[RunId]| {
-        open_run >= Some(firm.charter().terms_of(first_run).limits.expiry(first_run, abandoned))
-    };
+async fn has_expired(firm: &Firm, book: &Admission, open_run: Option<RunId>, has_ended_books: bool) -> bool {
+    let may_have = has_ended_books || open_run >= Some(firm.charter().expiry(book.run, &[]));
     let with_short_timeout = firm.clone().with_timeout(TIMEOUT);
-    is_past(&[]) && with_short_timeout.account().await.is_ok_and(|account| is_past(&account.abandoned))
+    may_have
+        && with_short_timeout
+            .account()
+            .await
+            .is_ok_and(|it| open_run >= Some(it.end_of(firm.charter(), book)))
 }

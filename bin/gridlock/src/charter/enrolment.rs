@@ -10,8 +10,6 @@ use gridlock_protocol::{Endorsed, Enrolment, FirmId, Member, PublicKey, Refusal}
 use super::firm_list::{member, read_firms};
 use super::{Proposal, Report, Signing, load_key};
 
-/// The quota of a new firm, unless another is given.
-const USUAL_SLOTS: u32 = 1 << 20;
 /// How many records a refusal names.
 const DISAGREEMENTS_SHOWN: usize = 20;
 
@@ -59,7 +57,8 @@ pub struct ReplaceKey {
 
 #[derive(clap::Args)]
 struct Quota {
-    /// The most invoices, padding included, in a firm's book. By default a new firm gets 1048576, and an
+    /// The most invoices, padding included, in a firm's book. They are reserved for it in every run, and a standing
+    /// book with more is ended. By default a new firm gets an equal share of the room that is not reserved, and an
     /// enrolled one keeps what it has.
     #[arg(long, value_name = "N")]
     max_slots: Option<u32>,
@@ -74,7 +73,7 @@ pub async fn replace_key(args: ReplaceKey) -> anyhow::Result<Report> {
     if args.generation.is_some() {
         eprintln!("warning: --generation has no effect: the servers count generations");
     }
-    let Member { id, key, .. } = member(&args.id, args.firm_key, USUAL_SLOTS)?;
+    let Member { id, key, .. } = member(&args.id, args.firm_key, Member::EQUAL_SHARE)?;
     let client = args.signing.charter.connect().await?;
     let old = in_force(&client, &args.signing.keys, &id).await?;
     let new = old.successor(key, args.quota.max_slots.unwrap_or(old.max_slots));
@@ -115,10 +114,10 @@ impl OwnList {
             );
             ensure!(
                 record.max_slots == self.quota.max_slots.unwrap_or(old.max_slots),
-                "this sets the quota of {} to {} slots, from {}. If that is right, give it as --max-slots",
+                "this sets the quota of {} to {}, from {}. If that is right, give it as --max-slots",
                 name(record),
-                record.max_slots,
-                old.max_slots
+                quota(record),
+                quota(&old)
             );
         }
 
@@ -135,7 +134,7 @@ impl OwnList {
                 Some(own) if own.key != record.key => format!("has the key {}, not {}", record.key, own.key),
                 Some(_) if record.is_suspended => "would be suspended".to_owned(),
                 Some(own) if own != record => {
-                    format!("has {} slots, not {}", record.max_slots, own.max_slots)
+                    format!("has {}, not {}", quota(record), quota(own))
                 }
                 Some(_) => return None,
             };
@@ -154,7 +153,7 @@ impl OwnList {
 
     /// The list as first records.
     fn newcomers(&self) -> anyhow::Result<Vec<Member>> {
-        let slots = self.quota.max_slots.unwrap_or(USUAL_SLOTS);
+        let slots = self.quota.max_slots.unwrap_or(Member::EQUAL_SHARE);
         match (&self.firms, self.id.as_ref().zip(self.firm_key)) {
             (Some(path), _) => read_firms(path, slots),
             (None, one) => one.iter().map(|(id, key)| member(id, *key, slots)).collect(),
@@ -181,7 +180,14 @@ pub fn describe_in_force(record: &Member) -> String {
 
 pub fn describe(verb: &str, record: &Member) -> String {
     let standing = if record.is_suspended { ", suspended" } else { "" };
-    format!("{verb} {}: key {}, at most {} slots{standing}.", name(record), record.key, record.max_slots)
+    format!("{verb} {}: key {}, at most {}{standing}.", name(record), record.key, quota(record))
+}
+
+fn quota(record: &Member) -> String {
+    match record.max_slots {
+        Member::EQUAL_SHARE => "an equal share of the slots".into(),
+        slots => format!("{slots} slots"),
+    }
 }
 
 /// An id in a proposal is untrusted text, and must not steer the terminal.

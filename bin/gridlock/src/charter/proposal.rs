@@ -264,8 +264,9 @@ impl Proposal {
             stream::iter(batches).map(enrol).buffered(BATCHES_IN_FLIGHT).try_concat().await?;
         ensure!(
             rejected.is_empty(),
-            "these firms' records did not take effect, since others are in force. To change a key or a quota, \
-             propose `gridlock charter replace-key` anew (the rest of the proposal is in force): {}",
+            "these firms' records did not take effect, since others are in force or the charter's limits have no room \
+             for their quotas. To change a key or a quota, propose `gridlock charter replace-key` anew. To make room, \
+             cut quotas or amend max_run_slots and max_kept_megabytes (the rest of the proposal is in force): {}",
             rejected.join(", ")
         );
         Ok(())

@@ -71,7 +71,13 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
     };
 
     clear_earlier_demo(dir)?;
-    let limits = Limits { max_further_blocks: options.max_blocks, ..Limits::default() };
+    // Whoever gives the economy chooses the size of the run.
+    let limits = Limits {
+        max_further_blocks: options.max_blocks,
+        max_run_slots: u32::MAX,
+        max_kept_megabytes: u32::MAX,
+        ..Limits::default()
+    };
     Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::default() })?;
     write_progress(dir, 0.0)?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;

@@ -172,9 +172,10 @@ async fn play(
     if let Some(operators) = operators_for(Step::Enrol) {
         let _progress = Progress::start("Enrolling firms");
         let turned_down = operators.enrol(&client, &simulated.members(client.charter())?).await?;
+        let turned_down = operators.change_quotas(&client, turned_down).await?;
         ensure!(
             turned_down.is_empty(),
-            "firm {} is enrolled with another key: see --key-phrase",
+            "firm {} is enrolled with another key (see --key-phrase), or the charter's limits have no room for its book",
             turned_down[0].id
         );
     }

@@ -10,7 +10,8 @@ use gridlock_client::{Client, Draft, Owner, SealedBook, usual_backup_bytes};
 use gridlock_cluster::Founding;
 use gridlock_net::{Link, tls};
 use gridlock_protocol::{
-    Charter, FirmId, Member, Question, Request, RunId, ScheduleMode, SecretKey, ServerId, SignedQuestion,
+    Charter, FirmId, Limits, Member, Question, Request, RunId, ScheduleMode, SecretKey, ServerId,
+    SignedQuestion,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -141,7 +142,8 @@ async fn time_each<Step: Future<Output = ()> + Send + 'static>(
 #[ignore = "takes three minutes of many cores, 20,000 open files and 10 GB of disk"]
 async fn honest_firms_save_and_fetch_in_time_under_each_flood() {
     gridlock_server::allow_many_connections();
-    let cooperative = Cooperative::start(&Founding::default()).await;
+    let limits = Limits { max_run_slots: u32::MAX, max_kept_megabytes: u32::MAX, ..Limits::default() };
+    let cooperative = Cooperative::start(&Founding { limits, ..Founding::default() }).await;
     let (client, operators) = (&cooperative.client, cooperative.cluster.operators());
     let charter = client.charter();
     let enrol = |firm| {

@@ -84,8 +84,10 @@ impl Firm {
         let seal = |draft| SealedBook::seal(self.charter(), &self.owner, draft);
         // A book that was saved for the open run is only sent again, unless an attempt since could yet overtake it.
         let again = seal(draft.clone());
-        let is_current =
-            |saved: &Saved| saved.admission.book == again.id() && saved.admission.run >= account.open_run;
+        let is_current = |Saved { admission, .. }: &Saved| {
+            let runs = account.open_run..account.end_of(self.charter(), admission);
+            admission.book == again.id() && runs.contains(&admission.run)
+        };
         let is_retry =
             receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
         // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
@@ -108,7 +110,7 @@ impl Firm {
         let oldest_retained = charter.oldest_retained(account.published.unwrap_or(RunId(0)));
         let mut successor: Option<&Admission> = None;
         for Saved { admission, .. } in receipts.iter().rev() {
-            let expiry = charter.terms_of(admission.run).limits.expiry(admission.run, &account.abandoned);
+            let expiry = account.end_of(charter, admission);
             let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
             let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
             if last < oldest_retained && !here.contains(&last) {

@@ -304,6 +304,7 @@ impl Cooperative {
                 Response::Account(Box::new(Account {
                     amendments: 0,
                     is_suspended: false,
+                    ended: Vec::new(),
                     generation: 0,
                     max_slots: u32::MAX,
                     sequence: newest.map_or(0, |book| book.header().sequence),

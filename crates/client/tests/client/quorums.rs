@@ -81,6 +81,7 @@ fn account(amendments: u32) -> Response {
     Response::Account(Box::new(Account {
         amendments,
         is_suspended: false,
+        ended: Vec::new(),
         generation: 0,
         max_slots: 64,
         sequence: 0,

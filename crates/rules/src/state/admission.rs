@@ -14,8 +14,6 @@ const MAX_BRIDGED_RUNS: u32 = 10;
 
 /// A server's attestation to a large book lapses once it has attested to this many bytes of later large ones.
 pub(super) const PENDING_LARGE_BYTES: u64 = 1 << 30;
-/// Beyond a cap, a book may take one part in this many of what is left. See [`Room::admits`].
-const PARTS_OF_THE_RESERVE: u64 = 256;
 
 /// The large books for which one server has attested most recently, oldest first. Some may be admitted by now.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,14 +84,10 @@ impl State {
         if period == Period::NextRun {
             self.calendar.note_late_book();
         }
-        let horizon = self.horizon();
-        let firm = self.firms.get_mut(&tag)?;
-        self.kept_bytes = self.kept_bytes - firm.bytes_replaced_in(run) + book.bytes();
-        self.slots_in_open -= firm.slots_at_most(horizon, &self.abandoned);
-        let outline_of_others = self.outline_of_open - firm.outline_in(self.open);
-        firm.admit(book, run, charter.limits().book_expiry_runs);
-        self.outline_of_open = outline_of_others + firm.outline_in(self.open);
-        self.slots_in_open += firm.slots_at_most(horizon, &self.abandoned);
+        let limits = charter.limits();
+        self.change_firm(limits, tag, |state| {
+            state.firms.entry(tag).and_modify(|firm| firm.admit(book, run, limits.book_expiry_runs));
+        });
         Some(tag)
     }
 
@@ -131,12 +125,13 @@ impl State {
         run: RunId,
     ) -> Result<Option<Admission>, Refusal> {
         let firm = self.firm(book.firm)?;
-        if let Some(admitted) = firm.book(book.id) {
+        // One that was ended before it was in any run gets no further receipts.
+        if let Some(admitted) = firm.book(book.id).filter(|book| book.first_run <= book.last_run) {
             let Summary { firm, id, sequence, .. } = admitted.summary;
             return Ok(Some(Admission { firm, book: id, sequence, run: admitted.first_run }));
         }
         let limits = charter.limits();
-        let max_slots = firm.quota(limits);
+        let max_slots = self.quota(limits, firm);
         let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(MAX_BRIDGED_RUNS.into()));
         let first_bridged = first_bridged.max(charter.oldest_retained(self.published().unwrap_or(RunId(0))));
         let first_bridged = first_bridged.max(self.first_run_under_kept_seeds(charter));
@@ -159,63 +154,20 @@ impl State {
             firm.last_run_before(first_bridged).filter(|&run| book.accounts_for < Some(run))
         {
             Err(Refusal::TooFarBehind { run })
-        } else if !self.has_room(limits, firm, *book, run) {
-            Err(Refusal::RunFull)
         } else {
-            Ok(None)
+            self.check_catch_up(limits, firm, *book, run).map(|()| None)
         }
     }
 
-    /// A run that is too large could never be published, and would hold up all later ones. A server whose
-    /// disk is full stops.
-    fn has_room(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> bool {
-        let firms = self.firms.len() as u64;
-        let in_the_run = Room { cap: limits.max_run_slots.into(), used: self.slots_in_open, shares: firms };
-        let on_the_disk = Room {
-            cap: u64::from(limits.max_kept_megabytes) * 1_000_000,
-            used: self.kept_bytes,
-            shares: firms * (u64::from(limits.statement_retention_runs) + 1),
-        };
-        let old_slots = firm.slots_at_most(self.horizon(), &self.abandoned);
-        let standing =
-            if run > self.open { firm.slots_up_to(self.open, self.horizon(), &self.abandoned) } else { 0 };
-        in_the_run.admits(old_slots, firm.slots_of_new(book, run, &self.abandoned).max(standing))
-            && on_the_disk.admits(firm.bytes_replaced_in(run), book.bytes())
-    }
-}
-
-/// Something that books use up. No more than twice the cap is ever used.
-struct Room {
-    cap: u64,
-    used: u64,
-    /// Into how many equal shares the cap is divided.
-    shares: u64,
-}
-
-impl Room {
-    /// Whether a book of size `new` may take the place of one of size `old`.
-    ///
-    /// Any book may fill the cap, first come, first served. Half as much again goes by Choudhury and Hahne's
-    /// dynamic threshold: each book may take a small part of all the room that is left, so a hundred firms
-    /// leave a third of that half. The last half is for books within an equal share.
-    fn admits(&self, old: u64, new: u64) -> bool {
-        let others = self.used - old;
-        let reserve = (2 * self.cap).saturating_sub(others);
-        new <= old
-            || others + new <= self.cap
-            || new <= reserve / PARTS_OF_THE_RESERVE && others + new <= self.cap + self.cap / 2
-            || new <= self.cap / self.shares && others + new <= 2 * self.cap
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn middling_books_get_in_after_hostile_and_small_ones_but_not_into_the_last_half() {
-        let room = |used| Room { cap: 378_000, used, shares: 2100 };
-        assert!(room(500_000).admits(0, 900) && !room(500_000).admits(0, 1100));
-        assert!(room(567_000).admits(0, 180) && !room(567_000).admits(0, 181));
+    /// The runs that a book missed may take it over its quota. If the firm could have accounted for more of them, it
+    /// must. If they are all waiting to be published, the book gets what room is spare.
+    fn check_catch_up(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> Result<(), Refusal> {
+        let slots = firm.slots_of_new(book, run, &self.abandoned);
+        match self.published().filter(|&latest| book.accounts_for < Some(latest)) {
+            _ if slots <= self.quota(limits, firm).into() => Ok(()),
+            Some(run) => Err(Refusal::TooFarBehind { run }),
+            None if self.has_room_for_book(limits, firm, slots) => Ok(()),
+            None => Err(Refusal::RunFull),
+        }
     }
 }

@@ -61,6 +61,7 @@ impl State {
         request.verify(charter, QUORUM)?;
         match charter.check_successor(&amendment.terms).map_err(|_| Refusal::CannotAmend)? {
             Some(_) if !self.amendments.may_replace(charter) => Err(Refusal::TooManyReplaced),
+            _ if !self.has_room_under(&amendment.terms.limits) => Err(Refusal::QuotasDoNotFit),
             _ => Ok(()),
         }
     }
@@ -82,6 +83,10 @@ impl State {
         let is_due = self.is_amendment_due();
         let amendment = self.amendments.adopted.take_if(|_| is_due)?;
         let (terms, open_run) = (&amendment.terms, self.open);
+        // Firms may have been enrolled or sent books since it was adopted.
+        if !self.has_room_under(&terms.limits) {
+            return None;
+        }
         if let Ok(Some(seat)) = charter.check_successor(terms) {
             // Nothing that the former operator has said may count toward anything further.
             self.calendar.withdraw(seat);
@@ -93,10 +98,12 @@ impl State {
         if terms.schedule != charter.terms().schedule {
             self.calendar.amend(&terms.schedule);
         }
-        self.firms.values_mut().for_each(|firm| firm.set_expiry(open_run, terms.limits.book_expiry_runs));
-        self.count_open_run();
         let first_unpublished = RunId::after(self.published());
         self.amendments.enacted.push(Enactment { amendment, open_run, first_unpublished, block });
-        Some(charter.as_enacted(&self.amendments.enacted))
+        let (amended, horizon) = (charter.as_enacted(&self.amendments.enacted), self.horizon());
+        self.firms.values_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));
+        self.set_last_runs(&amended, open_run);
+        self.count_open_run(&amended);
+        Some(amended)
     }
 }

@@ -9,6 +9,7 @@ mod calendar;
 mod firm;
 mod night;
 mod refresh;
+mod room;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
 use self::firm::Horizon;
-pub use self::firm::{Admitted, BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary};
+pub use self::firm::{
+    Admitted, BookKey, Firm, PENDING_A_SERVER, SLOTS_AN_ACCOUNT, SMALL_BOOK_BYTES, Summary, counted_slots,
+};
 pub use self::roster::circuit_mode;
 
 /// The most books in one [`Command::Stored`]. A longer one is void, so that no entry takes long to apply.
@@ -78,10 +81,7 @@ pub struct State {
     open: RunId,
     /// The sums over the books for it.
     outline_of_open: Outline,
-    /// No fewer slots than their books bring into it, or into the next.
-    slots_in_open: u64,
-    /// What all admitted books take on a server's disk.
-    kept_bytes: u64,
+    room: room::Room,
     /// For each server, the large books that it may be holding for want of five attestations.
     attested: [admission::Attested; ServerId::COUNT],
     /// The runs that are closed, and waiting, in progress or still kept.
@@ -108,8 +108,7 @@ impl Default for State {
             calendar: Calendar::default(),
             open: RunId::FIRST,
             outline_of_open: Outline::default(),
-            slots_in_open: 0,
-            kept_bytes: 0,
+            room: Default::default(),
             attested: Default::default(),
             closed: BTreeMap::new(),
             abandoned: BTreeSet::new(),
@@ -136,7 +135,7 @@ impl State {
             ),
             Command::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
-                Changed::Firms(members.iter().filter_map(|member| self.enrol(member)).collect())
+                self.enrol_all(charter, members)
             }
             Command::Close(request) => {
                 if request.message.run == self.open && request.verify(charter, QUORUM).is_ok() {
@@ -174,7 +173,7 @@ impl State {
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
                     self.erase_old_runs(charter, published);
-                    self.count_open_run();
+                    self.count_open_run(charter);
                     self.begin_next_run(charter);
                     Changed::Everything
                 }
@@ -187,8 +186,8 @@ impl State {
                     && self.runs.abandon(run)
                 {
                     self.abandoned.insert(run);
-                    self.firms.values_mut().for_each(|firm| firm.make_up_for(run));
-                    self.count_open_run();
+                    self.set_last_runs(charter, run);
+                    self.count_open_run(charter);
                     self.begin_next_run(charter);
                 }
                 Changed::Runs
@@ -205,8 +204,9 @@ impl State {
     }
 
     /// Whether enrolling `member` would change anything.
-    pub fn would_enrol(&self, member: &Member) -> bool {
+    pub fn would_enrol(&self, charter: &Charter, member: &Member) -> bool {
         member.follows(self.firms.get(&member.id.tag()).map(|firm| &firm.member))
+            && self.has_room_for_member(charter.limits(), member)
     }
 
     /// What is known of a firm.
@@ -273,19 +273,31 @@ impl State {
         &self.calendar
     }
 
-    /// Gives the firm if this voids books that it had under way. A new firm has none.
-    fn enrol(&mut self, member: &Member) -> Option<FirmTag> {
-        if !self.would_enrol(member) {
-            return None;
+    fn enrol_all(&mut self, charter: &Charter, members: &[Member]) -> Changed {
+        let (known, mut replaced) = (self.firms.len(), Vec::new());
+        for member in members {
+            if self.would_enrol(charter, member) {
+                let tag = member.id.tag();
+                // This voids books that the firm had under way. A new one has none.
+                replaced.extend(self.firms.contains_key(&tag).then_some(tag));
+                self.change_firm(charter.limits(), tag, |state| state.enrol(charter, member));
+            }
         }
-        let tag = member.id.tag();
+        if self.firms.len() > known || !replaced.is_empty() {
+            self.divide_room(charter.limits());
+        }
+        Changed::Firms(replaced)
+    }
+
+    fn enrol(&mut self, charter: &Charter, member: &Member) {
+        let (tag, horizon) = (member.id.tag(), self.horizon());
         if let Some(firm) = self.firms.get_mut(&tag) {
             firm.re_enrol(member.clone());
-            return Some(tag);
+            firm.end_large_books(charter.limits(), horizon);
+        } else {
+            self.firms.insert(tag, Firm::new(member.clone()));
+            self.enrolled.push(MemberPrefix::of(tag));
         }
-        self.firms.insert(tag, Firm::new(member.clone()));
-        self.enrolled.push(MemberPrefix::of(tag));
-        None
     }
 
     /// From here on, no book is admitted for this run. That alone fixes its input.
@@ -294,17 +306,18 @@ impl State {
         let suspended = suspended.map(|(&tag, _)| tag).collect();
         self.closed.insert(self.open, ClosedRun { cutoff, suspended });
         self.open = self.open.next();
-        self.count_open_run();
+        self.count_open_run(charter);
         self.begin_next_run(charter);
     }
 
-    fn count_open_run(&mut self) {
+    fn count_open_run(&mut self, charter: &Charter) {
         self.outline_of_open = self.firms.values().map(|firm| firm.outline_in(self.open)).sum();
-        let horizon = self.horizon();
-        self.slots_in_open =
-            self.firms.values().map(|firm| firm.slots_at_most(horizon, &self.abandoned)).sum();
-        self.kept_bytes =
-            self.firms.values().flat_map(|firm| &firm.books).map(|book| book.summary.bytes()).sum();
+        self.divide_room(charter.limits());
+    }
+
+    fn set_last_runs(&mut self, charter: &Charter, from: RunId) {
+        let abandoned: Vec<_> = self.abandoned.iter().copied().collect();
+        self.firms.values_mut().for_each(|firm| firm.set_last_runs(charter, from, &abandoned));
     }
 
     fn horizon(&self) -> Horizon {

@@ -16,10 +16,11 @@ pub fn circuit_mode(mode: ScheduleMode, max_blocks: u32) -> Mode {
 }
 
 impl State {
-    /// What the open run would be if it closed now.
-    pub fn outlook(&self, charter: &Charter) -> (Outline, Mode) {
+    /// What the open run would be if it closed now, and the slots that its books count for.
+    pub fn outlook(&self, charter: &Charter) -> (Outline, Mode, u64) {
         let mode = self.calendar.next().map_or(ScheduleMode::Fixed, |cutoff| cutoff.mode);
-        (self.outline_of_open, circuit_mode(mode, charter.limits().max_further_blocks))
+        let mode = circuit_mode(mode, charter.limits().max_further_blocks);
+        (self.outline_of_open, mode, self.counted_slots_in_open_run())
     }
 
     /// The roster of the run in progress: each firm's newest book from before the close, and the

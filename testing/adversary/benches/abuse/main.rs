@@ -70,7 +70,7 @@ struct Load {
     /// Runs that are published before the attack.
     #[arg(long, default_value_t = 5)]
     kept_runs: u64,
-    /// Each hostile firm's, in slots. Together they exceed the cap on a run, as the default quotas do.
+    /// Each hostile firm's, in slots. The cap on a run is raised by them.
     #[arg(long, default_value_t = 8192)]
     quota: u32,
     /// How often each hostile firm sends a book.
@@ -138,7 +138,7 @@ async fn be_hostile(dir: &Path, load: &Load) -> anyhow::Result<()> {
 
 async fn test(load: &Load) -> anyhow::Result<()> {
     let dir = tempfile::tempdir()?;
-    let max_run_slots = RUN_SLOTS_A_FIRM * (load.firms + u32::from(HOSTILE_FIRMS));
+    let max_run_slots = RUN_SLOTS_A_FIRM * load.firms + load.quota * u32::from(HOSTILE_FIRMS);
     let founding = Founding {
         limits: Limits { max_run_slots, ..Limits::default() },
         settings: Settings { threads: Some(4), ..Settings::default() },

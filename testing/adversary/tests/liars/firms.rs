@@ -73,9 +73,8 @@ impl Firms {
         Self { honest, hostile }
     }
 
-    pub fn members(&self, charter: &Charter) -> Vec<Member> {
-        let max_slots = charter.limits().max_book_slots;
-        let member = |firm: &Firm| Member::new(firm.id.clone(), firm.owner.key.public(), max_slots);
+    pub fn members(&self) -> Vec<Member> {
+        let member = |firm: &Firm| Member::new(firm.id.clone(), firm.owner.key.public(), Member::EQUAL_SHARE);
         self.honest.iter().chain(&self.hostile).map(member).collect()
     }
 

@@ -80,7 +80,7 @@ impl Trial {
         };
         trial.until_all(|status| status.health == Health::Serving).await;
         let charter = trial.client.charter();
-        trial.cluster.operators().enrol(&trial.client, &trial.firms.members(charter)).await.unwrap();
+        trial.cluster.operators().enrol(&trial.client, &trial.firms.members()).await.unwrap();
         trial.firms.send(&trial.client, RunId::FIRST).await;
         trial.firms.send_hostile(charter, &trial.liars, &trial.honest).await;
         trial

@@ -156,7 +156,7 @@ impl<'a> Recording<'a> {
     }
 
     async fn enrol(&self) -> anyhow::Result<()> {
-        let max_slots = self.operators.charter().limits().max_book_slots;
+        let max_slots = Member::EQUAL_SHARE;
         let member =
             |(id, owner): (&String, &Owner)| Ok(Member::new(FirmId::new(id)?, owner.key.public(), max_slots));
         let members = self.clients.ids.iter().zip(&self.clients.owners).map(member);

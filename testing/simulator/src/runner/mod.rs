@@ -169,7 +169,7 @@ impl Host for Log {
         }
     }
 
-    fn outlook(&self) -> (Outline, Mode) {
+    fn outlook(&self) -> (Outline, Mode, u64) {
         self.0.node.outlook()
     }
 

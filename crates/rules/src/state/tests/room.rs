@@ -1,0 +1,262 @@
+//! Quotas: no firms can overfill a run or a disk, or take the room of others.
+
+use gridlock_book::Shape;
+
+use super::*;
+
+impl Cooperative {
+    /// With these quotas for firms 0, 1 and so on, as far as they fit.
+    fn with_quotas(limits: Limits, quotas: &[u32]) -> Self {
+        let mut coop = Self { state: State::default(), ..Self::new() };
+        coop.charter = fixtures::charter(coop.charter.terms().schedule.clone(), limits);
+        (0..).zip(quotas).for_each(|(firm, &quota)| _ = coop.set_quota(firm, quota));
+        coop
+    }
+
+    fn firm(&self, firm: u8) -> &Firm {
+        self.state.firm(fixtures::firm(firm, 0).1.tag).unwrap()
+    }
+
+    fn quota(&self, firm: u8) -> u32 {
+        self.state.quota(self.charter.limits(), self.firm(firm))
+    }
+
+    /// Enrols the firm if it is new. True if the record takes effect.
+    fn set_quota(&mut self, firm: u8, max_slots: u32) -> bool {
+        let (first, owner) = fixtures::firm(firm, 0);
+        let record = match self.state.firm(owner.tag) {
+            Ok(firm) => firm.member.successor(first.key, max_slots),
+            Err(_) => Member { max_slots, ..first },
+        };
+        self.say(&ALL[..1], Command::Enrol(fixtures::enrolment(&self.charter, vec![record.clone()])));
+        self.state.firm(owner.tag).is_ok_and(|firm| firm.member == record)
+    }
+
+    /// The firm's next book. It has one account a side, and accounts for all published runs.
+    fn padded(&self, firm: u8, slots: u32) -> Summary {
+        let Firm { sequence, generation, .. } = *self.firm(firm);
+        let book = self.book(firm, sequence + 1, self.state.published().map_or(0, |run| run.0));
+        Summary { generation, shape: shape([slots / 2, slots - slots / 2], [1, 1]), ..book }
+    }
+
+    fn send(&mut self, firm: u8, slots: u32) -> Result<Option<u64>, Refusal> {
+        self.store(&ALL, self.padded(firm, slots))
+    }
+
+    fn slots_in_progress(&self) -> usize {
+        self.state.roster(&self.charter, self.state.runs().active().unwrap().run).unwrap().job.slots()
+    }
+
+    fn counted(&self) -> u64 {
+        self.state.outlook(&self.charter).2
+    }
+}
+
+fn shape(slots: [u32; 2], accounts: [u32; 2]) -> Shape {
+    recode(&(slots, accounts))
+}
+
+fn cap(max_run_slots: u32) -> Limits {
+    Limits { max_run_slots, ..Limits::default() }
+}
+
+const SHARE: u32 = Member::EQUAL_SHARE;
+
+#[test]
+fn hostile_firms_neither_overfill_a_run_nor_shut_out_a_book_within_its_quota() {
+    let mut coop = Cooperative::with_quotas(cap(30_000), &[[10_000].as_slice(), &[SHARE; 200]].concat());
+    for hostile in 2..=200 {
+        let mut sizes = std::iter::successors(Some(30_000), |slots| Some(slots * 15 / 16));
+        sizes.find(|&slots| coop.send(hostile, slots).is_ok());
+    }
+    assert_eq!([0, 1].map(|firm| coop.quota(firm)), [10_000, 100]);
+    assert_eq!([coop.send(0, 10_000), coop.send(1, 100)], [Ok(Some(1)), Ok(Some(1))]);
+    coop.close();
+    assert!(coop.slots_in_progress() <= 30_000);
+}
+
+#[test]
+fn quotas_and_limits_that_do_not_fit_are_refused() {
+    let mut coop = Cooperative::with_quotas(cap(1000), &[900, SHARE]);
+    assert_eq!([69, 68].map(|quota| coop.set_quota(2, quota)), [false, true]);
+    assert_eq!((coop.quota(1), coop.set_quota(3, SHARE), coop.set_quota(0, 901)), (32, false, false));
+    for edit in [
+        |it: &mut Limits| it.max_run_slots = 999,
+        |it: &mut Limits| it.max_kept_megabytes = 5,
+        |it: &mut Limits| it.statement_retention_runs = 10_000_000,
+    ] {
+        let wish = fixtures::amendment(&coop.charter, |terms| edit(&mut terms.limits));
+        assert_eq!(coop.state.check_amendment(&coop.charter, &wish), Err(Refusal::QuotasDoNotFit));
+    }
+
+    // An enrolment comes between the adoption of an amendment and the end of its block.
+    assert!(coop.set_quota(0, 100));
+    let wish = fixtures::amendment(&coop.charter, |terms| terms.limits.max_run_slots = 500);
+    coop.say(&ALL[..1], Command::Amend(wish.into()));
+    assert!(coop.set_quota(0, 900));
+    assert!(coop.state.enact(&coop.charter, (0, Digest([0; 32]))).is_none());
+}
+
+#[test]
+fn a_newcomer_takes_no_room_from_a_saved_book() {
+    let mut coop = Cooperative::with_quotas(cap(1000), &[SHARE; 2]);
+    assert_eq!(coop.send(0, 500), Ok(Some(1)));
+    assert!(coop.set_quota(2, SHARE) && !coop.set_quota(3, 437));
+    assert_eq!([0, 1, 2].map(|firm| coop.quota(firm)), [500, 250, 250]);
+    assert_eq!(coop.send(0, 500), Ok(Some(1)));
+}
+
+#[test]
+fn accounts_count_in_the_quota_and_the_forecast() {
+    let quota = 1000 * SLOTS_AN_ACCOUNT as u32;
+    let mut coop = Cooperative::with_quotas(Limits::default(), &[quota]);
+    for (accounts, run) in [(1001, Err(Refusal::OverQuota { max_slots: quota })), (1000, Ok(Some(1)))] {
+        let book = Summary { shape: shape([accounts, 4], [accounts, 4]), ..coop.padded(0, 8) };
+        assert_eq!(coop.store(&ALL, book), run);
+    }
+    assert_eq!(coop.counted(), u64::from(quota));
+}
+
+/// The circuit lays the whole new book beside each old one, so neither may hide behind the other.
+#[test]
+fn missed_runs_count_in_the_quota_and_the_forecast() {
+    for (old, new, counted) in [(8, 100, 100), (100, 8, 100)] {
+        let mut coop = Cooperative::with_quotas(Limits::default(), &[100]);
+        coop.send(0, old).unwrap();
+        (0..3).for_each(|_| _ = coop.night());
+        let behind =
+            |coop: &Cooperative, run| Summary { accounts_for: Some(RunId(run)), ..coop.padded(0, new) };
+        assert_eq!(coop.store(&ALL, behind(&coop, 1)), Err(Refusal::TooFarBehind { run: RunId(3) }));
+        assert_eq!(coop.store(&ALL, behind(&coop, 2)), Ok(Some(4)));
+        assert_eq!(coop.counted(), counted);
+    }
+}
+
+#[test]
+fn behind_several_closed_runs_a_book_gets_spare_room_and_none_that_is_reserved() {
+    let mut coop = Cooperative::with_quotas(cap(400), &[100; 3]);
+    (0..3).for_each(|firm| _ = coop.send(firm, 100).unwrap());
+    (0..2).for_each(|_| coop.close());
+    assert_eq!([0, 1].map(|firm| coop.send(firm, 100)), [Ok(Some(3)), Err(Refusal::RunFull)]);
+    assert_eq!((coop.counted(), coop.set_quota(3, 1)), (400, false));
+    coop.publish();
+    assert_eq!(coop.send(1, 100), Ok(Some(3)));
+}
+
+#[test]
+fn late_books_take_room_in_the_next_run_and_free_none_in_this_one() {
+    let mut coop = Cooperative::with_quotas(cap(1000), &[SHARE; 2]);
+    coop.say(&ALL, Command::Clock(0));
+    assert_eq!(coop.send(0, 500), Ok(Some(1)));
+    coop.now_ms = DAY_MS;
+    assert_eq!([coop.send(0, 8), coop.send(1, 400)], [Ok(Some(2)), Ok(Some(2))]);
+    assert_eq!((coop.state.books_in_open_run(), coop.counted(), coop.set_quota(2, 101)), (1, 900, false));
+    assert_eq!(coop.night(), [(false, vec![])]);
+    assert_eq!(coop.state.calendar().next().unwrap().at.to_string(), "1970-01-03T00:00:00Z");
+    assert_eq!(coop.night(), [(false, vec![1]), (false, vec![])]);
+}
+
+#[test]
+fn the_longest_books_on_every_night_fit_the_disk_and_expired_ones_shut_nobody_out() {
+    let limits =
+        Limits { max_kept_megabytes: 1, statement_retention_runs: 2, book_expiry_runs: 1, ..cap(9999) };
+    let mut coop = Cooperative::with_quotas(limits, &[SHARE; 3]);
+    for night in 1..=12 {
+        if night == 9 {
+            assert!(coop.set_quota(0, 0));
+        }
+        for firm in if night < 7 { 0..3 } else { 1..3 } {
+            let slots = if night < 9 { coop.quota(firm) } else { 500 };
+            let book = Summary { backup_bytes: 128 * slots + 2048, ..coop.padded(firm, slots) };
+            assert_eq!(coop.store(&ALL, book), Ok(Some(night)));
+        }
+        let kept = coop.state.firms().values().flat_map(|firm| &firm.books);
+        assert!(kept.map(|book| book.summary.bytes()).sum::<u64>() <= 1_000_000);
+        coop.night();
+    }
+}
+
+#[test]
+fn operators_end_a_book_without_its_key_before_or_after_they_abandon_its_run() {
+    let remedies: [fn(&mut Cooperative) -> bool; 2] =
+        [|coop| coop.set_quota(0, 99), |coop| coop.amend(|terms| terms.limits.max_book_slots = 99)];
+    for (remedy, is_first) in remedies.into_iter().flat_map(|remedy| [(remedy, true), (remedy, false)]) {
+        let mut coop = Cooperative::with_quotas(Limits::default(), &[SHARE; 2]);
+        assert_eq!([coop.send(0, 100), coop.send(1, 8)], [Ok(Some(1)), Ok(Some(1))]);
+        coop.close();
+        assert!(!is_first || remedy(&mut coop) && coop.slots_in_progress() == 108);
+        assert!(coop.abandon(1));
+        assert!(is_first || remedy(&mut coop));
+        assert_eq!((coop.counted(), &coop.firm(0).ended[..]), (8, &[(1, RunId(2))][..]));
+
+        // More room brings no book back.
+        assert!(coop.set_quota(0, 100) && coop.amend(|terms| terms.limits.max_book_slots = 100));
+        coop.close();
+        assert!(coop.slots_in_progress() == 8 && coop.abandon(2));
+        assert_eq!(coop.night().len(), 1);
+        assert_eq!(coop.send(0, 100), Ok(Some(4)));
+        assert_eq!(coop.night().len(), 2);
+    }
+}
+
+#[test]
+fn a_book_that_is_ended_before_its_first_run_is_in_none_and_brings_back_no_older_one() {
+    let mut coop = Cooperative::with_quotas(Limits { statement_retention_runs: 1, ..cap(1000) }, &[100]);
+    coop.send(0, 8).unwrap();
+    coop.night();
+    coop.close();
+    let large = coop.padded(0, 100);
+    assert_eq!(coop.store(&ALL, large), Ok(Some(3)));
+    assert!(coop.set_quota(0, 8) && coop.abandon(2));
+    assert!(coop.store(&ALL, Summary { generation: 1, ..large }).is_err());
+    assert_eq!([0; 3].map(|_| coop.night().len()), [0; 3]);
+    assert!(coop.firm(0).book(large.id).is_some());
+    assert_eq!(coop.send(0, 8), Ok(Some(6)));
+    assert_eq!(coop.night(), [(false, vec![])]);
+}
+
+#[test]
+fn an_amended_expiry_holds_for_standing_books_and_revives_none() {
+    for (nights_before, expiry_runs, nights_after) in [(1, 1, 0), (1, 2, 1), (2, 5, 3), (3, 5, 0)] {
+        let mut coop = Cooperative::new();
+        coop.save(0, 1, 0).unwrap();
+        (0..nights_before).for_each(|_| _ = coop.night());
+        assert!(coop.amend(|terms| terms.limits.book_expiry_runs = expiry_runs));
+        assert_eq!((0..5).map(|_| coop.night().len() as u64).sum::<u64>(), nights_after);
+        assert_eq!(coop.charter.expiry(RunId::FIRST, &[]), RunId(1 + nights_before + nights_after));
+    }
+}
+
+/// Random sequences of sendings, closes, abandonments, enrolments and cuts.
+#[test]
+fn whatever_happens_the_sums_are_right_and_a_run_fits() {
+    const CAP: u32 = 600;
+    for seed in 0..40u64 {
+        let mut coop = Cooperative::with_quotas(Limits { book_expiry_runs: 2, ..cap(CAP) }, &[100, SHARE]);
+        for step in 0..60u64 {
+            let [action, firm, size, ..] = Digest::of("step", &(seed, step)).0;
+            let (active, enrolled) =
+                (coop.state.runs().active().map(|it| it.run), coop.state.firms().len() as u8);
+            match (action % 10, active) {
+                (0, _) => coop.close(),
+                (1, Some(run)) => assert!(coop.abandon(run.0)),
+                (2 | 3, Some(_)) => _ = coop.publish(),
+                (4, _) => {
+                    _ = coop.set_quota(firm % (enrolled + 1), if size < 128 { SHARE } else { size.into() })
+                }
+                (5, _) => _ = coop.amend(|it| it.limits.book_expiry_runs = 1 + u32::from(size % 3)),
+                _ => {
+                    let is_behind = coop.state.open_run().0 > coop.state.first_undecided().0 + 1;
+                    let slots = coop.quota(firm % enrolled).max(8) >> (size % 2);
+                    let sent = coop.send(firm % enrolled, slots);
+                    assert!(sent.is_ok() || is_behind, "{seed}, {step}: {sent:?}");
+                }
+            }
+            let mut recounted = coop.state.clone();
+            recounted.count_open_run(&coop.charter);
+            assert_eq!(recounted.outlook(&coop.charter), coop.state.outlook(&coop.charter));
+            assert!(coop.counted() <= CAP.into() && coop.state.has_room_under(coop.charter.limits()));
+            assert!(coop.state.runs().active().is_none() || coop.slots_in_progress() <= CAP as usize);
+        }
+    }
+}

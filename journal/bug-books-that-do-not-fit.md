@@ -1,0 +1,24 @@
+# Books could overfill a run for good, and shut out honest ones
+
+**How it showed.**
+
+- One firm padded a book until servers ran out of memory. The operators abandoned the run, suspended the firm and cut its quota and the cap, and every later run died too.
+- A book with an account for every slot took 556 bytes of live heap a slot, where a market's took about 200 (measured on `07b5525`, with 2 million slots). The cap and the forecast counted slots alone, and a run could reach twice the cap.
+- After 257 of 4,000 firms had saved padding, an honest book of 199 invoices was refused, although its quota was a million.
+- An expired book of a suspended firm went on filling `max_kept_megabytes`.
+
+**The cause.** Quotas promised far more than there was, and the room went to whoever came first. Nothing but its own firm could take a book out of the runs, since each abandoned run prolonged it.
+
+**The fix** is in `crates/rules/src/state/room.rs`.
+
+- Every quota is reserved, in memory and on the disk. Enrolments and amendments are refused for want of room, and books within their quotas are not.
+- A firm without a quota of its own gets an equal share of the rest. One fixed default would have been 180 slots, which is absurd among ten firms. Shares shrink only by the operators' acts, and never below a standing book, since that is saved.
+- A book counts as `SLOTS_AN_ACCOUNT` slots for each account of its larger side, if that is more than its slots. The weight is the ratio of the two figures above, rounded up.
+- One missed run adds nothing unless the old book is larger, and each further one adds the mean of the two books. [A second night](a-second-night.md) measured the first, and calculated half of the second.
+- A quota or `max_book_slots` that is cut below a book ends it from the open run on. The firm's account lists such books, so that its client does not miss their statements. A suspension still ends no book.
+
+The 28 GiB of the default cap are the forecast's formula, which was fitted to a market. No run of hostile books was measured at full size.
+
+**What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book that nearly fills its quota needs spare room for its catch-up, and is refused if there is none.
+
+**The tests** are in `crates/rules/src/state/tests/room.rs`. They replace those of the earlier rule, which asserted that books within their quotas are refused.
