@@ -40,6 +40,9 @@ Firms:
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
 - [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
 - [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
+- [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md)
+- [The giver of a notice can change a number's letters](bug-notice-binds-a-number-weakly.md)
+- [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

@@ -63,7 +63,10 @@ impl VerifiedNotice {
             let proof = hex::decode(String::from_iter(proof.split_whitespace())).ok();
             let notice = proof.and_then(|proof| decode(&proof).ok()).context("its proof is damaged")?;
             let verified =
-                Self::new(charter, &notice).context("its proof does not hold under this charter")?;
+                Self::new(charter, &notice).context(match notice.former_signers(charter).len() {
+                    0 => "its proof does not hold under this charter",
+                    _ => "some of its signers have been replaced, and it is not proved without them",
+                })?;
             ensure!(
                 verified.words().split_whitespace().eq(words.split_whitespace()),
                 "its words are not what it proves"
@@ -82,14 +85,13 @@ impl VerifiedNotice {
 
     /// What its reader is shown once it is verified.
     pub fn describe(&self) -> String {
-        let warning = match self.former_signers.len() {
+        let note = match self.former_signers.len() {
             0 => String::new(),
-            count => format!(
-                "\n\nWarning: of its five signers, {count} no longer served when it was checked. Three of the five keys \
-                 together could have forged it."
-            ),
+            count => {
+                format!("\n\nOf its signers, {count} no longer served when it was checked. Five others did.")
+            }
         };
-        self.words() + &warning
+        self.words() + &note
     }
 
     fn words(&self) -> String {

@@ -12,7 +12,7 @@
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
-//! attestations/<run>.bin     five servers' attestations of it, or none if they came too late
+//! attestations/<run>.bin     five to seven servers' attestations of it, or none if they came too late
 //! members.bin                the list of members, as far as it has been fetched
 //! lock                       empty; locked by the program that is changing the rest
 //! ```

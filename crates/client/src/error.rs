@@ -50,7 +50,7 @@ pub enum Error {
     },
     /// There is no proof for a notice.
     #[error(
-        "five servers have not signed for the statement of run {0}. If it is recent, try again. If they have \
+        "five of the present operators have not signed for the statement of run {0}. If it is recent, try again. If they have \
          renewed their keys since that run, they no longer can, but the other firm's own statement shows the same"
     )]
     NotAttested(RunId),

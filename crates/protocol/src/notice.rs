@@ -1,8 +1,8 @@
 //! A notice of setoff: some lines of a statement, which anybody can verify from the charter and which show no others.
 //!
 //! No server can read a line, so none can sign it. Each signs the root of a Merkle tree over its own Shamir shares of
-//! all the firm's lines instead. The firm has every seed, so it can make the same trees, and open any lines in five of
-//! them. Five shares that lie on one polynomial of degree 2 include three honest ones, which fix it. The servers never
+//! all the firm's lines instead. The firm has every seed, so it can make the same trees, and open any lines in five or
+//! more of them. Five present operators' shares on one polynomial of degree 2 include three honest ones, which fix it. The servers never
 //! learn which lines are opened. `docs/notices.md` has the argument.
 
 use std::collections::HashSet;
@@ -142,13 +142,13 @@ impl ShareTree {
     }
 }
 
-/// Five servers' signatures, each on its own [`Attestation`] of one statement.
+/// Five to seven servers' signatures, each on its own [`Attestation`] of one statement.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attested {
     /// See [`Attestation::epoch`].
     pub epoch: u32,
     /// In ascending order of server.
-    pub signatures: [(ServerId, Signature); QUORUM],
+    pub signatures: Vec<(ServerId, Signature)>,
 }
 
 /// One firm's setoffs with another in one run, and their proof.
@@ -165,7 +165,7 @@ pub struct Notice {
     /// The signatures.
     pub attested: Attested,
     /// Each invoice's number, with an opening for each of those servers.
-    pub lines: Vec<(String, [Opening; QUORUM])>,
+    pub lines: Vec<(String, Vec<Opening>)>,
 }
 
 /// What a [`Notice`] proves of one invoice.
@@ -191,41 +191,50 @@ impl Notice {
     }
 
     /// Checks all of it, offline, and gives its lines. Each has had a setoff, and the giver may have left
-    /// some out. It takes three of the signers' keys to forge one: see [`Self::former_signers`].
+    /// some out. Five of the signers must still serve, by this copy of the charter: see [`Self::former_signers`].
     pub fn verify(&self, charter: &Charter) -> Result<Vec<ProvedLine>, Invalid> {
-        let Attested { epoch, signatures } = self.attested;
+        let Attested { epoch, ref signatures } = self.attested;
         if !signatures.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(Invalid::RepeatedSigner);
         }
-        let roots_of =
-            |openings: &[Opening; QUORUM]| openings.each_ref().map(|it| it.path.root_from(it.leaf.digest()));
+        let roots_of = |openings: &[Opening]| {
+            Vec::from_iter(openings.iter().map(|it| it.path.root_from(it.leaf.digest())))
+        };
         let roots = roots_of(&self.lines.first().ok_or(Invalid::Contents)?.1);
-        for ((server, signature), root) in signatures.into_iter().zip(roots) {
+        if roots.len() != signatures.len() {
+            return Err(Invalid::Contents);
+        }
+        for ((server, signature), &root) in signatures.iter().zip(&roots) {
             let attestation =
                 Attestation { firm: self.from.tag(), run: self.run, cutoff: self.cutoff, epoch, root };
-            attestation.verify(charter, server, &signature)?;
+            attestation.verify(charter, *server, signature)?;
         }
+        let got = signatures.len() - self.former_signers(charter).len();
+        if got < QUORUM {
+            return Err(Invalid::TooFewSignatures { got, needed: QUORUM });
+        }
+        let servers: Vec<_> = signatures.iter().map(|&(server, _)| server).collect();
         let mut seen = HashSet::new();
-        let prove = |(number, openings): &(String, [Opening; QUORUM])| {
-            let leaves = openings.each_ref().map(|opening| &opening.leaf);
-            let Leaf { side, slot, .. } = *leaves[0];
-            let is_one_slot = leaves.iter().all(|leaf| (leaf.side, leaf.slot) == (side, slot));
+        let prove = |(number, openings): &(String, Vec<Opening>)| {
+            let leaves = openings.iter().map(|opening| &opening.leaf);
+            let Leaf { side, slot, .. } = openings.first().ok_or(Invalid::Contents)?.leaf;
+            let is_one_slot = leaves.clone().all(|leaf| (leaf.side, leaf.slot) == (side, slot));
             if roots_of(openings) != roots || !is_one_slot || !seen.insert(slot) {
                 return Err(Invalid::Contents);
             }
-            let line = reconstruct(signatures.map(|(server, _)| server), leaves.map(|leaf| &leaf.share));
+            let line = reconstruct(&servers, &Vec::from_iter(leaves.map(|leaf| &leaf.share)));
             line.and_then(|line| self.read(side, number, &line)).ok_or(Invalid::Contents)
         };
         self.lines.iter().map(prove).collect()
     }
 
-    /// The signers whose operators have since been replaced. Their keys may have leaked, and each counts as a liar.
+    /// The signers whose operators have since been replaced. Their keys may have leaked, so they do not count.
     pub fn former_signers(&self, charter: &Charter) -> Vec<ServerId> {
         let then = charter.attesters_of(self.run, self.attested.epoch);
         let is_former = |server: &ServerId| {
             then.is_none_or(|terms| terms.operators[server.index()].key != charter.operator(*server).key)
         };
-        self.attested.signatures.into_iter().map(|(server, _)| server).filter(is_former).collect()
+        self.attested.signatures.iter().map(|&(server, _)| server).filter(is_former).collect()
     }
 
     fn read(&self, side: Side, number: &str, mut line: &[u8]) -> Option<ProvedLine> {
@@ -243,8 +252,8 @@ impl Notice {
     }
 }
 
-/// The secret, if all five shares lie on one polynomial of degree 2 whose value at zero is a bit.
-fn reconstruct(servers: [ServerId; QUORUM], shares: [&Share; QUORUM]) -> Option<[u8; LINE_BYTES]> {
+/// The secret, if all the shares lie on one polynomial of degree 2 whose value at zero is a bit.
+fn reconstruct(servers: &[ServerId], shares: &[&Share]) -> Option<[u8; LINE_BYTES]> {
     let value_at = |point: Gf8| {
         let mut value: Share = [[0; LINE_BYTES]; 3];
         for (&server, share) in servers[..WITNESSES].iter().zip(shares) {
@@ -259,7 +268,7 @@ fn reconstruct(servers: [ServerId; QUORUM], shares: [&Share; QUORUM]) -> Option<
         value
     };
     let [secret, rest @ ..] = value_at(Gf8::ZERO);
-    let agree = (WITNESSES..QUORUM).all(|i| value_at(servers[i].point()) == *shares[i]);
+    let agree = (WITNESSES..servers.len()).all(|i| value_at(servers[i].point()) == *shares[i]);
     (agree && rest == [[0; LINE_BYTES]; 2]).then_some(secret)
 }
 

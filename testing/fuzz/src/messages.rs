@@ -108,12 +108,19 @@ pub fn notice() -> Notice {
     let bundle = statement(RunId::FIRST, &book, vec![0; book.header().shape.statement_bytes()]);
     let Publication { run, cutoff, .. } = bundle.certificate.message;
     let trees: [_; QUORUM] = std::array::from_fn(|i| book.share_tree(&bundle, ServerId::ALL[i]));
-    let signatures = std::array::from_fn(|i| {
+    let signatures: [_; QUORUM] = std::array::from_fn(|i| {
         let attestation = Attestation { firm: from.tag(), run, cutoff, epoch: 0, root: trees[i].root() };
         (ServerId::ALL[i], fixtures::operator_key(ServerId::ALL[i]).sign(COOPERATIVE.id(), &attestation))
     });
-    let lines = vec![("1".into(), trees.map(|tree| tree.open(0)))];
-    Notice { to: from.clone(), from, run, cutoff, attested: Attested { epoch: 0, signatures }, lines }
+    let lines = vec![("1".into(), trees.map(|tree| tree.open(0)).into())];
+    Notice {
+        to: from.clone(),
+        from,
+        run,
+        cutoff,
+        attested: Attested { epoch: 0, signatures: signatures.into() },
+        lines,
+    }
 }
 
 pub const NOTICE: Target = Target {

@@ -57,3 +57,24 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     cluster.kill(&ServerId::ALL);
     assert_eq!(workdir.notice("A", "b", 1), of_a);
 }
+
+/// Run 2 ends with a refresh. B then gets only that run's notice, with the setoff as an earlier one.
+#[test]
+#[should_panic(
+    expected = "known bug: there is no notice of a statement that is first fetched after a refresh"
+)]
+fn a_statement_that_is_first_fetched_after_a_refresh_has_a_notice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B"]);
+    workdir.send("A", "payable,b,1,100.00\nreceivable,b,2,30.00", "").unwrap();
+    workdir.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.clear("A", 2);
+    workdir.until(7, |status| status["refreshed"] == 2);
+    let notice = workdir.notice("B", "a", 1);
+    assert_eq!(
+        notice["run"], 1,
+        "known bug: there is no notice of a statement that is first fetched after a refresh"
+    );
+}

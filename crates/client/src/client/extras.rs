@@ -1,14 +1,18 @@
 //! What a firm may fetch besides its statements: the list of members, and attestations.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
-    Attestation, Attested, Invalid, MemberPrefix, Publication, Question, Response, SERVERS, ServerId,
+    Attestation, Attested, Invalid, MemberPrefix, Publication, QUORUM, Question, Response, SERVERS, ServerId,
     Signature, StatementBundle, WITNESSES,
 };
 
 use super::{Client, fanout::Recipients};
 use crate::{Error, Owner, SealedBook, Trouble};
+
+/// How long the last two servers get to attest, once five have.
+const LAST_TWO_GRACE: Duration = Duration::from_millis(500);
 
 impl Client {
     /// The next members after the first `known`, once three servers, and so an honest one, have listed the same.
@@ -36,8 +40,8 @@ impl Client {
         }
     }
 
-    /// Five servers' attestations of a statement that has been [read](SealedBook::read). Servers give them until the
-    /// next refresh of the seeds.
+    /// At least five servers' attestations of a statement that has been [read](SealedBook::read). Servers give them
+    /// until the next refresh of the seeds. It waits a little for all seven, since a notice needs five who still serve.
     pub async fn attestations(
         &self,
         owner: &Owner,
@@ -48,8 +52,15 @@ impl Client {
         let mut fanout = self.ask(Recipients::All, &owner.key, Question::Attestation(owner.tag, run));
         let mut roots = [None; SERVERS];
         let mut by_epoch = BTreeMap::<u32, BTreeMap<ServerId, Signature>>::new();
+        let mut enough: Option<(Attested, Instant)> = None;
         loop {
-            let (server, response) = fanout.next().await?;
+            let (server, response) = match &enough {
+                None => fanout.next().await?,
+                Some((attested, deadline)) => match timeout_at(*deadline, fanout.next()).await {
+                    Ok(Ok(answer)) => answer,
+                    _ => return Ok(attested.clone()),
+                },
+            };
             let Response::Attestation { epoch, signature } = response else {
                 fanout.reject(server, Invalid::Mismatch.into());
                 continue;
@@ -62,8 +73,13 @@ impl Client {
             }
             let alike = by_epoch.entry(epoch).or_default();
             alike.insert(server, signature);
-            if let Ok(signatures) = Vec::from_iter(alike.clone()).try_into() {
-                return Ok(Attested { epoch, signatures });
+            let attested = Attested { epoch, signatures: Vec::from_iter(alike.clone()) };
+            if alike.len() == SERVERS {
+                return Ok(attested);
+            }
+            if alike.len() >= QUORUM {
+                let deadline = enough.map_or(Instant::now() + LAST_TWO_GRACE, |(_, deadline)| deadline);
+                enough = Some((attested, deadline));
             }
         }
     }

@@ -56,13 +56,14 @@ impl Firm {
             }
             let Some(attested) = self.directory.attestations(later)? else { continue };
             let book = self.directory.book(statement.book)?;
-            let trees = attested.signatures.map(|(server, _)| book.share_tree(&bundle, server));
+            let trees: Vec<_> =
+                attested.signatures.iter().map(|&(server, _)| book.share_tree(&bundle, server)).collect();
             let rows = OpenBook::of(&book)?
                 .rows
                 .into_iter()
                 .filter(|row| wanted.contains(&key(&row.listed.invoice.entry())));
             let lines = rows.map(|row| {
-                (row.listed.invoice.number, trees.each_ref().map(|tree| tree.open(row.slot as usize)))
+                (row.listed.invoice.number, trees.iter().map(|tree| tree.open(row.slot as usize)).collect())
             });
             let Publication { run: later, cutoff, .. } = bundle.certificate.message;
             let notice =

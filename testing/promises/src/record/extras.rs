@@ -60,11 +60,12 @@ pub(super) async fn give_notice(clients: &Clients, firm: Firm, run: Run) -> Resu
     let slots = book.items.iter().zip(&slot_of).map(|(item, &slot)| (item.invoice, slot as usize));
     let set_off: Vec<_> = slots.filter(|&(_, slot)| lines[slot].setoff_cents > 0).collect();
     let Some(to) = set_off.last().map(|(invoice, _)| invoice.other_than(firm)) else { return Ok(()) };
-    let trees = attested.signatures.map(|(server, _)| sealed.share_tree(&bundle, server));
-    let lines = set_off
-        .iter()
-        .filter(|(invoice, _)| invoice.other_than(firm) == to)
-        .map(|&(invoice, slot)| (invoice.number.to_string(), trees.each_ref().map(|tree| tree.open(slot))));
+    let trees: Vec<_> =
+        attested.signatures.iter().map(|&(server, _)| sealed.share_tree(&bundle, server)).collect();
+    let lines =
+        set_off.iter().filter(|(invoice, _)| invoice.other_than(firm) == to).map(|&(invoice, slot)| {
+            (invoice.number.to_string(), trees.iter().map(|tree| tree.open(slot)).collect())
+        });
     let id = |firm: Firm| FirmId::new(&clients.ids[firm]).expect("it was enrolled");
     let cutoff = bundle.certificate.message.cutoff;
     let notice =
