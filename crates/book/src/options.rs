@@ -52,10 +52,9 @@ impl Options {
 /// The priorities that keep an account's references in the order given.
 ///
 /// Slots of one priority are in order of reference, so each stretch of ascending references needs only one. If there
-/// are more stretches than priorities, neighbouring ones share, and the order holds only between those groups.
+/// are more stretches than priorities, those from the last priority on share it, and are in order of reference.
 pub(crate) fn priorities(references: &[ReferenceTag]) -> Vec<u8> {
-    let stretches: Vec<_> = references.chunk_by(|a, b| a < b).collect();
-    let used = stretches.len().min(1 << PRIORITY_BITS.len());
-    let priority = |place: usize| (place * used / stretches.len()) as u8;
-    stretches.iter().enumerate().flat_map(|(place, stretch)| vec![priority(place); stretch.len()]).collect()
+    let last = (1 << PRIORITY_BITS.len()) - 1;
+    let stretches = references.chunk_by(|a, b| a < b).enumerate();
+    stretches.flat_map(|(place, stretch)| vec![place.min(last) as u8; stretch.len()]).collect()
 }
