@@ -44,6 +44,7 @@ Firms:
 - [The giver of a notice can change a number's letters](bug-notice-binds-a-number-weakly.md)
 - [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md)
 - [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
+- [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

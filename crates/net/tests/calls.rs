@@ -482,3 +482,10 @@ async fn connections_are_accepted_and_pushed_out_while_the_workers_are_busy() {
     first.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(std::io::Read::read(&mut first, &mut [0]).unwrap(), 0);
 }
+
+#[tokio::test]
+async fn a_long_answer_to_a_plain_request_is_not_read() {
+    let long = |_, _| async { vec![0; Request::MAX_PLAIN_BYTES + 1] };
+    let link = Link::to_api(&start(Audience::Public, ListenerLimits::default(), long).await, FIRST);
+    assert_eq!(link.request(TIMEOUT, |_| Request::Status).await.err(), Some(NetError::Lost));
+}

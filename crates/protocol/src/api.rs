@@ -46,6 +46,14 @@ impl Request {
     /// The longest request that is not a book. A full enrolment takes about half of it.
     pub const MAX_PLAIN_BYTES: usize = 2 << 20;
 
+    /// Whether its answer may be longer than [`Self::MAX_PLAIN_BYTES`].
+    pub fn has_a_long_answer(&self) -> bool {
+        matches!(
+            self,
+            Self::Ask(SignedQuestion { question: Question::Book(..) | Question::Statement(..), .. })
+        )
+    }
+
     /// Reads untrusted bytes. Only a book may be long, since lists take more memory than wire.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, Refusal> {
         // An encoding starts with the version, and then the number of the variant.
