@@ -45,6 +45,7 @@ Firms:
 - [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md)
 - [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
+- [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

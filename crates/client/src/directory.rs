@@ -9,6 +9,7 @@
 //! newest.json                the newest book, when five servers last agreed on it
 //! unsaved.json               whether the servers may hold another book than that list makes
 //! coverage.json              up to which run no statement is missing
+//! unreadable.json            the books that cannot be opened, and their runs
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -18,12 +19,13 @@
 //! ```
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     str::FromStr,
 };
 
-use gridlock_book::Padding;
+use gridlock_book::{Day, Padding};
 use gridlock_protocol::{
     Attested, BookId, Charter, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey, StatementBundle,
     VERSION, decode, encode, version_of,
@@ -44,6 +46,7 @@ const INVOICES: &str = "invoices.json";
 const NEWEST: &str = "newest.json";
 const UNSAVED: &str = "unsaved.json";
 const COVERAGE: &str = "coverage.json";
+const UNREADABLE: &str = "unreadable.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -57,6 +60,14 @@ pub struct Profile {
     pub id: FirmId,
     pub padding: Padding,
     pub choices: Choices,
+}
+
+/// What a thief of the key has made unreadable. See [`Error::FalseEscrow`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub books: BTreeSet<BookId>,
+    /// The runs that those were in, each with its date.
+    pub runs: BTreeMap<RunId, Day>,
 }
 
 /// These are one file, so that an old list cannot come back without being known as old.
@@ -74,6 +85,8 @@ pub struct Coverage {
     pub agreed_through: Option<RunId>,
     /// See [`Firm::incomplete_through`](crate::Firm::incomplete_through).
     pub incomplete_through: Option<RunId>,
+    /// The last run whose statements were erased before this directory had asked for them.
+    pub last_missed: Option<RunId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -231,6 +244,20 @@ impl Directory {
 
     pub fn write_coverage(&self, coverage: Coverage) -> Result<(), Error> {
         self.write_json(COVERAGE, &coverage)
+    }
+
+    pub fn unreadable(&self) -> Result<Unreadable, Error> {
+        if files::exists(&self.0.join(UNREADABLE)) {
+            self.read_json(UNREADABLE)
+        } else {
+            Ok(Unreadable::default())
+        }
+    }
+
+    pub fn change_unreadable(&self, change: impl FnOnce(&mut Unreadable)) -> Result<(), Error> {
+        let mut unreadable = self.unreadable()?;
+        change(&mut unreadable);
+        self.write_json(UNREADABLE, &unreadable)
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {

@@ -74,6 +74,9 @@ pub enum Error {
          none of you sent it, have the operators replace your key"
     )]
     NewerBook(BookRef),
+    /// A book's escrow does not give its seeds, which no server can check, and a refresh has erased those.
+    #[error("a book that was sent with an earlier key was made so that nobody can open it or its statements")]
+    FalseEscrow,
     /// Numbers and ids do not fit in the backup.
     #[error("the invoices' numbers and ids are too long to store: leave out the longest")]
     Backup,
@@ -124,6 +127,7 @@ impl Error {
             Self::NotAttested(_) => "not_attested",
             Self::StatementsLost { .. } => "statements_lost",
             Self::NewerBook(_) => "newer_book",
+            Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
             Self::Charter { .. } => "bad_charter",
             Self::CharterTooOld => "charter_too_old",

@@ -5,10 +5,10 @@
 
 use std::fmt;
 
-use gridlock_sharing::{HeldSeeds, Label, Seeds};
+use gridlock_sharing::{HeldSeeds, Label, Seed, Seeds};
 use serde::{Deserialize, Serialize};
 
-use crate::{BookId, RunId, Signable};
+use crate::{BookId, QUORUM, RunId, Signable};
 
 /// Five operators' wish that the seeds be refreshed at the end of the open run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +77,24 @@ impl Escrow {
             let mut bytes = zeroize::Zeroizing::new(<[u8; N]>::try_from(&three[0].sealed[..]).ok()?);
             seeds.unseal(&Self::label(), &mut *bytes);
             accept(&bytes)
+        })
+    }
+
+    /// Whether five of `parts`, one from each server, agree in all that they have in common. Three of those are
+    /// honest, so [`Self::open`] has then tried the true escrow, and no further answer can help.
+    pub fn are_conclusive(parts: &[&Self]) -> bool {
+        let agree = |a: &Self, b: &Self| {
+            let is_alike = |(pair, ours): (_, &Seed)| {
+                b.seeds
+                    .get(pair)
+                    .is_none_or(|theirs| ours.commit(&[], &[], pair) == theirs.commit(&[], &[], pair))
+            };
+            a.sealed == b.sealed && a.seeds.server() != b.seeds.server() && a.seeds.iter().all(is_alike)
+        };
+        let mut choices = (0..1u32 << parts.len()).filter(|chosen| chosen.count_ones() as usize == QUORUM);
+        choices.any(|chosen| {
+            let five: Vec<_> = (0..parts.len()).filter(|i| chosen >> i & 1 == 1).map(|i| parts[i]).collect();
+            (0..QUORUM).all(|i| five[..i].iter().all(|other| agree(five[i], other)))
         })
     }
 }

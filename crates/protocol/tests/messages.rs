@@ -484,6 +484,12 @@ fn three_honest_parts_open_an_escrow_whatever_two_liars_add() {
         part(3, &[0; 5], seeds(2)),
         part(4, &sealed, seeds(1)),
     ];
+    let honest =
+        ServerId::ALL.map(|server| Escrow { sealed: sealed.clone(), seeds: seeds(1).held_by(server) });
+    let liar =
+        |place: usize| Escrow { seeds: seeds(2).held_by(ServerId::ALL[place]), ..honest[place].clone() };
+    let heard = [&liar(0), &honest[2], &honest[3], &honest[4], &liar(1), &honest[5], &honest[6]];
+    assert_eq!([5, 6, 7].map(|count| Escrow::are_conclusive(&heard[..count])), [false, false, true]);
     let open = |count| Escrow::open(&parts.each_ref()[..count], |bytes| (*bytes == [7; 32]).then_some(()));
     assert_eq!((open(4), open(5)), (None, Some(())));
 }

@@ -48,6 +48,7 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
             eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
         }
     }
+    session.unreadable()?.iter().for_each(|warning| eprintln!("Take care: {warning}."));
     let run = match wanted {
         Some(run) => run,
         None => session.firm.runs()?.pop().ok_or_else(|| {
@@ -147,6 +148,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     if account.is_suspended {
         writeln!(text, "{SUSPENDED}")?;
     }
+    session.unreadable()?.iter().try_for_each(|warning| writeln!(text, "Take care: {warning}."))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
@@ -154,7 +156,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
         text,
     )
 }
@@ -194,5 +196,17 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
     let text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
-    out.print(json!({"invoices": invoices.len(), "statements": runs}), text)
+    let mut report = json!({"invoices": invoices.len(), "statements": runs});
+    if let Some(book) = session.firm.saved_book()?
+        && !session.firm.is_under_present_key(book)?
+    {
+        eprintln!(
+            "That book was sent with an earlier key. If that key was stolen, send your own invoices now."
+        );
+    }
+    if let Some(warning) = session.unreadable()? {
+        eprintln!("Take care: {warning}.");
+        report["unreadable_runs"] = json!(session.firm.unreadable_runs()?);
+    }
+    out.print(report, text)
 }

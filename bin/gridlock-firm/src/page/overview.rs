@@ -78,6 +78,8 @@ impl App {
         let newer = self.session.ensure_list_is_current().err();
         let has_newer_book = matches!(newer, Some(Error::NewerBook(_)));
         let trouble = trouble.or(newer.map(|error| sentence(&error.into())));
+        let trouble =
+            trouble.or(self.session.unreadable()?.map(|warning| sentence(&anyhow::Error::msg(warning))));
         let (mut book, newest) = (None, firm.saved_book()?);
         let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {

@@ -278,7 +278,8 @@ impl Client {
     }
 
     /// Fetches one of a firm's books. One honest server is enough if the book was sealed under the
-    /// firm's present key. Otherwise it takes the seeds of three, or after a refresh their escrows.
+    /// firm's present key. Otherwise it takes the seeds of three, or after a refresh their escrows,
+    /// and fails with [`Error::FalseEscrow`] if whoever sealed it made those useless.
     pub async fn book(&self, owner: &Owner, id: BookId) -> Result<SealedBook, Error> {
         let mut fanout =
             self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
@@ -327,8 +328,12 @@ impl Client {
                 Some(SealedBook { seeds: seeds_from(master), ..book.clone() })
                     .filter(|book| book.check().is_ok())
             };
-            if let Some(book) = Escrow::open(&parts.values().collect::<Vec<_>>(), with_seeds) {
+            let parts: Vec<_> = parts.values().collect();
+            if let Some(book) = Escrow::open(&parts, with_seeds) {
                 return Ok(book);
+            }
+            if Escrow::are_conclusive(&parts) {
+                return Err(Error::FalseEscrow);
             }
             // It may have answered from the refresh before the others'.
             fanout.reject(server, Trouble::Alone);

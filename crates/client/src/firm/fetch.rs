@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use gridlock_book::{Padding, Side};
-use gridlock_protocol::{Account, BookId, Refusal, RunId};
+use gridlock_protocol::{Account, BookId, Refusal, RunId, day_of};
 use serde::Serialize;
 
 use super::{BookRef, Firm};
@@ -87,20 +87,26 @@ impl Firm {
         self.directory.write_coverage(Coverage {
             agreed_through: Some(published),
             incomplete_through: lost.max(old.incomplete_through),
+            last_missed: Some(last_erased)
+                .filter(|&run| run >= RunId::after(old.agreed_through))
+                .max(old.last_missed),
         })
     }
 
     /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
     /// [choices](Self::choices) and at least its [padding](Self::padding). This is for a directory that holds only
-    /// a key, be it the old one or its replacement, or that has met a [newer book](Self::newer_book).
+    /// a key, be it the old one or its replacement, or that has met a [newer book](Self::newer_book). The list is
+    /// empty if that book cannot be opened, and has no names if it may be a thief's.
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         self.check_trusting_period()?;
         let account = self.account().await?;
         self.catch_up(&account).await?;
         let follows = [BookRef::newest_in(&account)];
-        if let Some(newest) = &account.book {
-            let OpenBook { rows, choices, padding, .. } = OpenBook::of(&self.directory.book(newest.id())?)?;
+        let unreadable = self.directory.unreadable()?.books;
+        if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {
+            let OpenBook { rows, choices, padding, .. } =
+                self.open_book(&self.directory.book(newest.id())?)?;
             let profile = self.directory.profile()?;
             // A thief's backup could ask for more than any book may have.
             let sides = Side::BOTH.map(|side| newest.shape.slots_on(side) as u32);
@@ -126,6 +132,7 @@ impl Firm {
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
+        let here = [here, self.directory.unreadable()?.runs.into_keys().collect()].concat();
         for &run in account.statements.iter().filter(|run| !here.contains(run)) {
             firm.fetch_statement(run).await?;
         }
@@ -157,15 +164,26 @@ impl Firm {
     async fn fetch_statement(&self, run: RunId) -> Result<(), Error> {
         let bundle =
             self.client.statement(&self.owner, run).await?.ok_or(Error::Refused(Refusal::NotInRun))?;
-        self.fetch_book(bundle.slice.book).await?;
+        let is_readable = self.fetch_book(bundle.slice.book).await?;
         self.store_charter()?;
-        self.directory.write_statement(&bundle)
+        if is_readable {
+            return self.directory.write_statement(&bundle);
+        }
+        let day = day_of(bundle.certificate.message.date(self.charter()));
+        self.directory.change_unreadable(|unreadable| _ = unreadable.runs.insert(run, day))
     }
 
-    async fn fetch_book(&self, id: BookId) -> Result<(), Error> {
-        if !self.directory.book_ids()?.contains(&id) {
-            self.directory.write_book(&self.client.book(&self.owner, id).await?)?;
+    /// Says whether it can be opened.
+    async fn fetch_book(&self, id: BookId) -> Result<bool, Error> {
+        let is_here = self.directory.book_ids()?.contains(&id);
+        if is_here || self.directory.unreadable()?.books.contains(&id) {
+            return Ok(is_here);
         }
-        Ok(())
+        match self.client.book(&self.owner, id).await {
+            Err(Error::FalseEscrow) => {
+                self.directory.change_unreadable(|unreadable| _ = unreadable.books.insert(id)).map(|()| false)
+            }
+            book => self.directory.write_book(&book?).map(|()| true),
+        }
     }
 }

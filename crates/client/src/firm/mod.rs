@@ -22,7 +22,7 @@ use serde::Serialize;
 
 pub use self::{fetch::Fetched, members::Members, newer::BookRef};
 use crate::{
-    Basis, Choices, Client, Doubt, Error, Listed, Owner,
+    Basis, Choices, Client, Doubt, Error, Listed, Owner, SealedBook,
     backup::OpenBook,
     directory::{Directory, Profile},
     history::{History, key},
@@ -157,7 +157,7 @@ impl Firm {
 
     /// The list and the choices from which a book that is here was made.
     pub fn sent_as(&self, book: BookId) -> Result<(Vec<Listed>, Choices), Error> {
-        let OpenBook { rows, choices, .. } = OpenBook::of(&self.directory.book(book)?)?;
+        let OpenBook { rows, choices, .. } = self.open_book(&self.directory.book(book)?)?;
         Ok((rows.into_iter().map(|row| row.listed).collect(), choices))
     }
 
@@ -328,6 +328,9 @@ impl Firm {
     /// Verifies and reads the statement of one of [`Self::runs`], or of [`Fetched::waiting`]. It needs no network.
     pub fn statement(&self, run: RunId) -> Result<Statement, Error> {
         if !self.directory.runs()?.contains(&run) {
+            if self.directory.unreadable()?.runs.contains_key(&run) && !self.runs()?.contains(&run) {
+                return Err(Error::FalseEscrow);
+            }
             if Some(run) > self.gapless_through()? {
                 return Err(Error::NoStatement(run));
             }
@@ -351,7 +354,7 @@ impl Firm {
         if bundle.slice.firm != self.owner.tag {
             return Err(Invalid::Mismatch.into());
         }
-        let lines = OpenBook::of(&book)?.describe(book.read(&bundle)?);
+        let lines = self.open_book(&book)?.describe(book.read(&bundle)?);
         let certified = bundle.certificate.message.certified;
         Ok(Statement { run, summed_from: None, is_incomplete: false, book: book.id(), certified, lines })
     }
@@ -373,6 +376,25 @@ impl Firm {
         Ok(Verified { saved_books: self.receipts()?.len(), statements: self.directory.runs()? })
     }
 
+    /// The runs in which a book stood that [cannot be opened](Error::FalseEscrow). Their setoffs are not known, so
+    /// every invoice that is not dated later is held back. They are no longer listed once the firm has sent a book
+    /// with [confirmed](Self::confirm_invoices) amounts.
+    pub fn unreadable_runs(&self) -> Result<Vec<RunId>, Error> {
+        let is_none = self.directory.unreadable()?.runs.is_empty();
+        Ok(if is_none { Vec::new() } else { self.history()?.0.unreadable_runs() })
+    }
+
+    /// A book under an earlier key may be a thief's, unless it was saved from here.
+    fn open_book(&self, sealed: &SealedBook) -> Result<OpenBook, Error> {
+        let mut book = OpenBook::of(sealed)?;
+        let is_own = sealed.is_under(&self.owner)
+            || self.receipts()?.iter().any(|saved| saved.admission.book == sealed.id());
+        if !is_own {
+            book.distrust(self.directory.coverage()?.last_missed);
+        }
+        Ok(book)
+    }
+
     /// Verifies and reads all books and statements here. The books' headers come too, oldest first.
     fn history(&self) -> Result<(History, Vec<BookHeader>), Error> {
         let mut runs_of: HashMap<_, _> =
@@ -392,9 +414,10 @@ impl Firm {
         });
 
         let mut history = History::default();
+        self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));
         for id in headers.iter().map(BookHeader::id) {
             let sealed = self.directory.book(id)?;
-            let book = OpenBook::of(&sealed)?;
+            let book = self.open_book(&sealed)?;
             history.add_book(&book);
             for &run in &runs_of[&id] {
                 history.add_statement(

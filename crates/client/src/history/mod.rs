@@ -7,7 +7,7 @@
 
 mod review;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gridlock_book::{Day, Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told};
 use gridlock_protocol::RunId;
@@ -80,6 +80,8 @@ pub struct History {
     runs: BTreeSet<RunId>,
     /// For each invoice, the last run that it was in and of which nothing is known.
     lost: HashMap<Key, RunId>,
+    /// The runs in which any invoice may have been set off, with their dates, until the firm has confirmed its amounts.
+    unreadable: BTreeMap<RunId, Day>,
 }
 
 /// What is known of one invoice, and of those that had its number before.
@@ -151,7 +153,7 @@ fn eve(run: RunId) -> RunId {
 }
 
 impl Basis {
-    fn last_run(self) -> Option<RunId> {
+    pub(crate) fn last_run(self) -> Option<RunId> {
         match self {
             Self::AsIssued => None,
             Self::AfterRun(run) => Some(run),
@@ -163,6 +165,9 @@ impl History {
     /// Learns what the firm knew when it sent a book. Add books oldest first, each followed by its statements.
     pub fn add_book(&mut self, book: &OpenBook) {
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
+        if book.rows.iter().any(|row| row.listed.is_confirmed) {
+            self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis);
+        }
         for row in &book.rows {
             let sent = &book.slots[row.slot as usize];
             if let Some((run, cents)) = row.set_off {
@@ -211,6 +216,16 @@ impl History {
             past.note(run, past.total(Basis::AfterRun(eve(run))).saturating_add(line.setoff_cents), || None);
         }
         self.runs.insert(run);
+    }
+
+    /// Notes a run whose statement cannot be read. Add those before any book.
+    pub fn add_unreadable(&mut self, run: RunId, day: Day) {
+        self.unreadable.insert(run, day);
+    }
+
+    /// Those that the firm has not answered yet, oldest first.
+    pub fn unreadable_runs(&self) -> Vec<RunId> {
+        self.unreadable.keys().copied().collect()
     }
 
     /// Notes that these invoices were in `run`, whose statement can no longer be had.

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use gridlock_book::{Entry, Invoice, Side};
-use gridlock_protocol::RunId;
+use gridlock_protocol::{RunId, day_of};
 use serde::Serialize;
 
 use super::{Basis, History, Listed, Past, key};
@@ -42,6 +42,8 @@ pub enum Reason {
     PartlyBooked,
     /// The number was set off in full and withdrawn, and is back with another amount that is said not to show that.
     Reused,
+    /// See [`Firm::unreadable_runs`](crate::Firm::unreadable_runs).
+    Unreadable,
     /// The number is back with another date of issue, as a new invoice or as a correction of the one that was set off.
     Redated,
     /// See [`Listed::may_replace`].
@@ -58,6 +60,9 @@ impl fmt::Display for Reason {
             Self::Raised => "has not been booked, unless the invoice is new or was raised",
             Self::Unconfirmed => "may or may not have been booked, for all that the amounts show",
             Self::PartlyBooked => "is a sum over several runs, and has to be booked whole",
+            Self::Unreadable => {
+                "is not known, since a thief's book was in that run: ask the other firm what is open"
+            }
             Self::Reused => "may belong to an earlier invoice with this number",
             Self::Redated => {
                 "was made under another date of issue, and counts unless this is a new debt and no correction"
@@ -125,6 +130,13 @@ impl History {
             if let Some(run) = listed.may_replace {
                 offer.doubt =
                     Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayReplace });
+            }
+            if let Some((&run, &day)) = self.unreadable.last_key_value()
+                && !listed.is_confirmed
+                && !listed.invoice.issued.parse().is_ok_and(|issued| day_of(issued) > day)
+            {
+                offer.doubt =
+                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::Unreadable });
             }
             if offer.doubt.is_some() {
                 offer.entry.amount_cents = 0;

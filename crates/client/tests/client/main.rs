@@ -6,6 +6,7 @@ mod folders;
 mod liars;
 mod nights;
 mod quorums;
+mod thieves;
 
 use gridlock_book::{Invoice, Side};
 use gridlock_client::{Basis, Firm};

@@ -188,7 +188,11 @@ async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
     assert!(matches!(old[1].send(|_| {}).await, Err(Error::Refused(Refusal::Unauthorised))));
     for (old, new) in old.iter().zip(&new) {
         new.recover().await.unwrap();
-        assert_eq!(new.invoices().unwrap(), old.invoices().unwrap());
+        let mut listed = old.invoices().unwrap();
+        if new.public_key() != old.public_key() {
+            listed.iter_mut().for_each(|listed| listed.invoice.name.clear());
+        }
+        assert_eq!(new.invoices().unwrap(), listed);
         assert_eq!(figures(new, 4), [(40, 20), (90, 20)]);
         assert_eq!(open_amounts(new), [20, 70]);
         new.send(|_| {}).await.unwrap();
