@@ -46,6 +46,7 @@ Firms:
 - [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
 - [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
+- [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

@@ -25,10 +25,10 @@ use std::{
     str::FromStr,
 };
 
-use gridlock_book::{Day, Padding};
+use gridlock_book::{Day, FirmTag, Padding};
 use gridlock_protocol::{
-    Attested, BookId, Charter, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey, StatementBundle,
-    VERSION, decode, encode, version_of,
+    Attested, BookId, Charter, CharterId, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
+    StatementBundle, VERSION, decode, encode, version_of,
 };
 use serde::{
     Deserialize, Serialize,
@@ -58,6 +58,8 @@ const ATTESTATIONS: &str = "attestations";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Profile {
     pub id: FirmId,
+    /// The cooperative that it joined.
+    pub charter: CharterId,
     pub padding: Padding,
     pub choices: Choices,
 }
@@ -277,11 +279,13 @@ impl Directory {
     }
 
     /// All receipts, verified, oldest first.
-    pub fn receipts(&self, charter: &Charter) -> Result<Vec<Saved>, Error> {
+    pub fn receipts(&self, charter: &Charter, firm: FirmTag) -> Result<Vec<Saved>, Error> {
         let read = |sequence: u64| {
             let name = receipts_file(sequence);
             let saved: Saved = self.read_json(&name)?;
-            at(&self.0.join(name), saved.verify(charter).map(|()| saved).map_err(damaged))
+            let is_it = (saved.admission.firm, saved.admission.sequence) == (firm, sequence);
+            let checked = if is_it { saved.verify(charter) } else { Err(Invalid::Mismatch) };
+            at(&self.0.join(name), checked.map(|()| saved).map_err(damaged))
         };
         self.list(RECEIPTS)?.into_iter().map(read).collect()
     }
@@ -318,6 +322,23 @@ impl Directory {
 
     pub fn write_attestations(&self, run: RunId, attested: Option<Attested>) -> Result<(), Error> {
         self.write(&attestations_file(run), &encode(&attested))
+    }
+
+    pub fn damaged_attestations(&self, run: RunId, problem: Invalid) -> Error {
+        Error::File { path: self.0.join(attestations_file(run)), problem: damaged(problem) }
+    }
+
+    pub fn damaged_book(&self, id: BookId, problem: Invalid) -> Error {
+        Error::File { path: self.0.join(book_file(id)), problem: damaged(problem) }
+    }
+
+    pub fn altered_list(&self) -> Error {
+        let problem =
+            format!("this list or the choices in {PROFILE} are not those that were saved: run `recover`");
+        Error::File {
+            path: self.0.join(INVOICES),
+            problem: io::Error::new(io::ErrorKind::InvalidData, problem),
+        }
     }
 
     /// In order of enrolment.

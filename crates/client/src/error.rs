@@ -102,6 +102,12 @@ pub enum Error {
          fresh copy from the cooperative, and give it to the command `renew-charter`"
     )]
     CharterTooOld,
+    /// The charter in the directory is not of the cooperative that the firm joined.
+    #[error("charter.toml in the firm's folder was edited or replaced: put the cooperative's own file back")]
+    OtherCharter,
+    /// It lacks amendments that the firm knows.
+    #[error("that copy of the charter is older than the one that you have")]
+    OlderCharter,
     /// Another program is changing the firm's directory.
     #[error("another program is using {}: wait until it is done", .0.display())]
     InUse(PathBuf),
@@ -129,7 +135,7 @@ impl Error {
             Self::NewerBook(_) => "newer_book",
             Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
-            Self::Charter { .. } => "bad_charter",
+            Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter => "bad_charter",
             Self::CharterTooOld => "charter_too_old",
             Self::InUse(_) => "in_use",
         }

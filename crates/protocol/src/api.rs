@@ -307,7 +307,10 @@ pub enum Refusal {
     #[error("the firm is not enrolled: ask the operators to enrol it")]
     UnknownFirm,
     /// The signature is not the right party's, or was made for another server or connection.
-    #[error("the request is not signed by the enrolled key: if the key was replaced, use the new one")]
+    #[error(
+        "the request is not signed by the enrolled key, or is for another charter: if the key was replaced, use the \
+         new one, and otherwise compare your charter with the cooperative's"
+    )]
     Unauthorised,
     /// The book has more slots than the firm may use.
     #[error(

@@ -73,7 +73,9 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
         ("attestations/3.bin".into(), ATTESTED.clone()),
         (
             "firm.json".into(),
-            json(json!({ "id": member.id, "padding": Padding::default(), "choices": Choices::default() })),
+            json(
+                json!({ "id": member.id, "charter": COOPERATIVE.id(), "padding": Padding::default(), "choices": Choices::default() }),
+            ),
         ),
     ]
 }

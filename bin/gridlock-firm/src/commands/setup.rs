@@ -58,7 +58,7 @@ pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {
     let charter = super::load_charter(file)?;
     Firm::open(dir)?
         .renew_charter(&charter)
-        .context("cannot take that charter: is it this cooperative's?")?;
+        .context("cannot take that charter: is it this cooperative's, and fresh?")?;
     let text =
         format!("Took the charter {}. Compare that with what the operators publish.", charter.digest());
     out.print(json!({"digest": charter.digest(), "amendments": charter.amendments()}), text)

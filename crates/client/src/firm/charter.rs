@@ -17,6 +17,9 @@ impl Firm {
         if fresh.id() != self.charter().id() {
             return Err(Invalid::Mismatch.into());
         }
+        if fresh.amendments() < self.charter().amendments() {
+            return Err(Error::OlderCharter);
+        }
         self.directory.write_charter(fresh)?;
         self.directory.write_confirmed_at_s(unix_seconds())
     }

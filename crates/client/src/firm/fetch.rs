@@ -102,6 +102,7 @@ impl Firm {
         self.check_trusting_period()?;
         let account = self.account().await?;
         self.catch_up(&account).await?;
+        self.mend(&account).await?;
         let follows = [BookRef::newest_in(&account)];
         let unreadable = self.directory.unreadable()?.books;
         if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {
@@ -161,7 +162,7 @@ impl Firm {
     }
 
     /// The book is written first, so that no statement is ever here without it.
-    async fn fetch_statement(&self, run: RunId) -> Result<(), Error> {
+    pub(super) async fn fetch_statement(&self, run: RunId) -> Result<(), Error> {
         let bundle =
             self.client.statement(&self.owner, run).await?.ok_or(Error::Refused(Refusal::NotInRun))?;
         let is_readable = self.fetch_book(bundle.slice.book).await?;

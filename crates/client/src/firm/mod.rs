@@ -6,6 +6,7 @@ mod members;
 mod newer;
 mod notices;
 mod send;
+mod verify;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -70,7 +71,8 @@ impl Firm {
     /// Sets up a directory for a firm. `id` must be spelt as it is enrolled, which for
     /// `gridlock charter enrol` is as [`gridlock_book::normalise_firm_id`] spells it.
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
-        let profile = Profile { id, padding: Padding::default(), choices: Choices::default() };
+        let profile =
+            Profile { id, charter: charter.id(), padding: Padding::default(), choices: Choices::default() };
         Directory(path.into()).create(charter, gridlock_net::runtime::unix_seconds(), &profile, key)?;
         Self::open(path)
     }
@@ -83,9 +85,12 @@ impl Firm {
     /// Opens a firm's directory.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let directory = Directory(path.into());
-        let id = directory.profile()?.id;
+        let (Profile { id, charter: joined, .. }, charter) = (directory.profile()?, directory.charter()?);
+        if charter.id() != joined {
+            return Err(Error::OtherCharter);
+        }
         let owner = Owner { tag: id.tag(), key: directory.key()? };
-        Ok(Self { client: Client::new(directory.charter()?), directory, id, owner })
+        Ok(Self { client: Client::new(charter), directory, id, owner })
     }
 
     /// Sets how long the servers are tried before an operation fails.
@@ -310,7 +315,7 @@ impl Firm {
 
     /// The receipts of every book saved from here, verified, oldest first.
     pub fn receipts(&self) -> Result<Vec<Saved>, Error> {
-        self.directory.receipts(self.charter())
+        self.directory.receipts(self.charter(), self.owner.tag)
     }
 
     /// Where the firm stands, by the word of five servers.
@@ -370,12 +375,6 @@ impl Firm {
         Ok(self.directory.statement(self.charter(), self.certified_by(run)?)?.certificate.message)
     }
 
-    /// Verifies every receipt and statement here against the charter. It needs no network.
-    pub fn verify(&self) -> Result<Verified, Error> {
-        self.history()?;
-        Ok(Verified { saved_books: self.receipts()?.len(), statements: self.directory.runs()? })
-    }
-
     /// The runs in which a book stood that [cannot be opened](Error::FalseEscrow). Their setoffs are not known, so
     /// every invoice that is not dated later is held back. They are no longer listed once the firm has sent a book
     /// with [confirmed](Self::confirm_invoices) amounts.
@@ -412,6 +411,10 @@ impl Firm {
             let is_admitted = !runs_of[&id].is_empty() || saved.contains(&id) || newest == Some(book);
             (header.sequence, is_admitted, followed.iter().position(|&it| it == book), id)
         });
+
+        if let Some(header) = headers.iter().find(|header| header.firm != self.owner.tag) {
+            return Err(self.directory.damaged_book(header.id(), Invalid::Mismatch));
+        }
 
         let mut history = History::default();
         self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));

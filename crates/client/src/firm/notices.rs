@@ -15,7 +15,7 @@ impl Firm {
         self.check_trusting_period()?;
         let mut is_too_late = false;
         for run in self.directory.runs()?.into_iter().rev() {
-            if self.directory.has_asked_for_attestations(run) {
+            if self.directory.attestations(run).is_ok() {
                 continue;
             }
             let mut attested = None;

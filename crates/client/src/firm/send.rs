@@ -32,6 +32,7 @@ impl Firm {
             self.check_trusting_period()?;
             let account = self.client.account(&self.owner).await?;
             self.catch_up(&account).await?;
+            self.mend(&account).await?;
             let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
             if !newest.is_known_to(&followed) {
                 return Err(Error::NewerBook(newest));

@@ -4,7 +4,7 @@ use std::fs;
 
 use gridlock_book::{Day, Padding, Side};
 use gridlock_client::{Basis, Choices, Error, Firm};
-use gridlock_protocol::{Limits, Refusal, Response, SecretKey};
+use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
     cooperative::{
@@ -157,4 +157,46 @@ async fn a_whole_new_list_keeps_the_newer_books_pay_days_and_choices() {
         (laptop.invoices().unwrap()[0].pay_day, laptop.choices().unwrap()),
         (Some(Day(60_000)), choices)
     );
+}
+
+#[tokio::test]
+async fn verification_finds_altered_attestations_and_lists_and_another_firms_receipts() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    a.fetch_statements().await.unwrap();
+    a.fetch_attestations().await.unwrap();
+    let path = |name: &str| cooperative.scratch.path().join(name);
+    let mut attestations = fs::read(path("A-0/attestations/1.bin")).unwrap();
+    attestations[20] ^= 1;
+    let list = fs::read_to_string(path("A-0/invoices.json")).unwrap();
+    for (name, altered) in [
+        ("attestations/1.bin", attestations),
+        ("attestations/1.bin", b"junk".into()),
+        ("receipts/1.json", fs::read(path("B-1/receipts/1.json")).unwrap()),
+        ("invoices.json", list.replace(":150,", ":151,").into()),
+    ] {
+        let path = path("A-0").join(name);
+        let original = fs::read(&path).unwrap();
+        fs::write(&path, altered).unwrap();
+        assert!(a.verify().is_err_and(|error| error.to_string().contains(name)), "{name}");
+        fs::write(&path, original).unwrap();
+        a.verify().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_statement_or_book_is_fetched_again() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    a.fetch_statements().await.unwrap();
+    let book = format!("books/{}.book", a.statement(RunId(1)).unwrap().book);
+    let damage = |name: &str| fs::write(cooperative.scratch.path().join("A-0").join(name), "junk").unwrap();
+    ["statements/1.statement", "invoices.json"].into_iter().for_each(damage);
+    a.recover().await.unwrap();
+    a.verify().unwrap();
+    ["statements/1.statement", &book].into_iter().for_each(damage);
+    withdraw(&a, "1").await.unwrap();
+    a.verify().unwrap();
 }

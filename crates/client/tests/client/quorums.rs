@@ -313,3 +313,13 @@ async fn a_receipt_counts_only_from_its_signer_and_for_its_book() {
     });
     assert!(client.with_timeout(BRIEFLY).save(&book).await.is_err());
 }
+
+#[tokio::test]
+async fn a_firm_takes_neither_an_older_charter_nor_another() {
+    let (stage, dir) = (Stage::new().await, tempfile::tempdir().unwrap());
+    let amended = stage.amended(1, |terms| terms.limits.statement_retention_runs += 1);
+    let firm = Firm::create(dir.path(), &amended, FirmId::new("A").unwrap(), &SecretKey::generate()).unwrap();
+    assert!(matches!(firm.renew_charter(&stage.charter), Err(Error::OlderCharter)));
+    fs::write(dir.path().join("charter.toml"), Stage::new().await.charter.to_toml()).unwrap();
+    assert!(matches!(Firm::open(dir.path()), Err(Error::OtherCharter)));
+}

@@ -1,0 +1,78 @@
+//! Finding files that are damaged or altered, and fetching them again.
+
+use std::collections::BTreeSet;
+
+use gridlock_protocol::{Account, Attestation, BookHeader, Invalid, Publication, QUORUM, RunId};
+
+use super::{Firm, Verified};
+use crate::{Error, Listed};
+
+impl Firm {
+    /// Verifies every receipt, book, statement and attestation here against the charter, and a list that is said to be
+    /// saved against its book. Of the other files it checks only that they can be read. It needs no network.
+    pub fn verify(&self) -> Result<Verified, Error> {
+        self.history()?;
+        let (receipts, statements) = (self.receipts()?, self.directory.runs()?);
+        receipts.iter().try_for_each(|saved| self.directory.book(saved.admission.book).map(drop))?;
+        statements.iter().try_for_each(|&run| self.verify_attestations(run))?;
+        self.verify_list()?;
+        self.directory.members()?;
+        self.directory.confirmed_at_s()?;
+        self.directory.coverage()?;
+        Ok(Verified { saved_books: receipts.len(), statements })
+    }
+
+    fn verify_attestations(&self, run: RunId) -> Result<(), Error> {
+        let is_asked = self.directory.has_asked_for_attestations(run);
+        let Some(attested) = is_asked.then(|| self.directory.attestations(run)).transpose()?.flatten() else {
+            return Ok(());
+        };
+        let bundle = self.directory.statement(self.charter(), run)?;
+        let (book, Publication { cutoff, .. }) =
+            (self.directory.book(bundle.slice.book)?, &bundle.certificate.message);
+        let checked = attested.signatures.iter().try_for_each(|(server, signature)| {
+            let root = book.share_tree(&bundle, *server).root();
+            let attestation =
+                Attestation { firm: self.owner.tag, run, cutoff: *cutoff, epoch: attested.epoch, root };
+            attestation.verify(self.charter(), *server, signature)
+        });
+        let is_whole =
+            attested.signatures.len() >= QUORUM && attested.signatures.is_sorted_by(|a, b| a.0 < b.0);
+        let checked = checked.and(is_whole.then_some(()).ok_or(Invalid::Contents));
+        checked.map_err(|problem| self.directory.damaged_attestations(run, problem))
+    }
+
+    fn verify_list(&self) -> Result<(), Error> {
+        let (list, choices) = (self.invoices()?, self.choices()?);
+        let last = self.directory.followed()?.pop().and_then(|book| book.id);
+        let here = self.directory.book_ids()?;
+        let Some(book) = last.filter(|id| here.contains(id)) else { return Ok(()) };
+        // A backup may be without names.
+        let unnamed = |mut listed: Listed| {
+            listed.invoice.name.clear();
+            listed
+        };
+        let (sent, sent_choices) = self.sent_as(book)?;
+        let is_as_sent = (list.is_empty() || choices == sent_choices)
+            && list.into_iter().map(unnamed).eq(sent.into_iter().map(unnamed));
+        if is_as_sent || self.has_unsaved_changes()? { Ok(()) } else { Err(self.directory.altered_list()) }
+    }
+
+    /// Fetches again what an agreed account mentions and is here but damaged.
+    pub(super) async fn mend(&self, account: &Account) -> Result<(), Error> {
+        let (runs, books) = (self.directory.runs()?, self.directory.book_ids()?);
+        let mut kept = BTreeSet::from_iter(account.book.as_ref().map(BookHeader::id));
+        for &run in account.statements.iter().filter(|run| runs.contains(run)) {
+            if self.directory.statement(self.charter(), run).is_err() {
+                self.fetch_statement(run).await?;
+            }
+            kept.insert(self.directory.statement(self.charter(), run)?.slice.book);
+        }
+        for id in kept.into_iter().filter(|id| books.contains(id)) {
+            if self.directory.book(id).is_err() {
+                self.directory.write_book(&self.client.book(&self.owner, id).await?)?;
+            }
+        }
+        Ok(())
+    }
+}
