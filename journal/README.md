@@ -47,6 +47,7 @@ Firms:
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
 - [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
 - [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
+- [The length of a backup told how well a book compresses](bug-backup-length.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

@@ -1,6 +1,6 @@
 //! Night after night: no cent is set off twice, and a key is enough to get everything back.
 
-use gridlock_book::{Book, Padding, Side};
+use gridlock_book::{Book, Invoice, Padding, Side};
 use gridlock_client::{Basis, Choices, Draft, Error, Firm, Owner, SealedBook, usual_backup_bytes};
 use gridlock_protocol::{Digest, Limits, Refusal, Response, RunId, SecretKey};
 
@@ -313,4 +313,50 @@ async fn half_a_million_invoices_are_saved_and_recovered() {
     new.recover().await.unwrap();
     assert!(new.invoices().unwrap() == old.invoices().unwrap());
     assert!(figures(&new, 1).into_iter().eq((0..500_000).map(|i| (i * 7 + 1, 0))));
+}
+
+/// The length of the backup of 100 bills from one supplier, and its usual length.
+async fn backup_bytes(number: impl Fn(u32) -> String) -> (u64, u64) {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    send(&firm, (0..100).map(|i| invoice(Side::Payable, "B", &number(i), 1)).collect(), Basis::AsIssued)
+        .await;
+    let header = firm.account().await.unwrap().book.unwrap();
+    (header.backup_bytes, usual_backup_bytes(header.shape) as u64)
+}
+
+fn noise(i: u32) -> String {
+    (0..3).map(|part| Digest::of("noise", &(i, part)).to_string()).collect()
+}
+
+#[tokio::test]
+async fn the_length_of_the_backup_does_not_tell_how_well_numbers_compress() {
+    let repetitive = backup_bytes(|i| format!("{}{i:03}", &noise(0)[3..])).await;
+    assert_eq!(backup_bytes(noise).await, repetitive);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: very long numbers lengthen the backup")]
+async fn the_length_of_the_backup_does_not_tell_how_long_numbers_are() {
+    let (bytes, usual) = backup_bytes(|i| noise(i)[..64].into()).await;
+    assert_eq!(bytes, usual, "known bug: very long numbers lengthen the backup");
+}
+
+/// Ordinary numbers and ids must never be refused, however varied all else is.
+#[tokio::test]
+async fn a_full_book_of_random_rows_fits_the_usual_length() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    let row = |i: u32| {
+        let (text, bytes) = (noise(i), Digest::of("figures", &i).0);
+        let date = |at: usize| {
+            format!("20{}-{:02}-{:02}", 10 + bytes[at] % 90, 1 + bytes[at + 1] % 12, 1 + bytes[at + 2] % 28)
+        };
+        let cents = bytes[8..13].iter().fold(0, |cents, &byte| cents << 8 | u64::from(byte));
+        let side = Side::BOTH[i as usize % 2];
+        Invoice { issued: date(0), due: date(3), ..invoice(side, &text[..12], &text[12..32], cents) }
+    };
+    send(&firm, (0..2048).map(row).collect(), Basis::AsIssued).await;
+    let header = firm.account().await.unwrap().book.unwrap();
+    assert_eq!(header.backup_bytes, usual_backup_bytes(header.shape) as u64);
 }
