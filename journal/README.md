@@ -31,6 +31,13 @@ Servers:
 - [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
 - [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
 
+- [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
+- [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)
+- [A server that missed a refresh completes the old seeds](bug-a-server-that-missed-a-refresh.md) (open)
+- [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
+- [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
+- [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
+
 Firms:
 
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
@@ -48,6 +55,8 @@ Firms:
 - [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
 - [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
 - [The length of a backup told how well a book compresses](bug-backup-length.md)
+- [What is paid can be set off, if both firms misstate it](bug-two-wrong-answers-settle-twice.md) (open)
+- [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
@@ -56,6 +65,8 @@ Clearing:
 - [A night that lost much counts as settled](bug-settled-but-short.md)
 - [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
 - [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
+
+- [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)
 
 Tests:
 
