@@ -1,0 +1,185 @@
+"""Many nights of firms that invoice, pay and book, while servers fail and lie."""
+import csv
+import json
+import shutil
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+
+from ..cooperative import ALL, Firm, read
+from . import scene
+
+
+@dataclass
+class Invoice:
+    debtor: str
+    creditor: str
+    number: int
+    cents: int
+    # What the debtor's accounts have more, or None if they lack the invoice.
+    dispute: int | None
+    paid: int = 0
+    setoffs: Counter = field(default_factory=Counter)
+
+    def open_for(self, firm, booked_through):
+        if firm not in (self.debtor, self.creditor) or firm == self.debtor and self.dispute is None:
+            return 0
+        booked = sum(cents for run, cents in self.setoffs.items() if run <= booked_through)
+        return max(0, self.cents + (self.dispute if firm == self.debtor else 0) - self.paid - booked)
+
+
+class Trade:
+    """The true accounts of some firms. Every other one uses `watch`, and the rest say truly what they have booked."""
+
+    def __init__(self, c, count):
+        self.c, self.draw, self.invoices = c, c.random, []
+        self.firms = c.enrol(*(f"F{letter}" for letter in "ABCDEFGHIJ"[:count]))
+        self.watchers, self.booked, self.told, self.due = self.firms[::2], Counter(), Counter(), Counter()
+
+    def day(self):
+        """Amounts are round, so that payments often equal setoffs."""
+        for invoice in self.draw.sample(self.invoices, len(self.invoices) // 4):
+            unpaid = invoice.cents - invoice.paid
+            invoice.paid += min(unpaid, self.draw.choice([unpaid, 1000, invoice.setoffs[self.c.closed] or 2000]))
+        for _ in range(3 * len(self.firms)):
+            debtor, creditor = (firm.id for firm in self.draw.sample(self.firms, 2))
+            dispute = self.draw.choice([0] * 10 + [1, None])
+            self.invoices.append(Invoice(debtor, creditor, len(self.invoices) + 1, 1000 * self.draw.randint(1, 9), dispute))
+        self.saved = {firm.id: saved for firm in self.firms if self.draw.random() < 0.85 and (saved := self.send(firm))}
+        self.c.owe([(it.debtor, it.creditor, it.number, it.cents - it.paid if it.dispute == 0 else 0)
+                    for it in self.invoices if {it.debtor, it.creditor} & self.saved.keys()])
+
+    def send(self, firm):
+        booked = self.booked[firm.id] = self.c.closed if self.draw.random() < 0.6 else self.booked[firm.id]
+        debts = [(it.debtor, it.creditor, it.number, cents) for it in self.invoices if (cents := it.open_for(firm.id, booked))]
+        if not debts:
+            return None
+        if firm in self.watchers:
+            answer = self.look(firm, firm.export(debts))
+        else:
+            answer = firm.send(debts, "--booked-through", booked)
+            answer = answer or firm.send(debts, "--booked-through", booked, "--as-stated")
+        self.c.expect("P46", answer.saved, f"nothing was saved for {firm.id}, which is honest: {answer.text[-250:]}")
+        return answer.saved
+
+    def look(self, firm, *paths):
+        answer = firm.watch(*paths)
+        self.told[firm.id] += sum(it["payables"]["setoff_cents"] for it in answer.events("setoff"))
+        return answer
+
+    def read_statements(self):
+        run, setoffs = self.c.closed, {}
+        for firm in self.firms:
+            saved = self.saved.get(firm.id)
+            if not saved and not firm.insist("statement", "--run", run):
+                continue
+            statement = firm.statement(run)
+            lines = {int(it["number"]): it for it in statement["invoices"]}
+            setoffs.update({number: it["setoff_cents"] for number, it in lines.items() if it["setoff_cents"]})
+            self.due[firm.id] += statement["payables"]["setoff_cents"]
+            if saved:
+                self.c.expect("P22", saved["saved"]["run"] == run, f"a book from before the close of {run} is for another run")
+                held_back = {int(it["invoice"]["number"]) for it in saved["held_back"]}
+                for invoice in (it for it in self.invoices if it.number not in held_back):
+                    true, shown = invoice.open_for(firm.id, run), lines.get(invoice.number, {}).get("open_cents", 0)
+                    what = f"run {run} has {shown} cents open for {firm.id}, and {true} are: {invoice}"
+                    self.c.expect("P45" if shown else "P2 P22", true == shown, what)
+        for number, cents in setoffs.items():
+            self.invoices[number - 1].setoffs[run] = cents
+
+    def end(self):
+        for firm in self.watchers:
+            self.look(firm)
+            told, due = self.told[firm.id], self.due[firm.id]
+            self.c.expect("P44 P50", told == due, f"`watch` told {firm.id} of {told} cents, and {due} were set off")
+        for firm in self.firms:
+            self.c.expect("P52", firm("verify"), f"`verify` fails on the folder of {firm.id}")
+
+
+def nights(c, count):
+    return range(3 * count if c.options.long else count)
+
+
+@scene("load", minutes=6)
+def nights_of_trade(c):
+    c.open(refresh_every_runs=3)
+    trade = Trade(c, 8)
+    with c.storm(firms=40):
+        for _ in nights(c, 5):
+            trade.day()
+            c.night()
+            trade.read_statements()
+    trade.end()
+
+
+def play_with_liars(c, lies):
+    for server, flags in lies.items():
+        c.needs_liar(server, *flags)
+    c.open()
+    trade = Trade(c, 4)
+    with c.storm():
+        for _ in nights(c, 2):
+            trade.day()
+            c.night("P16 P73", seconds=600)
+            trade.read_statements()
+    trade.end()
+
+
+@scene("liars", minutes=5)
+def nights_with_a_liar_and_a_fault(c):
+    play_with_liars(c, {4: ["--lies", "wrong-shares,two-faced"]})
+
+
+@scene("liars", minutes=5)
+def nights_with_two_liars(c):
+    play_with_liars(c, {2: ["--lies", "forger,censor", "--accomplice", 5], 5: ["--lies", "two-faced", "--accomplice", 2]})
+
+
+@scene("load", minutes=4)
+def outages_of_three_and_of_seven(c):
+    c.open()
+    trade = Trade(c, 4)
+    trade.day()
+    c.wipe(2, 5)
+    c.kill(*ALL)
+    c.start(*ALL)
+    c.require("P2 P27 P75", c.serves(), f"after a crash of all seven and two lost disks: {c.summary()}")
+    firm = next(it for it in trade.firms if it.id in trade.saved)
+    c.close()
+    c.kill(1, 3, 4)
+    c.need(not c.is_published(0, servers=1), "the run was too quick")
+    c.expect("P9", not c.is_published(20, servers=1), "a run was published by four servers")
+    c.expect("P9", not firm("statement", "--run", 1, seconds=15), "a firm has the statement of a paused run")
+    shutil.copytree(firm.folder, "unaware")
+    c.start(3)
+    c.published("P9 P73")
+    trade.read_statements()
+    c.start(*ALL)
+    c.require("P75", c.serves(), f"after an outage: {c.summary()}")
+    time.sleep(5)
+    for server in ALL:
+        c.firewall(*(f"tcp dport {c.port(it)} reject with tcp reset" for it in ALL if it != server))
+        shutil.rmtree(firm.folder)
+        shutil.copytree("unaware", firm.folder)
+        c.expect("P8 P42 P75", firm("statement", "--run", 1), f"server {server} alone gives no statement")
+    c.firewall()
+    stranger = Firm(c, "X")
+    c.operators("enrol", "--id", "X", "--firm-key", stranger.key, "--max-slots", 8, "--out", "two.json", signers=[1, 2])
+    c.expect("P57", not stranger.send([("X", "FA", 1, 100)]), "two operators enrolled a firm")
+
+
+@scene("load", minutes=6)
+def a_run_under_faults_equals_its_rehearsal(c):
+    c.open(is_audited=True)
+    c.populate(200, 2000)
+    with c.storm(firms=0):
+        c.require("P19 P24", c.simulate("send", "--rate", 20, "--own-connections"), "not every book was saved")
+        c.night("P17 P18 P73", seconds=600)
+    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv", "--report", "report.json"), "not every firm can fetch")
+    c.need(c.run("rehearse", "--invoices", "economy.csv", "--out", "rehearsed.csv", "--seed", json.loads(read("report.json"))["seed"]))
+    c.expect("P16 P39", read("got.csv") == read("rehearsed.csv"), "the run differs from its rehearsal")
+    total = sum(int(row["setoff_cents"]) for row in csv.DictReader(open("got.csv")))
+    audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1)
+    c.expect("P40", total in audit.value.values(), f"{total} cents were set off, and the auditor is told {audit.text}")
+    stranger = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "server-1/identity.key", "--run", 1)
+    c.expect("P40", not stranger, "an operator was given the audit")
