@@ -1,5 +1,6 @@
 """Seven servers as processes, the commands of firms and operators, and the record of all that happens to them."""
 import contextlib
+import itertools
 import json
 import mmap
 import os
@@ -418,9 +419,9 @@ class Cooperative:
                 self.play_a_fault(draw, draw.sample(honest, draw.randint(1, most)))
 
         def load():
-            while not stop.wait(3):
+            for sequence in itertools.takewhile(lambda _: not stop.wait(3), itertools.count(1)):
                 booked = ["--after-run", self.last_published] if self.last_published else []
-                sent = self.simulate("send", "--rate", 10, "--own-connections", *booked)
+                sent = self.simulate("send", "--rate", 10, "--own-connections", "--run", sequence, *booked)
                 self.expect("P24", sent, f"books are not saved, with at most two servers faulty: {sent.text[-200:]}")
 
         if firms:
