@@ -20,6 +20,8 @@ mod frame;
 mod link;
 #[cfg(not(target_family = "wasm"))]
 mod listener;
+#[cfg(not(target_family = "wasm"))]
+mod names;
 pub mod runtime;
 mod throttle;
 pub mod tls;
@@ -30,4 +32,5 @@ pub use self::link::{Link, NetError};
 pub use self::{
     bucket::{Rate, Time, TokenBucket},
     listener::{Caller, ListenerLimits, serve, serve_api},
+    names::look_up_by,
 };

@@ -489,3 +489,36 @@ async fn a_long_answer_to_a_plain_request_is_not_read() {
     let link = Link::to_api(&start(Audience::Public, ListenerLimits::default(), long).await, FIRST);
     assert_eq!(link.request(TIMEOUT, |_| Request::Status).await.err(), Some(NetError::Lost));
 }
+
+/// A server that waits for witnesses calls each peer every 150 ms. Those calls wait for the connection together, so
+/// one of them always has only a moment left. That must neither end the dial nor condemn the new connection.
+#[tokio::test]
+async fn a_link_comes_up_although_a_dial_takes_longer_than_any_call_may() {
+    let slow_echo = async |_, request| {
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        request
+    };
+    let charter = start(Audience::Public, Default::default(), slow_echo).await;
+    let (relay, address) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), charter.operator(FIRST).address.clone());
+    let config = tls::client_config(&charter, FIRST, None);
+    let link = Arc::new(Link::new(&relay.local_addr().unwrap().to_string(), config));
+    tokio::spawn(async move {
+        loop {
+            let (mut caller, address) = (relay.accept().await.unwrap().0, address.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                let mut server = TcpStream::connect(address).await.unwrap();
+                tokio::io::copy_bidirectional(&mut caller, &mut server).await.ok();
+            });
+        }
+    });
+
+    let (mut calls, began) = (JoinSet::new(), tokio::time::Instant::now());
+    while !std::iter::from_fn(|| calls.try_join_next()).any(Result::unwrap) {
+        assert!(began.elapsed() < TIMEOUT, "no call was answered");
+        let link = link.clone();
+        calls.spawn(async move { link.call(Duration::from_secs(2), vec![1]).await.is_ok() });
+        tokio::time::sleep(Duration::from_millis(150)).await;
+    }
+}

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read, Write},
-    net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, TcpListener, TcpStream},
     os::unix::net::UnixStream,
     sync::{
         Arc, Weak,
@@ -96,7 +96,7 @@ pub(crate) struct TlsNetwork {
 impl Network for TlsNetwork {
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
-        for address in self.charter.operator(peer).run_address.to_socket_addrs()? {
+        for address in gridlock_net::look_up_by(&self.charter.operator(peer).run_address, deadline)? {
             socket = socket.or_else(|_: io::Error| connect(address, deadline));
         }
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());

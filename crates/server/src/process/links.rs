@@ -94,7 +94,7 @@ impl Transport for Links {
             let route =
                 if Query::about_the_log(&query).is_some() { &peer.about_the_log } else { &peer.about_books };
             let link = route.current.lock().clone();
-            let mut unanswered = Unanswered(Some((route, &link)));
+            let mut unanswered = Unanswered(link.is_connected().then_some((route, &link)));
             let answer = link.call(ASK_TIMEOUT, [&[ASK], &query[..]].concat()).await;
             unanswered.0 = None;
             answer.ok().map(Bytes::from)
@@ -104,7 +104,8 @@ impl Transport for Links {
 }
 
 /// When a query is given up, later ones take a new connection. The other machine may have vanished
-/// without a word, which TCP takes minutes to notice.
+/// without a word, which TCP takes minutes to notice. But a query that had to wait for a dial says nothing of the
+/// connection, and a slow dial would never end if each such query began another.
 struct Unanswered<'a>(Option<(&'a Redialled, &'a Arc<Link>)>);
 
 impl Drop for Unanswered<'_> {
