@@ -2,8 +2,8 @@
 //!
 //! The [`log`] orders signed entries with Simplex (Chan and Pass, 2023), as commonware implements it, and
 //! applies them to a deterministic state machine. It guards its own votes against a lost or rolled-back
-//! disk as ROTE does (Matetic et al., 2017), and skips slow leaders by a local reputation. Nothing in the
-//! log is secret. This is the only product crate that names commonware.
+//! disk as ROTE does (Matetic et al., 2017). Nothing in the log is secret.
+//! This is the only product crate that names commonware.
 //!
 //! The log reaches the clock through [`platform`], the disk through [`store`] and the network through
 //! [`peers`], so the simulator runs the same code as a real server.
@@ -13,5 +13,6 @@ pub mod halt;
 pub mod log;
 pub mod peers;
 pub mod platform;
+mod steady;
 pub mod store;
 pub mod watched;

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use rand_chacha::rand_core::CryptoRng;
 
 use crate::log::Engine;
+use crate::steady::Steady;
 
-/// What a server runs on: commonware's tokio runtime, or its deterministic one.
+/// What a server runs on: commonware's tokio runtime or its deterministic one. Its clock must never step.
 pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
 
 impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
@@ -31,49 +32,63 @@ pub fn run_on_threads<T>(
         .with_catch_panics(true)
         .with_storage_directory(journal_dir);
     threaded::Runner::new(config).start(async |runtime| {
-        let (platform, engine) = erase(&runtime);
+        let (platform, engine) = erase(&Steady::new(runtime));
         main(platform, engine).await
     })
 }
 
 /// Neither generic nor inlined, so that the library is compiled in this crate and not in the caller's.
 #[inline(never)]
-fn erase(runtime: &threaded::Context) -> (Platform, Engine) {
-    (Platform::new(runtime.child("node")), Engine::new(runtime.child("log")))
+fn erase(runtime: &Steady) -> (Platform, Engine) {
+    let platform = Platform { calendar: Calendar::Machine, ..Platform::new(runtime.child("node")) };
+    (platform, Engine::new(runtime.child("log")))
 }
 
 /// A handle to the runtime that hides which one it is.
 #[derive(Clone)]
 pub struct Platform {
     runtime: Arc<dyn Erased>,
-    skew_s: Arc<AtomicI64>,
+    calendar: Calendar,
+}
+
+/// Where the date comes from. It may step either way at any time.
+#[derive(Clone)]
+enum Calendar {
+    /// This machine's wall clock.
+    Machine,
+    /// So many seconds ahead of the runtime's clock.
+    Skewed(Arc<AtomicI64>),
 }
 
 impl Platform {
     /// Tasks spawned through this handle end when the task that owns `runtime` does.
     pub fn new(runtime: impl Runtime) -> Self {
         let random = Mutex::new(runtime.child("random"));
-        Self { runtime: Arc::new(Wrapped { runtime, random }), skew_s: Arc::default() }
+        Self { runtime: Arc::new(Wrapped { runtime, random }), calendar: Calendar::Skewed(Arc::default()) }
     }
 
     /// The same platform with a calendar that is wrong by `skew_s`, as a real machine's may be.
     pub fn with_skew(self, skew_s: Arc<AtomicI64>) -> Self {
-        Self { skew_s, ..self }
+        Self { calendar: Calendar::Skewed(skew_s), ..self }
     }
 
-    /// For measuring intervals.
+    /// For measuring intervals. It is monotonic, and so need not be the date.
     pub fn now(&self) -> SystemTime {
         self.runtime.now()
     }
 
-    /// The time since `then`, or zero if the clock was set back.
+    /// The time since an earlier [`Self::now`].
     pub fn since(&self, then: SystemTime) -> Duration {
         self.now().duration_since(then).unwrap_or_default()
     }
 
-    /// What this machine believes the date to be, in milliseconds since 1970.
+    /// What this machine believes the date to be, in milliseconds since 1970. Never measure an interval by it.
     pub fn unix_ms(&self) -> i64 {
-        self.since(SystemTime::UNIX_EPOCH).as_millis() as i64 + 1000 * self.skew_s.load(Ordering::Relaxed)
+        let (now, skew_s) = match &self.calendar {
+            Calendar::Machine => (SystemTime::now(), 0),
+            Calendar::Skewed(skew_s) => (self.now(), skew_s.load(Ordering::Relaxed)),
+        };
+        now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64 + 1000 * skew_s
     }
 
     /// Resolves after `duration`.
