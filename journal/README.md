@@ -30,6 +30,14 @@ Servers:
 - [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
 - [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
 - [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
+- [Two liars take over the log](bug-two-liars-take-over-the-log.md)
+- [A server never reconnects after an outage](bug-no-redial-after-an-outage.md)
+- [A clock that is set back stops repairs](bug-clock-set-back-stops-repairs.md)
+- [A server says that it serves while its votes do not get out](bug-serving-without-voting.md)
+- [Honest servers are muted and named as liars when an operator is replaced](bug-honest-peers-muted-across-epochs.md)
+- [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
+- [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
+- [Liars can outrun the download of a large snapshot (open)](bug-liars-outrun-a-snapshot.md)
 
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)

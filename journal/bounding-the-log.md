@@ -32,6 +32,8 @@ their batches grow. An honest author needs about 0.35 MB/s for 400,000 books in 
 
 ## Leaders that stall
 
+What we chose here has since been [removed](bug-two-liars-take-over-the-log.md).
+
 | Option | |
 |---|---|
 | Timeouts so short that two fit in 2 s | Under 0.9 s for a view. Honest views took 0.75 to 0.88 s during a snapshot on a busy machine. |

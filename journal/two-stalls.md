@@ -21,6 +21,8 @@ and the wait is as long as the clocks disagree. We left it. A server could attes
 
 ## Five voters whose bans differ
 
+Bans have since been [removed](bug-two-liars-take-over-the-log.md).
+
 A fault campaign on real processes killed pairs of servers in turn, and the log stood still five times for 10 to 23 s. The machine was overloaded and its disk slow, which seemed to explain it.
 But with fast disks the simulator stalled too. In each seed eight pairs of servers crash in turn, for 12 s each.
 

@@ -5,8 +5,6 @@ use gridlock_protocol::{Charter, Schedule, ServerId, encode};
 
 use super::simulate;
 use gridlock_consensus::log::entry::{Cursor, Entry, Incarnation};
-use gridlock_consensus::log::leaders::Leaders;
-use gridlock_consensus::log::timeouts::Timeouts;
 use gridlock_consensus::log::{Gossip, Log};
 use gridlock_fixtures::{self as fixtures, operator_key};
 
@@ -85,10 +83,6 @@ fn a_leader_cannot_speak_for_another_server() {
         let leader = log(liar);
         let cursors = |author| honest.map(|server| log(server).progress.position.read().cursors.of(author));
         let propose = |entries: [Entry; 2]| {
-            // Its last forgery has cost it its turns, and each one must be put to the vote.
-            for server in honest.into_iter().chain([liar]) {
-                *log(server).voter.leaders.lock() = Leaders::new(server, Timeouts::SHORTEST);
-            }
             leader.mempool.pending.update(|mempool| {
                 *mempool = Default::default();
                 entries.into_iter().for_each(|entry| mempool.insert(entry));

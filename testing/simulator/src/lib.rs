@@ -27,6 +27,7 @@ mod questions;
 mod results;
 mod runner;
 mod scenarios;
+mod voting;
 mod world;
 
 use std::ops::Range;

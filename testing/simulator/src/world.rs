@@ -56,6 +56,10 @@ pub struct NetworkFaults {
     pub slow: BTreeSet<ServerId>,
     /// These show their blocks to nobody.
     pub withholding: BTreeSet<ServerId>,
+    /// What these tell their peers is lost, but their queries are answered.
+    pub unheard: BTreeSet<ServerId>,
+    /// How long a query for a piece of a snapshot is held up. It stands for a large state.
+    pub time_for_a_snapshot: Duration,
     pub loss_percent: u64,
 }
 
@@ -215,6 +219,17 @@ impl World {
     pub fn fail_journals(&self, do_fail: bool) {
         self.context.storage_fault_config().write().sync_rate =
             do_fail.then_some(commonware_utils::probability!(1.0));
+    }
+
+    /// Has every listing of every journal of votes fail, or none.
+    pub fn fail_listings(&self, do_fail: bool) {
+        self.context.storage_fault_config().write().scan_rate =
+            do_fail.then_some(commonware_utils::probability!(1.0));
+    }
+
+    /// The names of the files in a server's first journal of votes.
+    pub async fn journal_files(&self, server: ServerId) -> Vec<Vec<u8>> {
+        self.context.scan(&journals(server.index()).next().unwrap()).await.unwrap_or_default()
     }
 
     pub fn start_all(self: &Arc<Self>) {
@@ -436,6 +451,9 @@ pub fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
 impl Transport for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
+        if world.network_faults.lock().unheard.contains(&from) {
+            return;
+        }
         if world.network_faults.lock().withholding.contains(&from)
             && matches!(decode(&message), Ok(Gossip::Block(_)))
         {
@@ -475,6 +493,10 @@ impl Transport for Wires {
             let world = world?;
             let is_withheld = world.network_faults.lock().withholding.contains(&to)
                 && matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { .. })));
+            let delay = world.network_faults.lock().time_for_a_snapshot;
+            if !delay.is_zero() && matches!(decode(&query), Ok(Query::Log(log::Query::Chunk { .. }))) {
+                world.rng.0.sleep(delay).await;
+            }
             if !is_withheld && world.travel(from, to).await {
                 // Both twins may ask anybody, or they would not hear from enough peers to vote.
                 let peer = world.receiver(place, from, to).or_else(|| Some(world.api(to)?.node))?;

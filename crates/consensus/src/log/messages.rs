@@ -12,8 +12,8 @@ use super::simplex::Channel;
 /// What servers tell each other unasked.
 #[derive(Serialize, Deserialize)]
 pub enum Gossip {
-    /// A message of the consensus library.
-    Consensus(Channel, Bytes),
+    /// A message of the consensus library, and the epoch that the sender is in.
+    Consensus(u32, Channel, Bytes),
     /// The sender's own entry, for whoever leads next.
     Entry(Entry),
     /// The sender's proposal.
@@ -30,7 +30,7 @@ impl Gossip {
         match self {
             Self::Entry(_) => ENTRY_COST,
             // The answers wait in one queue with our votes.
-            Self::Consensus(Channel::Backfill, _) => 4 * ENTRY_COST,
+            Self::Consensus(_, Channel::Backfill, _) => 4 * ENTRY_COST,
             _ => 0,
         }
     }
@@ -62,7 +62,7 @@ pub enum Query {
 impl Gossip {
     /// The view and the bytes of the vote that this is, if it is one.
     pub fn vote(self) -> Option<(u64, Bytes)> {
-        let Self::Consensus(Channel::Votes, vote) = self else { return None };
+        let Self::Consensus(_, Channel::Votes, vote) = self else { return None };
         Some((super::simplex::ballot_of(&vote)?.0, vote))
     }
 

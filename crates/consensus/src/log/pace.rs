@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 const SHORT_WAIT: Duration = Duration::from_millis(250);
 /// How much longer it waits once the log is idle. Together they leave a slow disk 450 ms of the leader's timeout.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
-/// The log is idle after so many empty blocks. With fewer, the second of two lying leaders could wait longer.
+/// The log is idle after so many empty blocks.
 const IDLE_AFTER_BLOCKS: usize = 2;
 /// It is busy after so many blocks with entries.
 const BUSY_AFTER_BLOCKS: usize = 8;
@@ -49,14 +49,8 @@ impl Pace {
 
     /// How long the leader of `view` waits for a first entry.
     pub fn wait(&self, view: u64) -> Duration {
-        SHORT_WAIT + self.idle_wait(view)
-    }
-
-    /// The part of that which only an idle log has. It follows from blocks that five have voted for, so the others
-    /// know not to hold it against the leader.
-    pub fn idle_wait(&self, view: u64) -> Duration {
         let empty_blocks = self.blocks.range(..view).rev().take_while(|&(_, &is_empty)| is_empty).count();
-        if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { Duration::ZERO }
+        if empty_blocks >= IDLE_AFTER_BLOCKS { SHORT_WAIT + IDLE_WAIT } else { SHORT_WAIT }
     }
 
     /// Whether one block with entries has followed another for a while.

@@ -28,14 +28,9 @@ impl Timeouts {
         Duration::from_millis(1200) * self.0
     }
 
-    /// For a whole view. This is the most that a lying leader costs, until it is banned.
+    /// For a whole view. This is the most that a lying leader costs, in each of its turns.
     pub fn view(self) -> Duration {
         Duration::from_millis(1600) * self.0
-    }
-
-    /// How much longer than is usual a view may take, before its leader is banned.
-    pub fn slow_view_margin(self) -> Duration {
-        Duration::from_millis(600) * self.0
     }
 
     /// Before a silent server's turns are skipped.

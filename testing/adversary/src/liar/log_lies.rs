@@ -29,7 +29,7 @@ impl Twins {
     pub fn of(&self, core: &Core, gossip: Gossip) -> Option<Gossip> {
         match gossip {
             Gossip::Block(bytes) => self.block(core, &bytes),
-            Gossip::Consensus(Channel::Votes, vote) => self.vote(core, vote),
+            Gossip::Consensus(_, Channel::Votes, vote) => self.vote(core, vote),
             _ => None,
         }
     }
@@ -56,7 +56,7 @@ impl Twins {
             Vote::Finalize(vote) => Vote::Finalize(Finalize::sign(&keys.scheme, other(vote.proposal))?),
             Vote::Nullify(_) => return None,
         };
-        Some(Gossip::Consensus(Channel::Votes, vote.encode()))
+        Some(Gossip::Consensus(core.charter.epoch(), Channel::Votes, vote.encode()))
     }
 }
 
@@ -79,7 +79,11 @@ pub fn whole_incarnation(core: &Core, number: u64, payloads: impl Iterator<Item 
 
 /// A certificate for a view far ahead, which takes a full verification to refute.
 pub fn false_certificate(core: &Core) -> Option<Gossip> {
-    Some(Gossip::Consensus(Channel::Certificates, Certificate::Finalization(false_finality(core)?).encode()))
+    Some(Gossip::Consensus(
+        core.charter.epoch(),
+        Channel::Certificates,
+        Certificate::Finalization(false_finality(core)?).encode(),
+    ))
 }
 
 /// That certificate, somebody else's counter, and two snapshots of nothing. Both liars list the same.

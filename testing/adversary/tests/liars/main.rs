@@ -100,6 +100,15 @@ async fn a_hoarder_who_withholds_its_vote_is_not_waited_for_once_others_are_back
     two_return_to_a_hoarded_timeout("--withholds-its-vote").await;
 }
 
+/// When slow leaders lost their turns, these two were soon the only leaders left.
+#[tokio::test(flavor = "multi_thread")]
+async fn usurpers_keep_no_book_and_no_close_out_of_the_log() {
+    let mut trial = Trial::with_honest_firms([(3, "usurper"), (7, "usurper")]).await;
+    let height = trial.status(trial.honest[0]).await.unwrap().log_height;
+    trial.until_all(|status| status.log_height > height + 150).await;
+    trial.save_and_close().await;
+}
+
 /// One test for each lie on its own, with what operators must then be told.
 macro_rules! alone {
     ($($name:ident: $lies:literal $(=> $reason:literal)?,)*) => {$(

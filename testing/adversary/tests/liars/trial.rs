@@ -64,6 +64,13 @@ impl Trial {
 
     /// Starts a cooperative, and has all its firms send their books.
     pub async fn with(plots: [(usize, &str); 2]) -> Self {
+        let mut trial = Self::with_honest_firms(plots).await;
+        trial.firms.send_hostile(trial.client.charter(), &trial.liars, &trial.honest).await;
+        trial
+    }
+
+    /// The same, but the hostile firms send nothing.
+    pub async fn with_honest_firms(plots: [(usize, &str); 2]) -> Self {
         let dir = TempDir::new().unwrap();
         let (cluster, liars) = corrupt_cluster(dir.path(), plots);
         let options = Options { timeout: TIMEOUT, ..Options::default() };
@@ -79,10 +86,8 @@ impl Trial {
             _dir: dir,
         };
         trial.until_all(|status| status.health == Health::Serving).await;
-        let charter = trial.client.charter();
         trial.cluster.operators().enrol(&trial.client, &trial.firms.members()).await.unwrap();
         trial.firms.send(&trial.client, RunId::FIRST).await;
-        trial.firms.send_hostile(charter, &trial.liars, &trial.honest).await;
         trial
     }
 
@@ -112,6 +117,13 @@ impl Trial {
     pub async fn close_as_things_are(&mut self) {
         (self.run, self.expected) = (self.run.next(), self.firms.close(self.run.next()));
         self.cluster.operators().close(&self.client, self.run, ScheduleMode::Fixed).await.unwrap();
+    }
+
+    /// Every firm saves a new book, and five operators close the first run.
+    pub async fn save_and_close(&mut self) {
+        self.firms.send(&self.client, RunId::FIRST).await;
+        self.cluster.operators().close(&self.client, RunId::FIRST, ScheduleMode::Fixed).await.unwrap();
+        self.until_all(|status| status.open_run > Some(RunId::FIRST)).await;
     }
 
     /// Firms send the next night's books and ask for their statements until each has the right one.

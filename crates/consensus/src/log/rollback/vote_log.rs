@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridlock_protocol::{Digest, decode, encode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Counter, Counters};
@@ -66,6 +68,8 @@ struct Draft {
     changes: u64,
     /// How many of them are on the disk, under a counter that four peers have synced.
     witnessed_changes: u64,
+    /// Whether a vote has been noted since the last version was written.
+    has_new_vote: bool,
     is_contradicted: bool,
 }
 
@@ -82,6 +86,8 @@ pub(in crate::log) struct VoteLog {
     env: Arc<Env>,
     counters: Arc<Counters>,
     draft: Watched<Draft>,
+    /// When a version with a new vote was last witnessed, or else the first version.
+    voted_at: Mutex<Option<SystemTime>>,
     /// Whether all checks at the start are over.
     pub may_vote: Watched<bool>,
 }
@@ -92,6 +98,7 @@ impl VoteLog {
             env: env.clone(),
             counters: counters.clone(),
             draft: Watched::default(),
+            voted_at: Mutex::default(),
             may_vote: Watched::default(),
         }
     }
@@ -105,16 +112,24 @@ impl VoteLog {
     pub async fn keep(&self, version: Version) {
         self.draft.update(|draft| draft.version = version);
         loop {
-            let (version, changes) = self.draft.update(|draft| {
+            let (version, changes, has_new_vote) = self.draft.update(|draft| {
                 draft.version.counter = draft.version.counter.next();
-                (draft.version.clone(), draft.changes)
+                (draft.version.clone(), draft.changes, std::mem::take(&mut draft.has_new_vote))
             });
             self.env.sync(Batch::put(KEY, encode(&version).into())).await;
             self.counters.have_witnessed(version.counter).await;
             self.draft.update(|draft| draft.witnessed_changes = changes);
+            if has_new_vote || !*self.may_vote.read() {
+                *self.voted_at.lock() = Some(self.env.platform.now());
+            }
             self.may_vote.update(|may_vote| *may_vote = true);
             self.draft.when(|draft| draft.changes > changes).await;
         }
+    }
+
+    /// For how long no new vote has been witnessed, and so let out. It is zero until this server may vote.
+    pub fn silent_for(&self) -> Duration {
+        self.voted_at.lock().map_or(Duration::ZERO, |then| self.env.platform.since(then))
     }
 
     /// Erases it for good, in case the next start is among peers that know less.
@@ -141,6 +156,7 @@ impl VoteLog {
             } else if !cast.contains(&ballot) {
                 cast.push(ballot);
                 draft.changes += 1;
+                draft.has_new_vote = true;
             }
         });
     }

@@ -18,7 +18,7 @@ use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
-use super::{Output, Vote, ballot, block_id, finality, leader_of, view_of};
+use super::{Output, Vote, ballot, block_id, finality, view_of};
 use crate::log::blocks::BlockId;
 use crate::log::epoch;
 
@@ -56,10 +56,6 @@ impl Automaton for Callbacks {
 
     async fn propose(&mut self, context: Context) -> oneshot::Receiver<Payload> {
         let view = view_of(&context);
-        if leader_of(view) != self.0.env.me || self.0.leaders.lock().skips(view) {
-            // With no proposal to come, the library votes to skip the view.
-            return oneshot::channel().1;
-        }
         let (voter, parent) = (self.0.clone(), parent_of(&context));
         self.answer(async move { Payload(voter.proposals.propose(view, parent).await.0) })
     }
@@ -79,7 +75,6 @@ impl CertifiableAutomaton for Callbacks {
             let block = voter.blocks.secure(block_id(view_of(&round), payload)).await;
             let now = voter.env.platform.now();
             voter.proposals.pace.lock().note_block(block.id.view, block.entries.is_empty(), now);
-            voter.excuse_idle_wait();
             true
         })
     }

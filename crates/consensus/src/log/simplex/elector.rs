@@ -1,10 +1,7 @@
-//! Who leads a view: each server in turn, unless [`Leaders`](crate::log::leaders::Leaders) says to skip it.
+//! Who leads a view: each server in turn, whatever it has done.
 //!
-//! **This departs from the library's contract**, which asks that all honest servers elect the same leader.
-//! The library has no call that skips a view. But it votes to skip one for which it is asked to propose
-//! and has no proposal, so we name ourselves as the leader and make none. No other server hears of that,
-//! and the safety of Simplex does not depend on who is taken for the leader. `docs/resources/log.md` has
-//! the argument, which must be checked again for every new version of the library.
+//! Liars can make an honest leader look slow, so any rule that takes a slow leader's turns away lets them take the
+//! log over (`journal/bug-two-liars-take-over-the-log.md`).
 
 use std::sync::Arc;
 
@@ -29,7 +26,7 @@ impl Config<Scheme> for InTurn {
 }
 
 impl Elector<Scheme> for InTurn {
-    /// So that we are asked as each view begins, and no sooner.
+    /// So that the library asks for no proposal before its view has begun.
     type Mode = Dynamic;
 
     fn terms(&self) -> Terms {
@@ -37,14 +34,10 @@ impl Elector<Scheme> for InTurn {
     }
 
     fn elect(&self, round: Round, _: Input<'_, Scheme, Self>) -> Participant {
-        let (voter, view) = (&self.0, view_of(&round));
-        voter.leaders.lock().release_if_needed(leader_of(view), &voter.env.peers.reachable());
-        voter.leaders.lock().begin(view, leader_of(view), voter.env.platform.now());
-        voter.excuse_idle_wait();
-        let named = if voter.leaders.lock().skips(view) { voter.env.me } else { leader_of(view) };
+        let servers = &self.0.progress.keys.servers;
         // The library numbers the servers in the order of their keys.
-        let key = &voter.progress.keys.servers[named.index()];
-        Participant::new(voter.progress.keys.servers.iter().filter(|other| *other < key).count() as u32)
+        let key = &servers[leader_of(view_of(&round)).index()];
+        Participant::new(servers.iter().filter(|other| *other < key).count() as u32)
     }
 }
 

@@ -1,0 +1,175 @@
+//! Whatever has happened to a server's clock, links or journal, it goes on voting or says that it does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::deterministic::Config;
+use gridlock_consensus::log::rollback::counters::Counter;
+use gridlock_fixtures as fixtures;
+use gridlock_protocol::{Health, Schedule, ServerId, decode};
+
+use super::amendments::replace;
+use super::scenarios::{serving, start_with_books};
+use super::world::{Image, World};
+use super::{LIMITS, charter, clients, settle, simulate, simulate_on, until, within_limit};
+
+const YEAR_S: i64 = 365 * 86_400;
+
+async fn save(world: &Arc<World>, sequence: u64) {
+    let book = fixtures::book(&world.charter, &fixtures::firm(1, 0).1, sequence, None, 4);
+    within_limit(world, "a receipt", clients::save(world, &ServerId::ALL, &book)).await.unwrap();
+}
+
+#[test]
+fn disks_are_replaced_while_every_clock_keeps_stepping_either_way() {
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 1, 0, async |world| {
+        let steps = async {
+            loop {
+                let skew_s = world.rng.pick(&[-YEAR_S, -3_600, -1, 0, 1, 3_600, YEAR_S]);
+                world.set_skew(world.rng.pick(&ServerId::ALL), skew_s);
+                world.rng.pause(0..100).await;
+            }
+        };
+        let story = async {
+            start_with_books(world).await;
+            for (pair, sequence) in ServerId::ALL.chunks(2).zip(2..) {
+                world.keep_off(pair).await;
+                save(world, sequence).await;
+                for &server in pair {
+                    world.restore(server, Image::default()).await;
+                    world.start(server);
+                }
+                serving(world, pair).await;
+            }
+            settle(world).await;
+        };
+        tokio::select! {
+            biased;
+            () = story => {}
+            () = steps => {}
+        }
+    });
+}
+
+/// Its queries are answered, so it follows the log and all its peers count as reachable.
+#[test]
+fn a_server_whose_votes_do_not_get_out_does_not_say_that_it_serves() {
+    simulate(2, 0, async |world| {
+        let server = ServerId::ALL[0];
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        world.network_faults.lock().unheard.insert(server);
+        world.rng.pause(12_000..12_001).await;
+        let health = world.api(server).unwrap().status().health;
+        assert!(matches!(&health, Health::Paused(why) if why.contains("no vote")), "{health:?}");
+        world.network_faults.lock().unheard.clear();
+        serving(world, &ServerId::ALL).await;
+    });
+}
+
+/// One server sleeps through the replacement, and then meets the others with the votes of the epoch before.
+#[test]
+fn no_honest_server_is_taken_for_a_liar_when_an_operator_is_replaced() {
+    for seed in 0..3 {
+        simulate(seed, 0, async |world| {
+            let sleeper = ServerId::ALL[5];
+            start_with_books(world).await;
+            let watch = async {
+                loop {
+                    for api in world.honest().filter_map(|server| world.api(server)) {
+                        let voter = &api.node.core.log.voter;
+                        assert_eq!(ServerId::ALL.into_iter().find(|&peer| voter.is_muted(peer)), None);
+                    }
+                    world.rng.pause(10..11).await;
+                }
+            };
+            let story = async {
+                world.network_faults.lock().cuts = ServerId::ALL.map(|peer| (peer, sleeper)).into();
+                within_limit(world, "the replacement", replace(world, &world.charter, false)).await;
+                world.network_faults.lock().cuts.clear();
+                let has_caught_up = || world.api(sleeper).is_some_and(|it| it.node.core.charter.epoch() == 1);
+                until(world, "the sleeper", has_caught_up).await;
+                serving(world, &ServerId::ALL).await;
+            };
+            tokio::select! {
+                biased;
+                () = story => {}
+                () = watch => {}
+            }
+        });
+    }
+}
+
+/// The library panics when it cannot list its journal, and a real server's runtime catches that.
+#[test]
+fn five_servers_come_back_although_their_journals_cannot_be_listed_at_first() {
+    simulate_on(Config::new().with_catch_panics(true), charter(LIMITS), 3, 0, async |world| {
+        let five = &ServerId::ALL[2..];
+        start_with_books(world).await;
+        // With three down, the others' last views stay open.
+        world.keep_off(&ServerId::ALL[..3]).await;
+        world.rng.pause(3_000..3_001).await;
+        world.keep_off(five).await;
+        world.fail_listings(true);
+        five.iter().for_each(|&server| world.start(server));
+        world.rng.pause(10_000..10_001).await;
+        world.fail_listings(false);
+        serving(world, five).await;
+    });
+}
+
+/// Only a liar may have shown it that those views are over. After a crash it would wait for that proof for ever.
+#[test]
+fn a_journal_is_dropped_only_when_the_disk_has_the_proof_that_its_views_are_over() {
+    simulate(4, 0, async |world| {
+        let server = ServerId::ALL[0];
+        let floor = || {
+            // A vote log begins with its counter and its floor.
+            let record = world.disks(server)[0].lock().records[&b"record"[..]].clone();
+            let whole = (1..record.len()).map(|end| decode::<(Counter, Option<Bytes>)>(&record[..end]));
+            whole.into_iter().find_map(Result::ok).unwrap().1
+        };
+        start_with_books(world).await;
+        world.keep_off(&[server]).await;
+        world.rng.pause(5_000..5_001).await;
+        let (old_floor, old_files) = (floor(), world.journal_files(server).await);
+        world.disks(server)[0].lock().delay_ms = 1_000;
+        world.start(server);
+        while world.journal_files(server).await.contains(&old_files[0]) {
+            world.rng.pause(1..2).await;
+        }
+        assert_ne!(floor(), old_floor);
+    });
+}
+
+/// Scaled down: here the log is snapshotted every 24 KiB, and the whole snapshot is one piece that takes 8 s to fetch.
+#[test]
+#[should_panic(expected = "known bug: liars outrun the download of a snapshot")]
+fn a_server_catches_up_while_two_liars_grow_the_log_with_junk() {
+    let mut has_caught_up = false;
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 5, 0, async |world| {
+        let [laggard, .., one, other] = ServerId::ALL;
+        start_with_books(world).await;
+        world.keep_off(&[laggard]).await;
+        world.network_faults.lock().time_for_a_snapshot = Duration::from_secs(8);
+        let grow = async |liar| loop {
+            let log = world.api(liar).unwrap().node.core.log.clone();
+            let ticket = log.submit(vec![u8::MAX; 32 << 10].into()).unwrap();
+            log.applied(ticket).await;
+            world.rng.pause(10..20).await;
+        };
+        let catch_up = async {
+            world.rng.pause(10_000..10_001).await;
+            world.start(laggard);
+            world.rng.0.within(Duration::from_secs(90), serving(world, &[laggard])).await.is_some()
+        };
+        has_caught_up = tokio::select! {
+            biased;
+            has_caught_up = catch_up => has_caught_up,
+            _ = futures::future::join(grow(one), grow(other)) => unreachable!(),
+        };
+        serving(world, &[laggard]).await;
+    });
+    assert!(has_caught_up, "known bug: liars outrun the download of a snapshot");
+}
