@@ -48,6 +48,8 @@ Servers:
 
 Firms:
 
+- [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
+- [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)

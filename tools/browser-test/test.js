@@ -119,6 +119,15 @@ async function bookkeeping(page, link, bakery) {
     }
   });
 
+  await step("the order of day and month is asked for", async () => {
+    const buffer = Buffer.from(`side,counterparty,number,amount,due\npayable,${HOTEL},1,1.00,04/02/2027\n`);
+    await page.locator("#picker").setInputFiles({ name: "dates.csv", mimeType: "text/csv", buffer });
+    await press("3 April");
+    await page.locator("#dates").waitFor({ state: "hidden" });
+    await see("Send 10 invoices");
+    await page.locator("#files li", { hasText: "dates.csv" }).getByText("Remove").click();
+  });
+
   await step("nothing is called saved while three servers are paused, and two do not matter", async () => {
     signal([5, 6, 7], "SIGSTOP");
     await press("Send 9 invoices");

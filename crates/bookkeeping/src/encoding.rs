@@ -18,8 +18,11 @@ pub(crate) fn decode<'a>(bytes: &'a [u8], settings: &Settings) -> Result<Cow<'a,
     if let Some(encoding) = shown.or_else(answered) {
         return Ok(encoding.decode(bytes).0);
     }
-    let is_doubtful = |&byte: &u8| !byte.is_ascii() && readings(&[byte]).windows(2).any(|it| it[0] != it[1]);
-    let Some(at) = bytes.iter().position(is_doubtful) else { return Ok(WINDOWS_1252.decode(bytes).0) };
+    let is_doubtful: [bool; 256] =
+        std::array::from_fn(|byte| readings(&[byte as u8]).windows(2).any(|it| it[0] != it[1]));
+    let Some(at) = bytes.iter().position(|&byte| is_doubtful[usize::from(byte)]) else {
+        return Ok(WINDOWS_1252.decode(bytes).0);
+    };
     let around = &bytes[at.saturating_sub(CONTEXT)..bytes.len().min(at + CONTEXT)];
     let [western, central] = readings(around).map(|text| text.replace(char::is_control, " "));
     let line = 1 + bytes[..at].iter().filter(|&&byte| byte == b'\n').count();

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use serde::ser::SerializeStruct;
 use serde::{Serialize, Serializer};
 
-use crate::{Money, Question};
+use crate::bounds::TooBig;
+use crate::{Money, Question, one_line};
 
 /// A line of a file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +20,7 @@ pub struct Place {
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.file, self.line)
+        write!(f, "{}:{}", one_line(&self.file), self.line)
     }
 }
 
@@ -44,9 +45,17 @@ pub enum Problem {
     #[error("this is an archive, or a spreadsheet that cannot be read. Save it as XLSX or CSV, or unpack it")]
     Spreadsheet,
     #[error(
-        "this PDF has no Factur-X or ZUGFeRD invoice in it. Export a list of open invoices from your accounts"
+        "this PDF has no Factur-X or ZUGFeRD invoice that can be read. Export a list of open invoices from your accounts"
     )]
     Pdf,
+    #[error("this PDF has two different invoices attached. Ask for it again")]
+    TwoInvoices,
+    #[error(
+        "this file is too large, or unpacks to too much, to be read safely. If it is your own, split it or save it as CSV"
+    )]
+    TooBig,
+    #[error("this file is not the PDF or XML that its name says, or it is damaged")]
+    Damaged,
     #[error(
         "the file does not say which letters it uses. Does it read \"{western}\" (windows-1252) or \"{central}\" \
          (windows-1250)? Say so once, or save it as UTF-8"
@@ -56,6 +65,25 @@ pub enum Problem {
     UnknownColumns,
     #[error("the file does not say whether these are payables or receivables. Please choose")]
     UnknownSide,
+    #[error(
+        "a row of type \"{0}\" may not be on the side that was chosen for this file. Export payables and receivables apart"
+    )]
+    MixedSides(String),
+    #[error(
+        "the file does not show whether {0} has the day or the month first. Say so once, on the page or with \
+         `gridlock firm dates`"
+    )]
+    UnknownDateOrder(String),
+    #[error("two columns are headed \"{0}\". Remove or rename one")]
+    TwoColumns(String),
+    #[error("the {0} is given twice")]
+    Twice(&'static str),
+    #[error("\"{0}\" is not a date. Write it as 2027-01-31")]
+    UnreadableDate(String),
+    #[error(
+        "\"{0}\" may be one amount with a comma. Put it in quotation marks, or write the amount with two decimals"
+    )]
+    SplitAmount(String),
     #[error("the XML cannot be read: {0}")]
     BadXml(String),
     #[error("this XML is not an invoice in UBL or CII")]
@@ -136,6 +164,12 @@ pub enum Problem {
     PaymentsUnknown,
 }
 
+impl From<TooBig> for Problem {
+    fn from(_: TooBig) -> Self {
+        Self::TooBig
+    }
+}
+
 impl Problem {
     /// A name for programs, which stays the same when the message is reworded.
     pub fn code(&self) -> &'static str {
@@ -150,14 +184,23 @@ impl Problem {
     fn class(&self) -> (&'static str, Severity) {
         use Severity::{Error, LeftOut, Note, Warning};
         match self {
-            Self::Spreadsheet | Self::Pdf | Self::NotAnEInvoice => ("unsupported_file", Error),
+            Self::Spreadsheet | Self::Pdf | Self::TwoInvoices | Self::Damaged | Self::NotAnEInvoice => {
+                ("unsupported_file", Error)
+            }
+            Self::TooBig => ("too_big", Error),
+            Self::MixedSides(_) => ("mixed_sides", Error),
+            Self::UnknownDateOrder(_) => ("unknown_date_order", Error),
+            Self::TwoColumns(_) | Self::Twice(_) => ("ambiguous", Error),
+            Self::UnreadableDate(_) => ("unreadable_date", Error),
             Self::UnknownEncoding { .. } => ("unknown_encoding", Error),
             Self::UnknownColumns => ("unknown_columns", Error),
             Self::UnknownSide => ("unknown_side", Error),
             Self::BadXml(_) => ("bad_xml", Error),
             Self::OpenQuote | Self::WrongWidth { .. } | Self::BadSide(_) => ("bad_row", Error),
             Self::Missing(_) => ("missing_field", Error),
-            Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::TooLarge(_) => ("bad_amount", Error),
+            Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::SplitAmount(_) | Self::TooLarge(_) => {
+                ("bad_amount", Error)
+            }
             Self::TooLong(_) => ("too_long", Error),
             Self::DamagedNumber(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),

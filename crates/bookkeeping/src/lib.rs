@@ -19,6 +19,7 @@
 //! assert!(import.findings[0].to_string().starts_with("open.csv:3: "));
 //! ```
 
+mod bounds;
 mod date;
 mod difference;
 mod einvoice;
@@ -37,6 +38,7 @@ mod table;
 mod vat;
 mod workbook;
 
+pub use bounds::{MAX_FILE_BYTES, one_line};
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};

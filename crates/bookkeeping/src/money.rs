@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Signs that stand for a currency, with the currencies that use each.
-const SYMBOLS: [(&str, &[&str]); 7] = [
+const SYMBOLS: [(&str, &[&str]); 9] = [
     ("€", &["EUR"]),
     ("£", &["GBP"]),
     ("$", &["USD", "CAD", "AUD", "NZD", "SGD", "HKD", "MXN"]),
@@ -13,6 +13,15 @@ const SYMBOLS: [(&str, &[&str]); 7] = [
     ("₹", &["INR"]),
     ("KR", &["SEK", "NOK", "DKK", "ISK"]),
     ("ZŁ", &["PLN"]),
+    ("KČ", &["CZK"]),
+    ("FT", &["HUF"]),
+];
+
+/// Codes and signs that are taken for a currency where they stand among words. None is a common word itself.
+const CURRENCY_WORDS: [&str; 33] = [
+    "EUR", "USD", "GBP", "CHF", "HUF", "PLN", "CZK", "SEK", "NOK", "DKK", "ISK", "RON", "BGN", "RSD", "HRK",
+    "BAM", "MKD", "UAH", "CAD", "AUD", "NZD", "SGD", "HKD", "MXN", "JPY", "CNY", "INR", "ZAR", "BRL", "KR",
+    "ZŁ", "KČ", "FT",
 ];
 
 /// What separates the cents.
@@ -74,6 +83,14 @@ pub(crate) fn parse_amount(text: &str, mark: Option<DecimalMark>) -> Result<Amou
 pub(crate) fn denotes(written: &str, code: &str) -> bool {
     let (written, code) = (written.to_uppercase(), code.to_uppercase());
     written == code || SYMBOLS.iter().any(|(sign, codes)| *sign == written && codes.contains(&code.as_str()))
+}
+
+/// The currency that a header, a title or a cell's format names, such as `Outstanding (HUF)`.
+pub(crate) fn currency_named_in(text: &str) -> Option<&'static str> {
+    let text = text.to_uppercase();
+    let is_word = |code: &&str| text.split(|c: char| !c.is_alphabetic()).any(|word| word == *code);
+    let mut signs = SYMBOLS.iter().map(|(sign, _)| *sign).filter(|sign| !sign.contains(char::is_alphabetic));
+    CURRENCY_WORDS.into_iter().find(is_word).or_else(|| signs.find(|sign| text.contains(sign)))
 }
 
 /// An amount taken apart.

@@ -21,6 +21,8 @@ pub struct Settings {
     pub meanings: Vec<(Question, bool)>,
     /// That of its files which are not in Unicode, by its name in the Encoding Standard.
     pub encoding: Option<String>,
+    /// For files whose dates do not prove it, unless their mapping says.
+    pub date_order: Option<DateOrder>,
 }
 
 /// What a column holds.

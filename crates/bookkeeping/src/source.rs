@@ -1,16 +1,19 @@
 //! Files, and what kind each is.
 
 use std::borrow::Cow;
+use std::io::Read;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlock_book::Side;
 
 use crate::record::Reading;
-use crate::table::Origin;
-use crate::{Problem, Settings, einvoice, encoding, pdf, table, workbook};
+use crate::table::Row;
+use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf, table, workbook};
 
-/// A file to read invoices from. Its content decides how it is read, never its name.
+/// A file to read invoices from. Its content decides how it is read, but what is named as an e-invoice is never read
+/// as a table.
 pub struct Source {
     /// What to call it in findings.
     pub name: String,
@@ -23,14 +26,14 @@ pub struct Source {
 /// What kind of file it is.
 pub(crate) enum Content<'a> {
     Table(Cow<'a, str>),
-    /// Each sheet's name and text.
-    Workbook(Vec<(String, String)>),
+    /// Each sheet's name and rows.
+    Workbook(Vec<(String, Vec<Row>)>),
     Xml(String),
 }
 
 /// A file or folder could not be opened.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot read {}", path.display())]
+#[error("cannot read {}", one_line(&path.to_string_lossy()))]
 pub struct SourceError {
     path: PathBuf,
     source: io::Error,
@@ -46,7 +49,11 @@ impl Source {
     pub fn gather(path: &Path) -> Result<Vec<Self>, SourceError> {
         let failed = |source| SourceError { path: path.to_owned(), source };
         if !path.is_dir() {
-            return Ok(vec![Self::new(path.display().to_string(), fs::read(path).map_err(failed)?)]);
+            // One byte more shows that it is too large.
+            let mut bytes = Vec::new();
+            let file = fs::File::open(path).map_err(failed)?;
+            file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(failed)?;
+            return Ok(vec![Self::new(path.display().to_string(), bytes)]);
         }
         let mut entries =
             fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(failed)?;
@@ -54,20 +61,31 @@ impl Source {
         entries.sort_by_key(fs::DirEntry::file_name);
         let mut sources = Vec::new();
         for entry in entries {
-            sources.extend(Self::gather(&entry.path())?);
+            let path = entry.path();
+            // Opening a pipe would wait for good.
+            if path.exists() && !path.is_file() && !path.is_dir() {
+                return Err(SourceError { path, source: io::Error::other("it is not a file") });
+            }
+            sources.extend(Self::gather(&path)?);
         }
         Ok(sources)
     }
 
     /// Each part of the file, with the name for its findings. Only a workbook has several.
     pub(crate) fn read(&self, settings: &Settings) -> Vec<(String, Reading)> {
+        // A library that panics over one file must not end a program that runs unattended.
+        catch_unwind(|| self.read_parts(settings))
+            .unwrap_or_else(|_| vec![(self.name.clone(), Reading::failed(1, Problem::Damaged))])
+    }
+
+    fn read_parts(&self, settings: &Settings) -> Vec<(String, Reading)> {
         let reading = match self.content(settings) {
-            Ok(Content::Table(text)) => table::read(&text, Origin::Text, self.side, settings),
+            Ok(Content::Table(text)) => table::read_text(&text, self.side, settings),
             Ok(Content::Workbook(sheets)) => {
-                let read = |(name, text): &(String, String)| {
+                let read = |(name, rows): &(String, Vec<Row>)| {
                     let name =
                         if sheets.len() > 1 { format!("{}[{name}]", self.name) } else { self.name.clone() };
-                    (name, table::read(text, Origin::Sheet, self.side, settings))
+                    (name, table::read_sheet(rows, self.side, settings))
                 };
                 return sheets.iter().map(read).collect();
             }
@@ -79,18 +97,23 @@ impl Source {
 
     /// Or else a line, and what is wrong there.
     pub(crate) fn content(&self, settings: &Settings) -> Result<Content<'_>, (usize, Problem)> {
+        let is_named_as_einvoice = [".pdf", ".xml"].iter().any(|it| self.name.to_lowercase().ends_with(it));
         match self.bytes.as_slice() {
-            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => {
-                workbook::sheets(&self.bytes).map(Content::Workbook).ok_or((1, Problem::Spreadsheet))
+            bytes if bytes.len() > MAX_FILE_BYTES => Err((1, Problem::TooBig)),
+            [b'P', b'K', 3, 4, ..] if is_named_as_einvoice => Err((1, Problem::Damaged)),
+            [b'P', b'K', 3, 4, ..] => {
+                workbook::sheets(&self.bytes).map(Content::Workbook).map_err(|problem| (1, problem))
             }
-            [b'%', b'P', b'D', b'F', ..] => {
-                let xml = pdf::einvoice(&self.bytes).ok_or((1, Problem::Pdf))?;
+            [0xd0, 0xcf, 0x11, 0xe0, ..] => Err((1, Problem::Spreadsheet)),
+            bytes if pdf::is_one(bytes) => {
+                let xml = pdf::einvoice(bytes).map_err(|problem| (1, problem))?;
                 Ok(Content::Xml(encoding::decode(&xml, settings)?.into_owned()))
             }
-            bytes => Ok(match encoding::decode(bytes, settings)? {
-                text if text.trim_start().starts_with('<') => Content::Xml(text.into_owned()),
-                text => Content::Table(text),
-            }),
+            bytes => match encoding::decode(bytes, settings)? {
+                text if text.trim_start().starts_with('<') => Ok(Content::Xml(text.into_owned())),
+                _ if is_named_as_einvoice => Err((1, Problem::Damaged)),
+                text => Ok(Content::Table(text)),
+            },
         }
     }
 }

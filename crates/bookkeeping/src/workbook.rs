@@ -1,69 +1,187 @@
-//! Excel workbooks (XLSX). Each sheet becomes CSV text with one line for each row, so that it is read as any
-//! other table and findings name its rows.
+//! Excel workbooks (XLSX). Each sheet becomes the rows of a table.
 
-use std::io::Cursor;
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
 
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use quick_xml::events::Event;
+use zip::write::SimpleFileOptions;
+use zip::{CompressionMethod, ZipArchive, ZipWriter};
 
-/// A cell may claim any place, so these bound the text that a small file can make.
+use crate::Problem;
+use crate::bounds::{MAX_CELLS, Room, value};
+use crate::money::currency_named_in;
+use crate::table::Row;
+
+/// A cell may claim any place.
 const MAX_COLUMNS: usize = 256;
-const MAX_TEXT_BYTES: usize = 256 << 20;
+const MAX_PARTS: usize = 4096;
+/// The library copies a path for each sheet, and a font's name and a format for each style. These bound the products.
+const MAX_SHEETS: usize = 256;
+const MAX_RELATIONSHIP_BYTES: usize = 16 << 10;
+const MAX_STYLES: usize = 1 << 17;
+const MAX_STYLE_BYTES: usize = 512;
 /// Excel keeps no more digits than this.
 const SIGNIFICANT_DIGITS: usize = 15;
 
-/// The name and the text of each visible sheet that is not empty, unless this is no readable workbook.
-pub(crate) fn sheets(bytes: &[u8]) -> Option<Vec<(String, String)>> {
-    let mut workbook = Xlsx::new(Cursor::new(bytes)).ok()?;
-    let (mut sheets, mut room) = (Vec::new(), MAX_TEXT_BYTES);
+struct Cell {
+    row: u32,
+    column: u32,
+    text: String,
+    /// If it is a number or a date: the currency that its format shows, or nothing.
+    number_in: Option<&'static str>,
+}
+
+/// The name and the rows of each visible sheet that is not empty.
+pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
+    let unpacked = unpack(bytes)?;
+    let mut workbook = Xlsx::new(Metered::new(&unpacked)).map_err(unreadable)?;
+    // A shared string may be named by any number of cells.
+    let mut text_room = Room::to_unpack(bytes);
+    let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0)));
+    let (mut sheets, mut currencies) = (Vec::new(), None);
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
             continue;
         }
-        let mut reader = workbook.worksheet_cells_reader(&sheet.name).ok()?;
+        let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(unreadable)?;
+        let currencies: &Vec<_> = currencies.get_or_insert_with(|| {
+            let formats = reader.styles().iter().map(|style| style.number_format.as_ref());
+            formats.map(|format| format.map_or("", |it| currency_of(&it.format_code))).collect()
+        });
         let mut cells = Vec::new();
-        while let Some(cell) = reader.next_cell().ok()? {
-            let ((row, column), text) = (cell.get_position(), text_of(cell.get_value()));
+        while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(unreadable)? {
+            let ((row, column), content) = (cell.get_position(), cell.get_value());
+            let whole = text_of(content);
+            text_room.take(whole.len())?;
+            let text = value(&whole).into_owned();
+            let is_number = matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
+            let number_in = is_number.then(|| currencies.get(style).copied().unwrap_or_default());
             if !text.is_empty() {
-                room = room.checked_sub(text.len() + 1)?;
-                cells.push((row as usize, column as usize, text));
+                cells.push(Cell { row, column, text, number_in });
             }
         }
-        cells.sort_unstable();
-        let Some(width) = cells.iter().map(|&(_, column, _)| column + 1).max() else { continue };
-        let height = cells.last()?.0 + 1;
-        room = room.checked_sub(height * width).filter(|_| width <= MAX_COLUMNS)?;
-        sheets.push((sheet.name, as_csv(&cells, width)));
-    }
-    Some(sheets).filter(|sheets| !sheets.is_empty())
-}
-
-fn as_csv(cells: &[(usize, usize, String)], width: usize) -> String {
-    let (mut text, mut line) = (String::new(), 0);
-    for row in cells.chunk_by(|a, b| a.0 == b.0) {
-        text += &"\n".repeat(row[0].0 - line);
-        line = row[0].0;
-        let mut fields = vec![String::new(); width];
-        for (_, column, cell) in row {
-            fields[*column] = format!("\"{}\"", cell.replace('"', "\"\"").replace(['\r', '\n'], " "));
+        cells.sort_unstable_by_key(|cell| (cell.row, cell.column));
+        let Some(last) = cells.iter().map(|cell| cell.column as usize).max() else { continue };
+        let is_one_place = |two: &[Cell]| (two[0].row, two[0].column) == (two[1].row, two[1].column);
+        if last >= MAX_COLUMNS || cells.windows(2).any(is_one_place) {
+            return Err(Problem::Spreadsheet);
         }
-        text += &fields.join(",");
+        let mut rows = Vec::new();
+        for cells in cells.chunk_by(|a, b| a.row == b.row) {
+            row_room.take(1)?;
+            cell_room.take(last + 1)?;
+            rows.push(as_row(cells, last + 1));
+        }
+        sheets.push((value(&sheet.name).into_owned(), rows));
     }
-    text
+    if sheets.is_empty() { Err(Problem::Spreadsheet) } else { Ok(sheets) }
 }
 
-fn text_of(cell: &DataRef) -> String {
+fn unreadable(_: impl std::error::Error) -> Problem {
+    Problem::Spreadsheet
+}
+
+/// The same archive without compression, so that the library's work can be metered by the bytes that it reads.
+fn unpack(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
+    let mut archive = ZipArchive::new(Metered::new(bytes)).map_err(unreadable)?;
+    Room(MAX_PARTS).take(archive.len())?;
+    let mut room = Room::to_unpack(bytes);
+    let mut unpacked = ZipWriter::new(Cursor::new(Vec::new()));
+    let stored = SimpleFileOptions::DEFAULT.compression_method(CompressionMethod::Stored);
+    for index in 0..archive.len() {
+        let part = archive.by_index(index).map_err(unreadable)?;
+        let (name, mut content) = (String::from_utf8_lossy(part.name_raw()).into_owned(), Vec::new());
+        part.take(room.0 as u64 + 1).read_to_end(&mut content).map_err(unreadable)?;
+        room.take(content.len())?;
+        check_what_is_copied(&content)?;
+        unpacked.start_file(name, stored).map_err(unreadable)?;
+        unpacked.write_all(&content).map_err(unreadable)?;
+    }
+    Ok(unpacked.finish().map_err(unreadable)?.into_inner())
+}
+
+/// It reads a part as the library does, which therefore stops at the same fault, if there is one.
+fn check_what_is_copied(part: &[u8]) -> Result<(), Problem> {
+    let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(part), Vec::new());
+    reader.config_mut().check_end_names = false;
+    let (mut sheets, mut styles, mut depth) = (Room(MAX_SHEETS), Room(MAX_STYLES), Room(MAX_PARTS));
+    loop {
+        buffer.clear();
+        let tag = match reader.read_event_into(&mut buffer) {
+            Ok(Event::Start(tag)) => depth.take(1).map(|()| tag)?,
+            Ok(Event::Empty(tag)) => tag,
+            Ok(Event::End(_)) => {
+                depth.0 += 1;
+                continue;
+            }
+            Ok(Event::Eof) | Err(_) => return Ok(()),
+            Ok(_) => continue,
+        };
+        match tag.local_name().as_ref() {
+            "sheet" => sheets.take(1)?,
+            "Relationship" => Room(MAX_RELATIONSHIP_BYTES).take(tag.len())?,
+            "xf" | "font" | "fill" | "border" => styles.take(1)?,
+            "name" | "numFmt" => Room(MAX_STYLE_BYTES).take(tag.len())?,
+            _ => {}
+        }
+    }
+}
+
+/// An archive that can be read only a few times over. Its parts may overlap, and many sheets may name one part.
+struct Metered<'a> {
+    bytes: Cursor<&'a [u8]>,
+    room: Room,
+}
+
+impl<'a> Metered<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes: Cursor::new(bytes), room: Room(2 * bytes.len() + (1 << 20)) }
+    }
+}
+
+impl Read for Metered<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.bytes.read(buffer)?;
+        self.room.take(count).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        Ok(count)
+    }
+}
+
+impl Seek for Metered<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.bytes.seek(to)
+    }
+}
+
+fn as_row(cells: &[Cell], width: usize) -> Row {
+    let mut texts = vec![""; width];
+    cells.iter().for_each(|cell| texts[cell.column as usize] = &cell.text);
+    Row {
+        line: (cells[0].row as usize).saturating_add(1),
+        cells: texts.into(),
+        has_open_quote: false,
+        numbers: cells.iter().filter_map(|cell| Some((cell.column as usize, cell.number_in?))).collect(),
+    }
+}
+
+/// Of a format such as `#,##0.00 "zł"` or `[$£-809]0.00`. The `$` in the second marks a sign, and is none itself.
+fn currency_of(format: &str) -> &'static str {
+    currency_named_in(&format.replace("[$", " ").replace('\\', "")).unwrap_or_default()
+}
+
+fn text_of<'a>(cell: &'a DataRef) -> std::borrow::Cow<'a, str> {
     match cell {
-        DataRef::Int(number) => number.to_string(),
-        DataRef::Float(number) => as_excel_keeps(*number),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
-        DataRef::SharedString(text) => (*text).to_owned(),
-        DataRef::Bool(is_true) => is_true.to_string(),
+        DataRef::Int(number) => number.to_string().into(),
+        DataRef::Float(number) => as_excel_keeps(*number).into(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.into(),
+        DataRef::SharedString(text) => (*text).into(),
+        DataRef::Bool(is_true) => is_true.to_string().into(),
         DataRef::DateTime(time) => {
             let (year, month, day, ..) = time.to_ymd_hms_milli();
-            format!("{year:04}-{month:02}-{day:02}")
+            format!("{year:04}-{month:02}-{day:02}").into()
         }
-        DataRef::Error(error) => error.to_string(),
-        DataRef::Empty => String::new(),
+        DataRef::Error(error) => error.to_string().into(),
+        DataRef::Empty => "".into(),
     }
 }
 

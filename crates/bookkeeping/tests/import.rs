@@ -325,6 +325,7 @@ fn an_unknown_type_or_status_is_left_out_until_the_firm_says_what_it_means() {
          10 settled"
     );
     // Among receivables, H is a credit.
+    let file = &file.replace("Bill", "Invoice");
     assert_eq!(invoices(&read_own(file, "Open", Side::Receivable, &answers)), ["Receivable DE1 8 1000"]);
 }
 
@@ -396,17 +397,18 @@ fn a_pdf_is_read_as_the_attachment_that_the_standard_names() {
     assert_eq!(read("%PDF-1.7").findings[0].problem.code(), "unsupported_file");
 }
 
-/// A supplier writes these. Twice compressed, a table of objects could be a million times the file.
+/// A supplier writes these. Twice compressed, a stream could be a million times the file. Others are never unpacked.
 #[test]
-fn a_pdf_with_a_stream_that_is_compressed_twice_is_not_opened() {
-    let invoices_with = |filter: &str| {
+fn a_pdf_with_objects_that_are_compressed_twice_is_not_opened() {
+    let invoices_with = |entries: &str| {
         let mut pdf = fixture("factur-x.pdf");
-        pdf[0].bytes.extend(format!("\n99 0 obj %\n<<{filter}>>stream\nendstream\n").bytes());
+        pdf[0].bytes.extend(format!("\n99 0 obj %\n<<{entries}>>stream\nendstream\n").bytes());
         import(&pdf, FIRM, &settings()).items.len()
     };
-    assert_eq!(["/Filter/FlateDecode", "/Filter[/ASCII85Decode/FlateDecode]"].map(invoices_with), [1; 2]);
-    let twice = ["/Filter[/FlateDecode/FlateDecode]", "/F[/Fl/L#5aW]", "/Filter 7 0 R", "/Filter[/Fl 7 0 R]"];
-    assert_eq!(twice.map(invoices_with), [0; 4]);
+    let twice =
+        ["/Filter[/FlateDecode/FlateDecode]", "/Filter[/Fl/L#5aW]", "/Filter 7 0 R", "/Filter[/Fl 7 0 R]"];
+    assert_eq!(twice.map(invoices_with), [1; 4]);
+    assert_eq!(twice.map(|filter| invoices_with(&format!("/Type/ObjStm/N 1/First 0{filter}"))), [0; 4]);
 }
 
 /// With 20,000 of either, a file of under a megabyte took minutes.

@@ -142,6 +142,7 @@ fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
         ("POST", "side", "", text(json!({"name": "list", "side": Side::Payable}))),
         ("POST", "mapping", "", text(columns)),
         ("POST", "encoding", "", text(json!("windows-1250"))),
+        ("POST", "dates", "", text(json!("day_first"))),
         ("POST", "meaning", "", text(json!([{"among": "payables", "column": "Art", "value": "RE"}, true]))),
         ("POST", "contacts", "", text(json!([["Miller", "F1"], ["Other", null]]))),
         ("DELETE", "contact", "Miller", Vec::new()),

@@ -1,18 +1,27 @@
 //! A firm's exports, the e-invoices and PDFs that other firms write to it, and an operator's list of firms.
 
 use std::io::{Cursor, Write};
+use std::time::{Duration, Instant};
 
 use gridlock_book::{Book, Line, Padding};
 use gridlock_bookkeeping::{Firm, Heading, Settings, Source, Statement, import, read_contacts};
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
+use self::writers::{factur_x, pdf, workbook_of};
 use crate::{Target, records};
+
+#[path = "../../../crates/bookkeeping/tests/writers/mod.rs"]
+mod writers;
 
 macro_rules! fixtures {
     ($($name:literal),*) => {
         vec![$(include_bytes!(concat!("../../../crates/bookkeeping/tests/fixtures/", $name)).to_vec()),*]
     };
 }
+
+/// The most that reading a file may take, with libFuzzer's counters. An input that never ends is left to its `-timeout`.
+const TIME: Duration = Duration::from_secs(5);
+const TIME_A_BYTE: Duration = Duration::from_micros(20);
 
 const SETTINGS: &str = r#"{"contacts": {"Miller": "DE811111111", "Other": null}, "encoding": "windows-1250",
     "mappings": [{"columns": {"name": "Name", "number": "Beleg", "amount": "Offen"}}], "meanings": []}"#;
@@ -40,7 +49,7 @@ pub const TABLE: Target = Target {
         let side = gridlock_book::Side::BOTH.get(usize::from(side % 3)).copied();
         read(Source { side, ..Source::new("file", file.into()) }, &settings.unwrap_or_default());
     },
-    memory: (4, 1000),
+    memory: (32, 200),
 };
 
 pub const FIRM_LIST: Target = Target {
@@ -66,13 +75,17 @@ pub const EINVOICE: Target = Target {
 
 pub const PDF: Target = Target {
     name: "pdf",
-    seeds: || [fixtures!["factur-x.pdf"], vec![compressed_pdf()]].concat(),
+    seeds: || [fixtures!["factur-x.pdf"], vec![compressed_pdf(), page_tree(), pdf_bomb()]].concat(),
     run: read_file,
-    memory: (64, 2000),
+    memory: (16, 200),
 };
 
-pub const WORKBOOK: Target =
-    Target { name: "workbook", seeds: || fixtures!["open-items.xlsx"], run: read_file, memory: (64, 2000) };
+pub const WORKBOOK: Target = Target {
+    name: "workbook",
+    seeds: || [fixtures!["open-items.xlsx"], workbook_bombs()].concat(),
+    run: read_file,
+    memory: (64, 300),
+};
 
 /// The XML inside a workbook, which mutations of the compressed file hardly reach.
 pub const SHEET: Target = Target {
@@ -87,7 +100,7 @@ pub const SHEET: Target = Target {
         }
         read_file(&zip.finish().unwrap().into_inner());
     },
-    memory: (1024, 2000),
+    memory: (64, 300),
 };
 
 const WORKBOOK_PARTS: [(&str, &str); 6] = [
@@ -149,16 +162,43 @@ fn compressed_pdf() -> Vec<u8> {
     [pdf, format!("startxref\n{of_table}\n%%EOF\n").into()].concat()
 }
 
+/// Mutations do not find files that multiply their work, so the search starts from some. This has 2^48 paths.
+fn page_tree() -> Vec<u8> {
+    let mut objects = factur_x(writers::UBL.as_bytes());
+    objects[1] = b"<</Type/Pages/Kids 5 0 R>>".into();
+    objects.extend(
+        (6..54).map(|next| format!("[{}]", format!("<</Type/Pages/Kids {next} 0 R>>").repeat(2)).into()),
+    );
+    pdf(&objects)
+}
+
+fn pdf_bomb() -> Vec<u8> {
+    pdf(&factur_x(&vec![b' '; 30 << 20]))
+}
+
+fn workbook_bombs() -> Vec<Vec<u8>> {
+    let string = format!("<si><t>{}</t></si>", "a".repeat(1 << 20));
+    vec![
+        workbook_of(1, &"<row><c t='s'><v>0</v></c></row>".repeat(250), &string, ""),
+        workbook_of(250, &format!("<row>{}</row>", "<c/>".repeat(400_000)), "", ""),
+    ]
+}
+
 fn read_file(bytes: &[u8]) {
     read(Source::new("file", bytes.into()), &Settings::default());
 }
 
-/// Whatever is imported must fit in a book, and must be harmless in a statement.
+/// Whatever is imported must fit in a book, and must be harmless on a terminal and in a statement.
 fn read(source: Source, settings: &Settings) {
+    let (began, limit) = (Instant::now(), TIME + TIME_A_BYTE * source.bytes.len() as u32);
     read_contacts(&source, settings);
     let found =
         import(&[source], Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| true }, settings);
-    found.findings.iter().for_each(|finding| drop(finding.to_string()));
+    assert!(began.elapsed() <= limit, "it took {:?}", began.elapsed());
+    let texts = found.items.iter().flat_map(|item| [item.invoice.name.clone(), item.invoice.number.clone()]);
+    assert!(
+        texts.chain(found.findings.iter().map(|it| it.to_string())).all(|it| !it.contains(char::is_control))
+    );
     let entries: Vec<_> = found.items.iter().map(|item| item.invoice.entry()).collect();
     let book = Book::lay_out(&entries, Padding::default()).unwrap();
     let slots = gridlock_book::read_book(book.shape, &book.bytes).unwrap();

@@ -77,6 +77,8 @@ enum Command {
     Meaning(setup::Meaning),
     /// Say which letters your files use, if they are not in Unicode.
     Encoding(setup::Encoding),
+    /// Say whether 03/04 has the day or the month first, for files that do not show it.
+    Dates(setup::Dates),
     /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
     Padding(setup::Hide),
 }
@@ -108,6 +110,7 @@ async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
         Command::ListFor(args) => partner::list(&session()?, args, out).await,
         Command::Compare(args) => partner::compare(&session()?, args, out).await,
         Command::Encoding(args) => setup::encoding(&session()?, args, out),
+        Command::Dates(args) => setup::dates(&session()?, args, out),
         Command::Statement(args) => records::statement(&session()?, args, out).await,
         Command::Status => records::status(&session()?, out).await,
         Command::Receipts => records::receipts(&session()?, out),

@@ -316,6 +316,9 @@ fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> R
     if import.findings.iter().any(|finding| matches!(finding.problem, Problem::UnknownEncoding { .. })) {
         hints.push(format!("{} encoding windows-1250    (or windows-1252)", crate::program()));
     }
+    if import.findings.iter().any(|finding| matches!(finding.problem, Problem::UnknownDateOrder(_))) {
+        hints.push(format!("{} dates day-first    (or month-first)", crate::program()));
+    }
     if has(Problem::UnknownSide) {
         hints.push("put --payables or --receivables before the file's name".into());
     }

@@ -237,6 +237,19 @@ pub fn encoding(session: &Session, args: Encoding, out: Output) -> Result<()> {
     )
 }
 
+#[derive(clap::Args)]
+pub struct Dates {
+    /// With day-first, 03/04 is 3 April.
+    #[arg(value_parser = ["day-first", "month-first"])]
+    order: String,
+}
+
+pub fn dates(session: &Session, args: Dates, out: Output) -> Result<()> {
+    let order = if args.order == "day-first" { DateOrder::DayFirst } else { DateOrder::MonthFirst };
+    session.change_settings(|settings| Ok(settings.date_order.replace(order)))?;
+    out.print(json!({"date_order": order}), "Remembered, for every file whose dates do not show their order.")
+}
+
 /// An id may be any text, so a wrong check digit is only a warning.
 fn warn_if_mistyped(id: &str) {
     if check_vat_id(id) == Some(false) {

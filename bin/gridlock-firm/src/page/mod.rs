@@ -98,6 +98,7 @@ impl App {
                     match (method, path) {
                         ("POST", "mapping") => settings.add_mapping(from_slice(&body)?)?,
                         ("POST", "encoding") => settings.set_encoding(from_slice(&body)?)?,
+                        ("POST", "dates") => settings.date_order = from_slice(&body)?,
                         ("POST", "meaning") => {
                             let (question, is_debt) = from_slice(&body)?;
                             settings.set_meaning(question, is_debt);

@@ -1,7 +1,7 @@
 //! An accounting package's list of contacts, from which firms' ids are learnt.
 
 use super::TOP_ROWS;
-use super::rows::{DELIMITERS, Row, rows};
+use super::rows::{self, DELIMITERS, Row};
 use crate::settings::key;
 use crate::source::Content;
 use crate::{Settings, Source};
@@ -18,18 +18,19 @@ const LEDGER_HEADERS: [&str; 8] =
 /// A contact without an id comes with an empty one.
 pub fn read_contacts(source: &Source, settings: &Settings) -> Option<Vec<(String, String)>> {
     // Other firms write e-invoices and PDFs, and could hide a list in one.
-    let text = match source.content(settings).ok()? {
-        Content::Table(text) => text,
-        Content::Workbook(mut sheets) => sheets.swap_remove(0).1.into(),
+    let rows = match source.content(settings).ok()? {
+        Content::Table(text) => {
+            let has_header = |&by: &u8| rows::top(&text, by).iter().any(|row| columns_of(row).is_some());
+            rows::all(&text, DELIMITERS.into_iter().find(has_header)?).ok()?
+        }
+        Content::Workbook(mut sheets) => sheets.swap_remove(0).1,
         Content::Xml(_) => return None,
     };
-    DELIMITERS.into_iter().find_map(|delimiter| {
-        let mut rows = rows(&text, delimiter);
-        let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(|row| columns_of(&row))?;
-        let cell = |row: &Row, column| row.cells.get(column).unwrap_or_default().to_owned();
-        let contacts = rows.map(|row| (cell(&row, name), cell(&row, id)));
-        Some(contacts.filter(|(name, _)| !key(name).is_empty()).collect())
-    })
+    let mut rows = rows.iter();
+    let (name, id) = rows.by_ref().take(TOP_ROWS).find_map(columns_of)?;
+    let cell = |row: &Row, column| row.cells.get(column).unwrap_or_default().to_owned();
+    let contacts = rows.map(|row| (cell(row, name), cell(row, id)));
+    Some(contacts.filter(|(name, _)| !key(name).is_empty()).collect())
 }
 
 /// The columns of the name and the id, if this is the header of such a list.

@@ -6,6 +6,7 @@ use gridlock_book::Side;
 
 use super::rows::Row;
 use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
+use crate::money::currency_named_in;
 use crate::settings::key;
 use crate::{DateOrder, DecimalMark, Mapping};
 
@@ -25,8 +26,6 @@ struct Preset {
     style: Style,
     /// How one of the rows above the header must start, if that matters.
     title: Option<&'static str>,
-    /// For files whose dates prove nothing.
-    usual_date_order: DateOrder,
     /// Each field with its possible headers, best first.
     required: &'static [(Field, &'static [&'static str])],
     optional: &'static [(Field, &'static [&'static str])],
@@ -37,7 +36,6 @@ const PRESETS: [Preset; 4] = [
         format: "Gridlock CSV",
         style: Style::List,
         title: None,
-        usual_date_order: DateOrder::DayFirst,
         required: &[(Counterparty, &["counterparty"]), (Number, &["number"]), (Amount, &["amount"])],
         optional: &[
             (Field::Side, &["side"]),
@@ -51,7 +49,6 @@ const PRESETS: [Preset; 4] = [
         format: "Xero export",
         style: Style::Items,
         title: None,
-        usual_date_order: DateOrder::DayFirst,
         required: &[(Name, &["ContactName"]), (Number, &["InvoiceNumber"]), (Amount, &["InvoiceAmountDue"])],
         optional: &[(Currency, &["Currency"]), (Issued, &["InvoiceDate"]), (Due, &["DueDate"])],
     },
@@ -59,7 +56,6 @@ const PRESETS: [Preset; 4] = [
         format: "QuickBooks report",
         style: Style::Report,
         title: None,
-        usual_date_order: DateOrder::MonthFirst,
         required: &[(Number, &["Num", "No."]), (Amount, &["Open Balance"])],
         optional: &[
             (
@@ -84,7 +80,6 @@ const PRESETS: [Preset; 4] = [
         style: Style::Report,
         // `Total` is what is open only in this report. Elsewhere it is the original amount.
         title: Some("AGED"),
-        usual_date_order: DateOrder::DayFirst,
         required: &[(Number, &["Invoice Number", "Invoice Reference"]), (Amount, &["Total"])],
         optional: &[
             (Name, &["Contact", "Contact Name"]),
@@ -95,9 +90,50 @@ const PRESETS: [Preset; 4] = [
     },
 ];
 
-/// Columns that may show a row to be no debt. They are read in any layout, chosen or not.
-const ALWAYS_READ: [(Field, &[&str]); 2] =
-    [(Type, &["Transaction Type", "Document Type", "Type"]), (Status, &["Status", "State"])];
+/// Columns that may show a row to be no debt, or not the one that it seems. They are read in any layout, chosen or not.
+const ALWAYS_READ: [(Field, &[&str]); 4] = [
+    (
+        Type,
+        &[
+            "Transaction Type",
+            "Document Type",
+            "Type",
+            "Belegart",
+            "Debit/Credit",
+            "Dr/Cr",
+            "D/C",
+            "Soll/Haben",
+            "S/H",
+        ],
+    ),
+    (Status, &["Status", "State"]),
+    (Field::Side, &["Side"]),
+    (
+        Currency,
+        &[
+            "Currency",
+            "Currency Code",
+            "Document Currency",
+            "Invoice Currency",
+            "Transaction Currency",
+            "Curr",
+            "Cur",
+            "Ccy",
+            "Währung",
+            "Waehrung",
+            "WKZ",
+            "Valuta",
+            "Devise",
+            "Divisa",
+            "Moneda",
+            "Moeda",
+            "Waluta",
+            "Měna",
+            "Pénznem",
+            "Deviza",
+        ],
+    ),
+];
 
 /// A layout, fitted to one file.
 pub(super) struct Layout {
@@ -109,15 +145,17 @@ pub(super) struct Layout {
     pub title_rows: usize,
     pub columns: BTreeMap<Field, usize>,
     pub decimal_mark: Option<DecimalMark>,
-    pub usual_date_order: DateOrder,
+    pub date_order: Option<DateOrder>,
     /// What the title or the header says that the file holds.
     pub side: Option<Side>,
+    /// What the amount's header or a title says that amounts are in, or nothing.
+    pub currency: &'static str,
 }
 
 impl Layout {
     /// Looks for a header among the first rows of a file.
-    pub fn find(top: &[Row], mappings: &[Mapping]) -> Option<Self> {
-        let top: Vec<Vec<String>> = top.iter().map(|row| row.cells.iter().map(key).collect()).collect();
+    pub fn find(rows: &[Row], mappings: &[Mapping]) -> Option<Self> {
+        let top: Vec<Vec<String>> = rows.iter().map(|row| row.cells.iter().map(key).collect()).collect();
         (0..top.len()).find_map(|at| {
             let (titles, header) = (top[..at].concat(), &top[at]);
             let has_title = |start| titles.iter().any(|title| title.starts_with(start));
@@ -132,7 +170,13 @@ impl Layout {
                 }
             }
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
-            layout.side = side_named_in(name_header.into_iter()).or_else(|| side_named_in(titles.iter()));
+            let is_preset = layout.is_sign_known;
+            layout.side = side_named_in(name_header.into_iter(), [&["VENDOR", "SUPPLIER"], &["CUSTOMER"]])
+                .or_else(|| side_named_in(titles.iter(), TITLES))
+                .or_else(|| side_named_in(titles.iter(), QUICKBOOKS_TITLES).filter(|_| is_preset));
+            layout.currency = currency_named_in(layout.cell(&rows[at], Amount))
+                .or_else(|| rows[..at].iter().find_map(currency_of_title))
+                .unwrap_or_default();
             Some(layout)
         })
     }
@@ -146,8 +190,9 @@ impl Layout {
             title_rows: 0,
             columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
             decimal_mark: mapping.decimal_mark,
-            usual_date_order: mapping.date_order.unwrap_or(DateOrder::DayFirst),
+            date_order: mapping.date_order,
             side: None,
+            currency: "",
         })
     }
 
@@ -164,9 +209,23 @@ impl Layout {
             title_rows: 0,
             columns,
             decimal_mark: None,
-            usual_date_order: preset.usual_date_order,
+            date_order: None,
             side: None,
+            currency: "",
         })
+    }
+
+    /// A header that names two columns, of which either could be the one that is read.
+    pub fn doubled<'a>(&self, header: &'a Row) -> Option<&'a str> {
+        let is_doubled = |name: &&str| header.cells.iter().filter(|cell| key(cell) == key(name)).count() > 1;
+        let fields = [Number, Amount, Currency, Due].into_iter().filter(|it| self.columns.contains_key(it));
+        fields.map(|field| self.cell(header, field)).find(is_doubled)
+    }
+
+    /// If a workbook's cell is not text: the currency that its format shows, or nothing.
+    pub fn number_in(&self, row: &Row, field: Field) -> Option<&'static str> {
+        let column = self.columns.get(&field)?;
+        row.numbers.iter().find(|(at, _)| at == column).map(|&(_, currency)| currency)
     }
 
     /// A row's cell for a field, or nothing if there is no such column.
@@ -180,12 +239,31 @@ fn column(header: &[String], name: &str) -> Option<usize> {
     header.iter().position(|cell| *cell == name)
 }
 
+/// As in `Amounts in USD` or `Currency: USD`.
+fn currency_of_title(row: &Row) -> Option<&'static str> {
+    let words = || row.filled().flat_map(|cell| cell.split([' ', ':'])).filter(|word| !word.is_empty());
+    let introduces = |word: &str| ["IN", "EN", "CURRENCY", "WAHRUNG", "VALUTA"].contains(&key(word).as_str());
+    let mut pairs = words().zip(words().skip(1));
+    pairs.find_map(|(before, word)| {
+        currency_named_in(word).filter(|_| introduces(before) || word.starts_with('('))
+    })
+}
+
+/// How the titles of payables start, and those of receivables.
+const TITLES: [&[&str]; 2] = [
+    &["AGEDPAYABLES", "APAGING", "APAGEING", "VENDORBALANCE", "SUPPLIERBALANCE"],
+    &["AGEDRECEIVABLES", "ARAGING", "ARAGEING", "CUSTOMERBALANCE"],
+];
+/// Elsewhere, open invoices may be on either side.
+const QUICKBOOKS_TITLES: [&[&str]; 2] = [&["UNPAIDBILLS"], &["OPENINVOICES"]];
+
 /// Looks only at how a text starts, since a title also holds the firm's name, which may be anything.
-fn side_named_in<'a>(keys: impl Iterator<Item = &'a String> + Clone) -> Option<Side> {
+fn side_named_in<'a>(
+    keys: impl Iterator<Item = &'a String> + Clone,
+    [payables, receivables]: [&[&str]; 2],
+) -> Option<Side> {
     let names = |starts: &[&str]| keys.clone().any(|key| starts.iter().any(|start| key.starts_with(start)));
-    let payables = ["AGEDPAYABLES", "APAGING", "APAGEING", "UNPAIDBILLS", "VENDOR", "SUPPLIER"];
-    let receivables = ["AGEDRECEIVABLES", "ARAGING", "ARAGEING", "OPENINVOICES", "CUSTOMER"];
-    match (names(&payables), names(&receivables)) {
+    match (names(payables), names(receivables)) {
         (true, false) => Some(Side::Payable),
         (false, true) => Some(Side::Receivable),
         _ => None,

@@ -7,14 +7,16 @@ mod rows;
 use std::collections::BTreeMap;
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 use serde::Serialize;
 
 pub use self::contacts::read_contacts;
 use self::layout::{Layout, Style};
-use self::rows::{DELIMITERS, Row, rows};
-use crate::date::parse_date;
+use self::rows::DELIMITERS;
+pub(crate) use self::rows::Row;
+use crate::date::{is_ambiguous, parse_date};
 use crate::meaning::Meaning;
-use crate::money::{AmountError, parse_amount};
+use crate::money::{Amount, AmountError, denotes, parse_amount};
 use crate::record::{Kind, Parties, Party, Reading, Record};
 use crate::settings::key;
 use crate::{DateOrder, DecimalMark, Field, Money, Problem, Question, Settings};
@@ -23,9 +25,33 @@ use crate::{DateOrder, DecimalMark, Field, Money, Problem, Question, Settings};
 const TOP_ROWS: usize = 30;
 const PREVIEW_ROWS: usize = 4;
 
-/// Words in the first cell of a row of sums.
-const SUM_LABELS: [&str; 6] = ["TOTAL", "SUBTOTAL", "GRANDTOTAL", "PERCENTAGEOFTOTAL", "SUMME", "GESAMT"];
-const GRAND_TOTAL_LABELS: [&str; 2] = ["TOTAL", "GRANDTOTAL"];
+/// The first word of a row that sums all rows above it, if nothing follows that word.
+const TOTAL_WORDS: [&str; 22] = [
+    "TOTAL",
+    "TOTALS",
+    "GRANDTOTAL",
+    "SUM",
+    "SUMME",
+    "SUMMEN",
+    "GESAMT",
+    "GESAMTSUMME",
+    "GESAMTBETRAG",
+    "ENDSUMME",
+    "TOTALE",
+    "TOTAAL",
+    "TOTALT",
+    "TOTAUX",
+    "SUMA",
+    "SUMMA",
+    "RAZEM",
+    "SKUPAJ",
+    "UKUPNO",
+    "CELKEM",
+    "SPOLU",
+    "OSSZESEN",
+];
+/// That of any other row of sums.
+const SUBTOTAL_WORDS: [&str; 4] = ["SUBTOTAL", "SOUSTOTAL", "ZWISCHENSUMME", "PERCENTAGEOFTOTAL"];
 
 /// The top of a table, from which a user can choose its columns.
 #[derive(Serialize)]
@@ -51,46 +77,62 @@ impl Preview {
     }
 }
 
-/// Where a table's text comes from.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Origin {
-    /// A CSV file.
-    Text,
-    /// A workbook, whose numbers have a point whatever the layout's CSV files have.
-    Sheet,
+pub(crate) fn read_text(text: &str, side: Option<Side>, settings: &Settings) -> Reading {
+    let tops = DELIMITERS.map(|delimiter| rows::top(text, delimiter));
+    let fit = |(top, by): (&Vec<Row>, u8)| Some((Layout::find(top, &settings.mappings)?, by));
+    let Some((layout, delimiter)) = tops.iter().zip(DELIMITERS).find_map(fit) else {
+        return unknown_columns(tops.iter().map(Vec::as_slice));
+    };
+    match rows::all(text, delimiter) {
+        Ok(rows) => read(&rows, &layout, delimiter == b',', side, settings),
+        Err(too_big) => Reading::failed(1, too_big.into()),
+    }
 }
 
-pub(crate) fn read(text: &str, origin: Origin, side: Option<Side>, settings: &Settings) -> Reading {
-    let mappings = &settings.mappings;
-    let tops = DELIMITERS.map(|delimiter| rows(text, delimiter).take(TOP_ROWS).collect::<Vec<_>>());
-    let fitted = tops.iter().zip(DELIMITERS).find_map(|(top, by)| Some((Layout::find(top, mappings)?, by)));
-    let Some((layout, delimiter)) = fitted else {
-        // The likeliest header is the first of the fullest rows.
-        let tails = tops.iter().flat_map(|top| (0..top.len()).map(|at| &top[at..]));
-        let likeliest = tails.rev().max_by_key(|tail| tail[0].filled().count()).unwrap_or_default();
-        let line = likeliest.first().map_or(1, |header| header.line);
-        return Reading {
-            preview: Preview::of(likeliest, None),
-            ..Reading::failed(line, Problem::UnknownColumns)
-        };
-    };
+pub(crate) fn read_sheet(rows: &[Row], side: Option<Side>, settings: &Settings) -> Reading {
+    let top = &rows[..rows.len().min(TOP_ROWS)];
+    match Layout::find(top, &settings.mappings) {
+        Some(layout) => read(rows, &layout, false, side, settings),
+        None => unknown_columns([top].into_iter()),
+    }
+}
 
-    let rows: Vec<Row> = rows(text, delimiter).collect();
+fn unknown_columns<'a>(tops: impl DoubleEndedIterator<Item = &'a [Row]>) -> Reading {
+    // The likeliest header is the first of the fullest rows.
+    let tails = tops.flat_map(|top| (0..top.len()).map(|at| &top[at..]));
+    let likeliest = tails.rev().max_by_key(|tail| tail[0].filled().count()).unwrap_or_default();
+    let line = likeliest.first().map_or(1, |header| header.line);
+    Reading { preview: Preview::of(likeliest, None), ..Reading::failed(line, Problem::UnknownColumns) }
+}
+
+fn read(
+    rows: &[Row],
+    layout: &Layout,
+    splits_at_commas: bool,
+    side: Option<Side>,
+    settings: &Settings,
+) -> Reading {
     let (above, body) = rows.split_at(layout.title_rows + 1);
-    let layout = &layout;
+    let header = &rows[layout.title_rows];
+    if let Some(name) = layout.doubled(header) {
+        return Reading::failed(header.line, Problem::TwoColumns(name.to_owned()));
+    }
     let column = |field| body.iter().map(move |row| layout.cell(row, field));
+    let written = body.iter().filter(|row| layout.number_in(row, Field::Amount).is_none());
+    let debts = || column(Field::Type).filter(|it| Meaning::of_type(it) == Some(Meaning::Debt));
+    let mut widths = body.iter().filter(|row| row.filled().count() > 2).map(|row| row.cells.len());
     let table = Table {
         layout,
         settings,
-        header: &rows[layout.title_rows],
+        header,
         side: side.or(layout.side),
-        decimal_mark: layout
-            .decimal_mark
-            .filter(|_| origin == Origin::Text)
-            .or_else(|| DecimalMark::infer(column(Field::Amount))),
-        date_order: DateOrder::infer(column(Field::Issued).chain(column(Field::Due)))
-            .unwrap_or(layout.usual_date_order),
         is_side_chosen: side.is_some(),
+        has_both_sides: debts().any(|it| key(it) == "BILL") && debts().any(|it| key(it) == "INVOICE"),
+        decimal_mark: (layout.decimal_mark)
+            .or_else(|| DecimalMark::infer(written.map(|row| layout.cell(row, Field::Amount)))),
+        date_orders: DateOrder::proven_by(column(Field::Issued).chain(column(Field::Due))),
+        splits_at_commas,
+        common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
     };
     let mut reading = Reading {
         format: layout.format,
@@ -111,10 +153,17 @@ struct Table<'a> {
     settings: &'a Settings,
     header: &'a Row,
     side: Option<Side>,
-    /// Whether the side is the user's word, which beats what a row's type suggests.
+    /// Whether the side is the user's word, and not only the title's.
     is_side_chosen: bool,
+    /// It has rows of type Bill and of type Invoice, so the latter are probably receivables.
+    has_both_sides: bool,
+    /// Of the amounts that are text.
     decimal_mark: Option<DecimalMark>,
-    date_order: DateOrder,
+    /// Those that its dates prove.
+    date_orders: Vec<DateOrder>,
+    splits_at_commas: bool,
+    /// How many cells its rows have, if all have as many.
+    common_width: Option<usize>,
 }
 
 /// What a row is for.
@@ -122,24 +171,25 @@ enum Role<'a> {
     Entry,
     FurtherItem,
     Heading(&'a str),
-    Sum { label: String },
+    /// Of all rows above it, or of all since the last total.
+    Total,
+    Subtotal,
 }
 
 impl Table<'_> {
     fn read_body(&self, body: &[Row], reading: &mut Reading) {
         // Headings nest: a customer, then its projects.
         let mut headings = Vec::new();
-        // Since the last grand total. It is unknown once an amount could not be read.
-        let mut summed_cents = Some(0i128);
+        // Since the top, and since the last total. They are unknown once an amount could not be read.
+        let (mut all_cents, mut recent_cents) = (Some(0i128), Some(0i128));
         let mut is_side_reported = false;
-        for (at, row) in body.iter().enumerate() {
-            let amount_cents = || {
-                let amount = parse_amount(self.layout.cell(row, Field::Amount), self.decimal_mark);
-                amount.ok().map(|amount| i128::from(amount.cents))
-            };
-            match self.role(row, body[..at].last()) {
+        for (row, role) in body.iter().zip(self.roles(body)) {
+            let amount_cents = self.amount(row).ok().map(|amount| i128::from(amount.cents));
+            match role {
                 Role::Entry => {
-                    summed_cents = summed_cents.zip(amount_cents()).map(|(sum, cents)| sum + cents);
+                    for sum in [&mut all_cents, &mut recent_cents] {
+                        *sum = sum.zip(amount_cents).map(|(sum, cents)| sum + cents);
+                    }
                     match self.record(row, headings.last().copied(), &mut reading.problems) {
                         Ok(record) => reading.records.push(record),
                         Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
@@ -149,18 +199,33 @@ impl Table<'_> {
                 }
                 Role::FurtherItem => {}
                 Role::Heading(heading) => headings.push(heading),
-                Role::Sum { label } if GRAND_TOTAL_LABELS.contains(&label.as_str()) => {
-                    if let Some((stated, summed)) = amount_cents().zip(summed_cents.replace(0))
+                Role::Total => {
+                    headings.pop();
+                    if let Some((stated, summed)) = amount_cents.zip(recent_cents.replace(0))
                         && stated != summed
+                        && all_cents.is_some_and(|all| stated != all)
                     {
                         let (stated, summed) = (Money::cents(stated), Money::cents(summed));
                         reading.problems.push((row.line, Problem::WrongTotal { stated, summed }));
                     }
                 }
-                Role::Sum { .. } => drop(headings.pop()),
+                Role::Subtotal => drop(headings.pop()),
             }
             reading.other_lines.push(row.line);
         }
+    }
+
+    fn roles<'r>(&self, body: &'r [Row]) -> Vec<Role<'r>> {
+        let mut roles: Vec<_> =
+            body.iter().enumerate().map(|(at, row)| self.role(row, body[..at].last())).collect();
+        // The only sum of a file without groups is its total, whatever follows the word.
+        let first_other = roles.iter().position(|role| !matches!(role, Role::Entry)).unwrap_or(roles.len());
+        if let [sum @ Role::Subtotal, rest @ ..] = &mut roles[first_other..]
+            && rest.iter().all(|role| matches!(role, Role::Heading(_)))
+        {
+            *sum = Role::Total;
+        }
+        roles
     }
 
     fn role<'r>(&self, row: &'r Row, previous: Option<&Row>) -> Role<'r> {
@@ -181,11 +246,104 @@ impl Table<'_> {
                 let is_bare = [Field::Number, Field::Issued, Field::Due]
                     .into_iter()
                     .all(|field| cell(field).is_empty() || std::ptr::eq(cell(field), first));
-                let label = key(first);
-                let is_sum = is_bare && SUM_LABELS.iter().any(|start| label.starts_with(start));
-                if is_sum { Role::Sum { label } } else { Role::Entry }
+                let (whole, word) =
+                    (key(first), key(first.split([' ', ':', '(']).next().unwrap_or_default()));
+                let mut labels = TOTAL_WORDS.iter().chain(&SUBTOTAL_WORDS);
+                let has_digit = first.contains(char::is_numeric);
+                let is_beside_a_firm = std::ptr::eq(cell(Field::Number), first)
+                    && [Field::Name, Field::Counterparty].into_iter().any(|field| !cell(field).is_empty());
+                // `SUMMER-12` is an invoice's number. So are `SUMMER` and `Total 12`, if a firm stands beside them.
+                let is_label = |label: &&str| match (has_digit, is_beside_a_firm) {
+                    (true, true) => false,
+                    (true, false) | (false, true) => whole == *label || word == *label,
+                    (false, false) => word == *label || (whole.starts_with(label) && label.len() > 3),
+                };
+                if !is_bare || !labels.any(is_label) {
+                    Role::Entry
+                } else if TOTAL_WORDS.contains(&whole.as_str()) {
+                    Role::Total
+                } else {
+                    Role::Subtotal
+                }
             }
         }
+    }
+
+    /// A workbook's numbers have a point, whatever its texts have.
+    fn amount(&self, row: &Row) -> Result<Amount, Problem> {
+        let (text, number_in) =
+            (self.layout.cell(row, Field::Amount), self.layout.number_in(row, Field::Amount));
+        match parse_amount(text, number_in.map(|_| DecimalMark::Point).or(self.decimal_mark)) {
+            _ if text.is_empty() => Err(Problem::Missing("amount")),
+            Ok(amount) => Ok(Amount { currency: number_in.map_or(amount.currency, str::to_owned), ..amount }),
+            Err(AmountError::Unreadable) => Err(Problem::BadAmount(text.to_owned())),
+            Err(AmountError::Ambiguous) => Err(Problem::AmbiguousAmount(text.to_owned())),
+        }
+    }
+
+    /// A comma outside quotation marks moves all later cells. Some programs end every row with one more, though.
+    fn check_width(&self, row: &Row) -> Result<(), Problem> {
+        let (found, expected) = (row.cells.len(), self.header.cells.len());
+        let ends_as_all_do =
+            self.common_width == Some(found) && row.cells.iter().skip(expected).all(str::is_empty);
+        if row.has_open_quote {
+            return Err(Problem::OpenQuote);
+        } else if found < expected || (found > expected && !ends_as_all_do) {
+            return Err(Problem::WrongWidth { found, expected });
+        }
+        let amount = self.layout.cell(row, Field::Amount);
+        let next = row.cells.get(self.layout.columns[&Field::Amount] + 1).unwrap_or_default();
+        let joined = format!("{amount},{next}");
+        let is_one_amount = |mark| parse_amount(&joined, Some(mark)).is_ok();
+        let is_split = if found > expected {
+            is_one_amount(DecimalMark::Point) || is_one_amount(DecimalMark::Comma)
+        } else {
+            next.contains('.') && is_one_amount(DecimalMark::Point)
+        };
+        let may_be_split = self.splits_at_commas && next.starts_with(|c: char| c.is_ascii_digit());
+        // Nothing is open on a row with 0, whatever follows.
+        if may_be_split && is_split && amount != "0" { Err(Problem::SplitAmount(joined)) } else { Ok(()) }
+    }
+
+    /// If the amount and the column name different ones, the result is no currency, and the row is left out.
+    fn currency(&self, row: &Row, of_amount: String) -> String {
+        let of_amount = if of_amount.is_empty() { self.layout.currency.to_owned() } else { of_amount };
+        match self.layout.cell(row, Field::Currency) {
+            "" => of_amount,
+            code if of_amount.is_empty() || denotes(&of_amount, code) || denotes(code, &of_amount) => {
+                code.to_owned()
+            }
+            code => format!("{code} or {of_amount}"),
+        }
+    }
+
+    /// Text without a digit, such as `On receipt`, is no date and gets a note.
+    fn date(
+        &self,
+        row: &Row,
+        field: Field,
+        notes: &mut Vec<(usize, Problem)>,
+    ) -> Result<Option<Date>, Problem> {
+        let text = self.layout.cell(row, field);
+        if !text.contains(char::is_numeric) {
+            notes.extend((!text.is_empty()).then(|| (row.line, Problem::BadDate(text.to_owned()))));
+            return Ok(None);
+        }
+        let unreadable = || Problem::UnreadableDate(text.to_owned());
+        let order = match self.date_orders[..] {
+            [proven] => proven,
+            _ if !is_ambiguous(text) => {
+                let date = parse_date(text, DateOrder::DayFirst).or(parse_date(text, DateOrder::MonthFirst));
+                return date.map(Some).ok_or_else(unreadable);
+            }
+            // Where dates have full stops, the day is first.
+            [] => (self.layout.date_order)
+                .or(text.split(' ').next().is_some_and(|it| it.contains('.')).then_some(DateOrder::DayFirst))
+                .or(self.settings.date_order)
+                .ok_or_else(|| Problem::UnknownDateOrder(text.to_owned()))?,
+            _ => return Err(unreadable()),
+        };
+        parse_date(text, order).map(Some).ok_or_else(unreadable)
     }
 
     fn record(
@@ -195,22 +353,14 @@ impl Table<'_> {
         notes: &mut Vec<(usize, Problem)>,
     ) -> Result<Record, Problem> {
         let cell = |field| self.layout.cell(row, field);
-        let (found, expected) = (row.cells.len(), self.header.cells.len());
-        if row.has_open_quote {
-            return Err(Problem::OpenQuote);
-        } else if found < expected || row.cells.iter().skip(expected).any(|cell| !cell.is_empty()) {
-            return Err(Problem::WrongWidth { found, expected });
-        }
-
-        let amount = match cell(Field::Amount) {
-            "" => return Err(Problem::Missing("amount")),
-            text => parse_amount(text, self.decimal_mark).map_err(|error| match error {
-                AmountError::Unreadable => Problem::BadAmount(text.to_owned()),
-                AmountError::Ambiguous => Problem::AmbiguousAmount(text.to_owned()),
-            })?,
-        };
+        self.check_width(row)?;
+        let amount = self.amount(row)?;
         let number = cell(Field::Number).to_owned();
-        if number.contains("E+") && number.starts_with(|c: char| c.is_ascii_digit()) {
+        // A spreadsheet makes 2026.10 into 2026.1, and 2026-11 into a date.
+        let is_converted = self.layout.number_in(row, Field::Number).is_some() && number.contains(['.', '-']);
+        let is_scientific =
+            number.to_uppercase().contains("E+") && number.starts_with(|c: char| c.is_ascii_digit());
+        if is_converted || is_scientific {
             return Err(Problem::DamagedNumber(number));
         }
         let names_contacts =
@@ -219,40 +369,52 @@ impl Table<'_> {
         let other = Party { name: name.to_owned(), id: cell(Field::Counterparty).to_owned() };
         let side = self.side_of(row)?;
 
-        let mut date = |field| {
-            let date = parse_date(cell(field), self.date_order);
-            if date.is_none() && !cell(field).is_empty() {
-                notes.push((row.line, Problem::BadDate(cell(field).to_owned())));
-            }
-            date
-        };
+        // Nobody is asked about a row on which nothing is open.
+        let kind = if amount.cents == 0 { Kind::Invoice } else { self.kind_of(row, side) };
+        let may_be_sent = amount.cents != 0 && matches!(kind, Kind::Invoice);
+        let mut date = |field| if may_be_sent { self.date(row, field, notes) } else { Ok(None) };
+        if may_be_sent {
+            self.check_side(row, side)?;
+        }
         Ok(Record {
             line: row.line,
-            // Nobody is asked about a row on which nothing is open.
-            kind: if amount.cents == 0 { Kind::Invoice } else { self.kind_of(row, side) },
+            kind,
             parties: Parties::Ledger { side, other },
             number,
             amount_cents: amount.cents,
-            currency: match cell(Field::Currency) {
-                "" => amount.currency,
-                code => code.to_owned(),
-            },
-            issued: date(Field::Issued),
-            due: date(Field::Due),
+            currency: self.currency(row, amount.currency),
+            issued: date(Field::Issued)?,
+            due: date(Field::Due)?,
             amends: Vec::new(),
         })
     }
 
     fn side_of(&self, row: &Row) -> Result<Side, Problem> {
         if !self.layout.columns.contains_key(&Field::Side) {
-            let of_type = side_of_type(self.layout.cell(row, Field::Type)).filter(|_| !self.is_side_chosen);
-            return of_type.or(self.side).ok_or(Problem::UnknownSide);
+            return self
+                .side
+                .or(side_of_type(self.layout.cell(row, Field::Type)))
+                .ok_or(Problem::UnknownSide);
         }
         let text = self.layout.cell(row, Field::Side);
         match key(text).as_str() {
             "PAYABLE" | "PAYABLES" | "AP" => Ok(Side::Payable),
             "RECEIVABLE" | "RECEIVABLES" | "AR" => Ok(Side::Receivable),
             _ => Err(Problem::BadSide(text.to_owned())),
+        }
+    }
+
+    /// One side for the whole file is wrong if a row's type speaks against it.
+    fn check_side(&self, row: &Row, side: Side) -> Result<(), Problem> {
+        let kind = self.layout.cell(row, Field::Type);
+        let of_type = side_of_type(kind)
+            .or((self.has_both_sides && key(kind) == "INVOICE").then_some(Side::Receivable));
+        if self.layout.columns.contains_key(&Field::Side) || of_type.is_none_or(|it| it == side) {
+            Ok(())
+        } else if self.is_side_chosen {
+            Err(Problem::MixedSides(kind.to_owned()))
+        } else {
+            Err(Problem::UnknownSide)
         }
     }
 
@@ -310,9 +472,11 @@ impl Table<'_> {
 fn side_of_type(text: &str) -> Option<Side> {
     let kind = key(text);
     let starts = |words: &[&str]| words.iter().any(|word| kind.starts_with(word));
-    if starts(&["BILL", "ACCPAY", "PURCHASE", "VENDOR", "SUPPLIER"]) {
+    if starts(&["BILLING", "BILLABLE"]) {
+        None
+    } else if starts(&["BILL", "ACCPAY", "PURCHASE", "VENDOR", "SUPPLIER", "ININVOICE", "EINGANGS"]) {
         Some(Side::Payable)
-    } else if starts(&["SALES", "ACCREC", "CUSTOMER"]) {
+    } else if starts(&["SALES", "ACCREC", "CUSTOMER", "OUTINVOICE", "AUSGANGS"]) {
         Some(Side::Receivable)
     } else {
         None

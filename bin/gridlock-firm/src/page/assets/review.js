@@ -8,7 +8,10 @@ const FIELDS = {
 };
 const SEVERITIES = { error: "To put right", warning: "Will probably not match", left_out: "Left out", note: "Notes" };
 /** These have forms of their own. */
-const ASKED = ["unknown_contact", "unknown_meaning", "unknown_encoding"];
+const ASKED = ["unknown_contact", "unknown_meaning", "unknown_encoding", "unknown_date_order"];
+const DATE_ORDERS = { day_first: "3 April", month_first: "March 4" };
+/** The program refuses a larger file, for which one more byte is enough. */
+const MAX_FILE_BYTES = 64 << 20;
 
 /** The titles of the lists that the user has opened. */
 const unfolded = new Set();
@@ -24,6 +27,7 @@ export async function change(method, path, body, name) {
   showContactQuestions(review.unknown_contacts);
   showMeaningQuestions(review.questions);
   showEncodingQuestion(review.encodings);
+  showDateQuestion(review.needs_date_order);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
 }
@@ -31,7 +35,7 @@ export async function change(method, path, body, name) {
 async function add(files) {
   $("learnt").hidden = true;
   for (const [name, file] of files) {
-    const { comparison, notice } = await call("PUT", "file", file, name);
+    const { comparison, notice } = await call("PUT", "file", file.slice(0, MAX_FILE_BYTES + 1), name);
     if (notice !== undefined) fill($("learnt"), genuine(notice)).hidden = false;
     if (comparison !== undefined) fill($("learnt"), comparison.map((line) => el("p", {}, line))).hidden = false;
   }
@@ -75,7 +79,7 @@ function askForColumns({ header, rows, columns }) {
     const chosen = choices.filter((choice) => choice.value).map((choice) => [choice.value, choice.name]);
     const columns = Object.fromEntries(chosen);
     if (Object.keys(columns).length < chosen.length) throw new Error("Two columns have the same choice.");
-    await change("POST", "mapping", { columns, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value });
+    await change("POST", "mapping", { columns, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value || null });
     $("mapping").close();
   }, $("mapping-alert"));
   $("mapping-alert").hidden = true;
@@ -120,6 +124,13 @@ function showEncodingQuestion(encodings) {
   $("encodings").hidden = encodings === null;
 }
 
+const answerDates = (order) => guarded(() => change("POST", "dates", order));
+
+function showDateQuestion(isAsked) {
+  fill($("date-rows"), Object.entries(DATE_ORDERS).map(([order, text]) => el("button", { onclick: answerDates(order) }, text)));
+  $("dates").hidden = !isAsked;
+}
+
 /** What sending would do to the book that is saved. Dropped invoices are always shown. */
 function changeLists({ added, before, changed, dropped }) {
   const row = (invoice, amount = invoice.amount) => [invoice.side, invoice.name || invoice.counterparty, invoice.number, amount];
@@ -141,6 +152,7 @@ function showLists(review) {
   const forget = (name) => link("Forget", guarded(() => change("DELETE", "contact", undefined, name)));
   const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
   const meanings = review.meanings.map(([question, isDebt]) => [describe(question), isDebt ? "A debt" : "No debt", link("Forget", answer(question, null))]);
+  if (review.date_order) meanings.push(["03/04", DATE_ORDERS[review.date_order], link("Forget", answerDates(null))]);
   fill($("lists"), findings, review.changes && changeLists(review.changes),
     list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
     list("remembered", "Remembered contacts", contacts.length, null, contacts),

@@ -1,0 +1,121 @@
+//! Files that are built to take time or memory. Without its bound, each takes gigabytes, or minutes to years.
+
+mod writers;
+
+use std::sync::Mutex;
+
+use gridlock_bookkeeping::{Firm, MAX_FILE_BYTES, Settings, Source, import};
+use peak_alloc::PeakAlloc;
+
+use self::writers::{UBL, factur_x, pdf, stream, workbook_of};
+
+#[global_allocator]
+static MEMORY: PeakAlloc = PeakAlloc;
+/// Memory is counted for the whole process.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+const HEADER: &str = "side,counterparty,number,amount\n";
+
+/// Reading the file must take at most so many MiB, and give this first finding.
+#[track_caller]
+fn check(mebibytes: usize, code: &str, file: impl FnOnce() -> Vec<u8>) {
+    let _alone = ONE_AT_A_TIME.lock();
+    let source = Source::new("file", file());
+    let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    MEMORY.reset_peak_usage();
+    let before = MEMORY.current_usage();
+    let import = import(&[source], firm, &Settings::default());
+    let taken = MEMORY.peak_usage().saturating_sub(before) >> 20;
+    assert!(taken <= mebibytes, "it took {taken} MiB");
+    assert_eq!(import.findings[0].problem.code(), code);
+}
+
+/// The only finding of an e-invoice that is read.
+const READ: &str = "payments_unknown";
+
+#[test]
+fn a_pdfs_pages_and_tables_are_not_walked() {
+    for leaves in ["[]", "[<</Type/Page>>]"] {
+        check(8, READ, || {
+            let mut objects = factur_x(UBL.as_bytes());
+            objects[1] = b"<</Type/Pages/Kids 5 0 R>>".into();
+            let level = |next| format!("[{}]", format!("<</Type/Pages/Kids {next} 0 R>>").repeat(2)).into();
+            objects.extend((6..54).map(level).chain([leaves.into()]));
+            pdf(&objects)
+        });
+    }
+    check(8, "unsupported_file", || {
+        let table = stream("/Type/XRef/W[0 1 0]/Size 30000000/Root 1 0 R", &vec![0; 30_000_000]);
+        [b"%PDF-1.7\n1 0 obj", &table[..], b"\nendobj\nstartxref\n9\n%%EOF\n"].concat()
+    });
+    // The length of each stream of objects is in the next.
+    check(32, "unsupported_file", || {
+        let link =
+            |i| format!("<</Type/ObjStm/N 1/First 8/Length {} 0 R>>stream\n{i} 0 9\nendstream", i + 1).into();
+        pdf(&Vec::from_iter((50_000..70_000).map(link)))
+    });
+}
+
+#[test]
+fn a_pdf_unpacks_only_so_far() {
+    let spaces = || vec![b' '; 100 << 20];
+    check(32, "too_big", || pdf(&factur_x(&spaces())));
+    check(32, "too_big", || pdf(&[stream("/Type/ObjStm/N 1/First 4", &spaces())]));
+    // Objects inside each other, and many that begin at one place.
+    check(8, "too_big", || pdf(&[["1 0 obj(".repeat(50_000), ")".repeat(50_000)].concat().into()]));
+    check(32, "too_big", || {
+        let content = format!("{}({})", "1 0 ".repeat(100_000), "a".repeat(500_000));
+        pdf(&[stream("/Type/ObjStm/N 100000/First 400000", content.as_bytes())])
+    });
+}
+
+#[test]
+fn an_attachment_is_found_in_any_layout_unless_there_are_two() {
+    check(8, READ, || {
+        let content = b"7 0 8 30 <</UF 8 0 R/EF<</UF 2 0 R>>>> (factur-x.xml)";
+        pdf(&[stream("/Type/ObjStm/N 2/First 9", content), stream("", UBL.as_bytes())])
+    });
+    for (amount, code) in [("647.9", READ), ("9999", "unsupported_file")] {
+        let update = stream("", UBL.replace("647.9", amount).as_bytes());
+        check(8, code, || [pdf(&factur_x(UBL.as_bytes())), b"\n4 0 obj".into(), update].concat());
+    }
+}
+
+#[test]
+fn a_workbook_unpacks_and_is_copied_only_so_far() {
+    let string = |length| format!("<si><t>{}</t></si>", "\"".repeat(length));
+    let row = "<row><c t='s'><v>0</v></c></row>";
+    check(32, "too_big", || workbook_of(1, &row.repeat(250), &string(1_000_000), ""));
+    check(64, "too_big", || workbook_of(1, row, &string(100 << 20), ""));
+    let cells = format!("<row>{}</row>", "<c/>".repeat(400_000));
+    check(32, "too_big", || workbook_of(5000, &cells, "", ""));
+    check(32, "unsupported_file", || workbook_of(256, &cells, "", ""));
+    check(32, "too_big", || {
+        let font = format!("<fonts><font><name val='{}'/></font></fonts>", "a".repeat(500_000));
+        workbook_of(1, row, "", &format!("{font}<cellXfs>{}</cellXfs>", "<xf fontId='0'/>".repeat(5000)))
+    });
+}
+
+#[test]
+fn an_einvoices_work_does_not_grow_with_its_square() {
+    let with = |old: &str, more: String| UBL.replacen(old, &format!("{old}{more}"), 1).into_bytes();
+    let root = "<!-- Only the terms that are read, and a few that could be mistaken for them. -->";
+    check(32, "bad_xml", || with(root, "<a/>".repeat(4_000_000)));
+    check(64, READ, || with("<cac:PartyTaxScheme>", "<cbc:CompanyID/>".repeat(200_000)));
+    check(100, READ, || with(root, format!("<a>{}</a>", "aaaaaaaaaa<![CDATA[a]]>".repeat(400_000))));
+    check(32, "bad_xml", || {
+        let attributes = String::from_iter((0..250).map(|i| format!(" n:a{i}=''")));
+        let inside = format!("<a{attributes}/>").repeat(1000);
+        with(root, format!("<a xmlns:n='{}'>{inside}</a>", "u".repeat(1 << 20)))
+    });
+}
+
+#[test]
+fn a_table_has_only_so_many_rows_and_cells_and_copies_only_short_ones() {
+    check(1, "too_big", || vec![b'\n'; MAX_FILE_BYTES + 1]);
+    check(200, "too_big", || format!("{HEADER}{}", "a\n".repeat(10_000_000)).into());
+    check(8, "too_big", || format!("{HEADER}a{}", ",".repeat(30_000_000)).into());
+    check(32, "unknown_contact", || {
+        format!("A/P Aging\nNum,Open Balance\n{}\n{}", "a".repeat(1 << 20), "1,1\n".repeat(3000)).into()
+    });
+}

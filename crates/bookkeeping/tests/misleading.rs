@@ -1,0 +1,184 @@
+//! Files that could be read with a wrong side, amount, currency, number or date. Each is read rightly or not at all.
+
+mod writers;
+
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_bookkeeping::{DateOrder, Field, Firm, Mapping, Settings, Severity, Source, import};
+
+use self::writers::{UBL, workbook};
+
+const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+
+fn settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.set_contact("Mill", Some("DE1")).unwrap();
+    for amount in ["Open", "Open (HUF)"] {
+        let columns = [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, amount)];
+        let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+        settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    }
+    settings
+}
+
+/// The invoices, and then the codes of all findings but the notes.
+fn read_with(settings: &Settings, side: Option<Side>, file: impl Into<Vec<u8>>) -> String {
+    let import = import(&[Source { side, ..Source::new("file", file.into()) }], FIRM, settings);
+    let invoices = import.items.iter().map(|item| &item.invoice);
+    let invoices = invoices.map(|it| format!("{:?} {} {} {}", it.side, it.number, it.amount_cents, it.due));
+    let problems = import.findings.iter().map(|it| &it.problem).filter(|it| it.severity() != Severity::Note);
+    let all = invoices.map(|it| it.trim().to_owned()).chain(problems.map(|it| it.code().to_owned()));
+    Vec::from_iter(all).join(", ")
+}
+
+fn read(file: impl Into<Vec<u8>>) -> String {
+    read_with(&settings(), Some(Payable), file)
+}
+
+fn einvoice(old: &str, new: &str) -> String {
+    assert!(UBL.contains(old), "{old}");
+    read(UBL.replace(old, new))
+}
+
+#[test]
+fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
+    let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
+    let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));
+    assert_eq!(read(Some(Receivable), ""), "Receivable 1 100, mixed_sides");
+    assert_eq!(read(Some(Payable), ""), "Payable 2 200, mixed_sides");
+    assert_eq!(read(None, "A/P Aging Detail"), "Payable 2 200, unknown_side");
+}
+
+#[test]
+fn a_side_is_not_taken_from_a_title_that_may_mean_either() {
+    for title in ["Open invoices", "Customer Care Ltd"] {
+        assert_eq!(
+            read_with(&settings(), None, format!("{title}\nFirm,Ref,Open\nMill,1,1.00")),
+            "unknown_side"
+        );
+    }
+    assert_eq!(read("Firm,Ref,Open,Side\nMill,1,1.00,receivable"), "Receivable 1 100");
+    assert_eq!(read("Firm,Ref,Open,S/H\nMill,1,1.00,S"), "unknown_meaning");
+}
+
+#[test]
+fn the_order_of_day_and_month_is_proven_or_asked() {
+    let file = |dates: &[&str]| {
+        let rows = dates.iter().zip(1..).map(|(due, number)| format!("{number},Mill,{due},1.00\n"));
+        format!("Num,Vendor,Due Date,Open Balance\n{}", String::from_iter(rows))
+    };
+    assert_eq!(read(file(&["04/02/2027"])), "unknown_date_order");
+    let answered = Settings { date_order: Some(DateOrder::DayFirst), ..settings() };
+    assert_eq!(read_with(&answered, None, file(&["04/02/2027"])), "Payable 1 100 2027-02-04");
+    assert!(read_with(&answered, None, file(&["04/02/2027", "04/13/2027"])).contains("2027-04-02"));
+    // A spreadsheet has turned some of these round.
+    assert!(read(file(&["13/02/2027", "02/13/2027", "04/02/2027"])).ends_with("unreadable_date"));
+
+    for date in ["2027-02-04T00:00:00", "2027-02-04Z", "20270204T0900", "04.02.2027", "4-OCT-27"] {
+        let day = if date.contains("OCT") { "2027-10-04" } else { "2027-02-04" };
+        assert_eq!(read(file(&[date])), format!("Payable 1 100 {day}"), "{date}");
+    }
+    for date in ["46057", "31/02/2027", "27-02-04", "4/2/202", "4 marraskuuta 2027", "04022027"] {
+        assert_eq!(read(file(&[date])), "unreadable_date", "{date}");
+    }
+}
+
+#[test]
+fn an_einvoices_due_date_is_read_or_refused() {
+    let with = |more: &str| einvoice("</Invoice>", &format!("{more}</Invoice>"));
+    for more in [
+        "<cbc:DueDate>2027-02-01Z</cbc:DueDate>",
+        "<cac:PaymentMeans><cbc:PaymentDueDate>2027-02-01+01:00</cbc:PaymentDueDate></cac:PaymentMeans>",
+    ] {
+        assert_eq!(with(more), "Payable P-2026-118 64790 2027-02-01");
+    }
+    assert_eq!(with("<cbc:DueDate>02/01/2027</cbc:DueDate>"), "unreadable_date");
+}
+
+#[test]
+fn another_currency_is_seen_wherever_it_is_named() {
+    for file in [
+        "Firm,Ref,Open,Currency\nMill,1,100000.00,HUF",
+        "Firm;Ref;Open;Währung\nMill;1;100000,00;HUF",
+        "Firm,Ref,Open (HUF)\nMill,1,100000.00",
+        "All amounts in HUF\nFirm,Ref,Open\nMill,1,100000.00",
+        "Firm,Ref,Open,Currency\nMill,1,$10.00,EUR",
+    ] {
+        assert_eq!(read(file), "other_currency", "{file}");
+    }
+    assert_eq!(read("Firm,Ref,Open,Currency\nMill,1,€1.00,EUR"), "Payable 1 100");
+    let rows =
+        ["Firm|Ref|Open", "Mill|1|=1:[$$-409]0.00", "Mill|2|=2:0.00\\ [$€-407]", "Mill|3|=3:0\\ \\F\\t"];
+    assert_eq!(read(workbook(&rows)), "Payable 2 200, other_currency, other_currency");
+    assert_eq!(einvoice("\"EUR\">647.9", "\"HUF\">647.9"), "other_currency");
+    assert_eq!(einvoice(">EUR<", "><"), "missing_field");
+}
+
+#[test]
+fn a_workbooks_numbers_are_not_read_as_its_texts_are() {
+    let rows = ["Firm|Ref|Open", "Mill|1|=119.595", "Mill|2|1.890,40", "Mill|3|=12.5", "Mill|=2026.10|=1"];
+    assert_eq!(read(workbook(&rows)), "Payable 2 189040, Payable 3 1250, bad_amount, damaged_number");
+}
+
+#[test]
+fn a_comma_or_a_quotation_mark_does_not_cut_an_amount() {
+    let read = |rows: &str| read(format!("Firm,Ref,Open,Note\n{rows}"));
+    for row in ["Mill,1,1,250.00,", "Mill,1,12,50,", "Mill,1,1,250,", "Mill,1,1,250.00"] {
+        assert_eq!(read(row), "bad_amount", "{row}");
+    }
+    assert_eq!(read("Mill,1,1.00,\nMill,2,3,4.00,"), "Payable 1 100, bad_row");
+    assert_eq!(read("Mill,1,1.00,,\nMill,2,2.00,,"), "Payable 1 100, Payable 2 200");
+    assert_eq!(read("Mill,\"1,1.00,\nMill,\"2,2.00,"), "bad_row");
+}
+
+#[test]
+fn nothing_is_read_from_one_of_two_places() {
+    assert_eq!(read("Firm,Ref,Open,Open\nMill,1,1.00,2.00"), "ambiguous");
+    let amount = "<cbc:PayableAmount ";
+    assert_eq!(einvoice(amount, &format!("<PayableAmount>9000</PayableAmount>{amount}")), "ambiguous");
+}
+
+#[test]
+fn an_einvoices_values_are_read_whole() {
+    for inside in ["<!---->", "<?a b?>", "<a/>"] {
+        assert_eq!(einvoice("647.9", &format!("1{inside}000.00")), "Payable P-2026-118 100000");
+        assert_eq!(einvoice("P-2026-118", &format!("4{inside}2")), "Payable 42 64790");
+    }
+    assert_eq!(einvoice("647.9", "1,250"), "bad_amount");
+    for payee in [
+        "<PartyName><Name><!---->Bank</Name></PartyName>",
+        "<PartyIdentification><ID>7</ID></PartyIdentification>",
+    ] {
+        assert_eq!(
+            einvoice("</Invoice>", &format!("<PayeeParty>{payee}</PayeeParty></Invoice>")),
+            "assigned"
+        );
+    }
+}
+
+/// The answer would be remembered under that name, and would redirect the id.
+#[test]
+fn a_supplier_that_calls_itself_by_anothers_id_is_not_asked_about() {
+    let file = UBL.replace("DE 855 555 555", "").replace("Brandt &amp; Sons Packaging", "DE526003832");
+    assert_eq!(read(file), "missing_field");
+}
+
+#[test]
+fn sums_are_told_from_invoices_and_checked() {
+    let read = |rows: &str| read(format!("Ref;Firm;Open\n{rows}"));
+    assert_eq!(
+        read("SUMMER-12;Mill;1,00\nTotal 13;Mill;2,00\nTOTALLY;Mill;3,00\nTotal;;6,00"),
+        "Payable SUMMER-12 100, Payable Total 13 200, Payable TOTALLY 300"
+    );
+    for label in ["Summe", "Gesamtergebnis", "Skupaj:", "Summe offene Posten"] {
+        assert_eq!(read(&format!("1;Mill;5,00\n{label};;9.999,00")), "Payable 1 500, wrong_total", "{label}");
+    }
+    let groups = "1;Mill;1,00\nSumme;;1,00\n2;Mill;2,00\nSumme;;2,00\nGesamt;;3,00";
+    assert_eq!(read(groups), "Payable 1 100, Payable 2 200");
+}
+
+#[test]
+fn a_suppliers_pdf_is_never_read_as_a_table() {
+    let rows = "side,counterparty,number,amount\npayable,DE1,1,1.00\n";
+    assert_eq!(read(format!("{rows}\"\n%PDF-1.7")), "unsupported_file");
+    assert!(import(&[Source::new("invoice.PDF", rows.into())], FIRM, &settings()).items.is_empty());
+}

@@ -1,0 +1,85 @@
+//! Small workbooks and PDFs, made to order.
+
+#![allow(dead_code, reason = "each test uses some")]
+
+use std::io::{Cursor, Write};
+
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
+
+pub const UBL: &str = include_str!("../fixtures/einvoices/ubl.xml");
+
+/// Cells are parted by `|`. One like `=12.5` or `=12.5:FORMAT` is a number.
+pub fn workbook(rows: &[&str]) -> Vec<u8> {
+    let (mut sheet, mut formats, mut styles, mut count) =
+        (String::new(), String::new(), "<xf/>".to_owned(), 0);
+    for row in rows {
+        sheet += "<row>";
+        for cell in row.split('|') {
+            sheet += &match cell.strip_prefix('=').map(|it| it.split_once(':').unwrap_or((it, "0.00"))) {
+                None => format!("<c t='inlineStr'><is><t>{cell}</t></is></c>"),
+                Some((number, format)) => {
+                    count += 1;
+                    formats += &format!("<numFmt numFmtId='{}' formatCode='{format}'/>", 200 + count);
+                    styles += &format!("<xf numFmtId='{}'/>", 200 + count);
+                    format!("<c s='{count}'><v>{number}</v></c>")
+                }
+            };
+        }
+        sheet += "</row>";
+    }
+    workbook_of(1, &sheet, "", &format!("<numFmts>{formats}</numFmts><cellXfs>{styles}</cellXfs>"))
+}
+
+/// All its sheets name one part, with these rows.
+pub fn workbook_of(sheets: usize, rows: &str, strings: &str, styles: &str) -> Vec<u8> {
+    let link = |kind, to| {
+        format!(
+            "<Relationships><Relationship Id='r' Type='a/relationships/{kind}' Target='{to}'/></Relationships>"
+        )
+    };
+    let sheets = String::from_iter((0..sheets).map(|i| format!("<sheet name='s{i}' r:id='r'/>")));
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, xml) in [
+        ("_rels/.rels", link("officeDocument", "xl/workbook.xml")),
+        ("xl/workbook.xml", format!("<workbook><sheets>{sheets}</sheets></workbook>")),
+        ("xl/_rels/workbook.xml.rels", link("worksheet", "s.xml")),
+        ("xl/s.xml", format!("<worksheet><sheetData>{rows}</sheetData></worksheet>")),
+        ("xl/sharedStrings.xml", format!("<sst>{strings}</sst>")),
+        ("xl/styles.xml", format!("<styleSheet>{styles}</styleSheet>")),
+    ] {
+        zip.start_file(name, SimpleFileOptions::DEFAULT).unwrap();
+        zip.write_all(xml.as_bytes()).unwrap();
+    }
+    zip.finish().unwrap().into_inner()
+}
+
+/// Its objects are numbered from 1, and the first is its catalogue.
+pub fn pdf(objects: &[Vec<u8>]) -> Vec<u8> {
+    let (mut file, mut table) = (b"%PDF-1.7\n".to_vec(), String::new());
+    for (number, object) in (1..).zip(objects) {
+        table += &format!("{:010} 00000 n \n", file.len());
+        file.extend([format!("{number} 0 obj\n").as_bytes(), object, b"\nendobj\n"].concat());
+    }
+    let (size, at) = (objects.len() + 1, file.len());
+    write!(file, "xref\n0 {size}\n0000000000 65535 f \n{table}").unwrap();
+    write!(file, "trailer<</Size {size}/Root 1 0 R>>\nstartxref\n{at}\n%%EOF").unwrap();
+    file
+}
+
+/// A compressed stream.
+pub fn stream(entries: &str, content: &[u8]) -> Vec<u8> {
+    let data = miniz_oxide::deflate::compress_to_vec_zlib(content, 6);
+    let head = format!("<<{entries}/Filter/FlateDecode/Length {}>>stream\n", data.len());
+    [head.as_bytes(), &data, b"\nendstream"].concat()
+}
+
+/// The objects of a Factur-X file. The last is the attachment.
+pub fn factur_x(xml: &[u8]) -> Vec<Vec<u8>> {
+    vec![
+        b"<</Type/Catalog/Pages 2 0 R/Names<</EmbeddedFiles<</Names[(factur-x.xml) 3 0 R]>>>>>>".into(),
+        b"<</Type/Pages/Kids[]/Count 0>>".into(),
+        b"<</Type/Filespec/F(factur-x.xml)/EF<</F 4 0 R>>>>".into(),
+        stream("", xml),
+    ]
+}

@@ -1,0 +1,19 @@
+# A small file hung the importer, or took all memory
+
+**How it showed.** A PDF of 4.7 kB, whose page tree had 2⁴⁸ paths, never finished. Others took gigabytes: a table of objects of 58 kB, a chain of lengths, a Factur-X file of 1 MB, a workbook of 2 kB with one long shared
+string, and one whose 5,000 sheets named one part. `watch` hung without a word, so it sent no book and told of no setoff, and a paid invoice was set off.
+
+**Cause.** The libraries for PDF and XLSX bound nothing, and the importer bounded only the compressed size. Reading the rest showed more of the kind: a font's name is copied for each style, a heading for each row below it,
+and an e-invoice's work grew with the square of its tax ids, and with the length of a namespace.
+
+**Fix.** `bookkeeping/src/bounds.rs` has the bounds, and [the guide](../docs/bookkeeper.md#what-it-reads) states them. A file beyond one gets the error `too_big`.
+
+- A PDF is no longer opened as a document. Its objects are found by a scan, and only streams of objects and the attachment are unpacked, with a limit. Every byte that is read counts against a budget. The scan also sees
+  objects that an update replaced, so a file with two different invoices is refused.
+- A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
+- Rows, cells, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
+
+Four real Factur-X and ZUGFeRD files read as before, also when qpdf and MuPDF had rewritten them with object streams, linearised them or updated them. Encrypted copies, which PDF/A forbids, are now refused.
+
+**Tests.** `bookkeeping/tests/bounds.rs` counts the memory for each such file. The fuzzers had allowed 64 MiB to 1 GiB and 2,000 bytes a byte, and had no input that multiplies work. They now start from such files, and bound time too.
+The test of streams that are compressed twice now expects a refusal only where the stream would be unpacked.
