@@ -4,7 +4,7 @@
 
 | It did | Now |
 |---|---|
-| The answer "receivables" made rows of type Bill receivables, and "payables" did the reverse to Invoice | The error `mixed_sides` |
+| The answer "receivables" made rows of type Bill receivables, and "payables" did the reverse to Invoice. An answer also overrode a title, a heading or a sheet's name | The error `mixed_sides` |
 | A title such as "Open invoices", or a firm called "Customer Care", chose the side. An unchosen column "Side" or "S/H" was ignored | Asked, or read |
 | 04/02/2027 was read by the package's usual order | Asked once (`gridlock-firm dates`), unless the file proves it. Dates with full stops have the day first |
 | `2027-02-01Z` and `2027-02-01T00:00:00` were no date, nor was UBL's `PaymentDueDate`, so a bill did not drop out | Read |

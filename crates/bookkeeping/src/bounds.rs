@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use crate::settings::key;
+
 /// The most that a file may hold, and that a workbook may unpack to.
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 /// In one CSV file, or in all sheets of a workbook. Blank rows do not count.
@@ -36,10 +38,14 @@ impl Room {
 /// A value from a file as it is kept: trimmed, short, and on one line. What was cut is no amount and no date.
 pub(crate) fn value(text: &str) -> Cow<'_, str> {
     let text = text.trim();
-    if text.len() > MAX_VALUE_BYTES {
-        return format!("{}…", one_line(&text[..text.floor_char_boundary(MAX_VALUE_BYTES)])).into();
+    // A ligature may stand for fifteen letters, and counts as those.
+    let mut room = Room(MAX_VALUE_BYTES);
+    let size =
+        |c: char| if c < '\u{2000}' { c.len_utf8() } else { key(&c.to_string()).chars().count().max(3) };
+    match text.char_indices().find(|&(_, c)| room.take(size(c)).is_err()) {
+        Some((end, _)) => format!("{}…", one_line(&text[..end])).into(),
+        None => one_line(text),
     }
-    one_line(text)
 }
 
 /// With a space for each character that could begin a line, steer a terminal, or reverse the text after it.

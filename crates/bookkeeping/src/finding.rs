@@ -66,7 +66,7 @@ pub enum Problem {
     #[error("the file does not say whether these are payables or receivables. Please choose")]
     UnknownSide,
     #[error(
-        "a row of type \"{0}\" may not be on the side that was chosen for this file. Export payables and receivables apart"
+        "\"{0}\" speaks against the side that was chosen for this file. Give payables and receivables as two files"
     )]
     MixedSides(String),
     #[error(

@@ -82,10 +82,10 @@ impl Source {
         let reading = match self.content(settings) {
             Ok(Content::Table(text)) => table::read_text(&text, self.side, settings),
             Ok(Content::Workbook(sheets)) => {
-                let read = |(name, rows): &(String, Vec<Row>)| {
+                let read = |(sheet, rows): &(String, Vec<Row>)| {
                     let name =
-                        if sheets.len() > 1 { format!("{}[{name}]", self.name) } else { self.name.clone() };
-                    (name, table::read_sheet(rows, self.side, settings))
+                        if sheets.len() > 1 { format!("{}[{sheet}]", self.name) } else { self.name.clone() };
+                    (name, table::read_sheet(sheet, rows, self.side, settings))
                 };
                 return sheets.iter().map(read).collect();
             }

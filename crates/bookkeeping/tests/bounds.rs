@@ -115,7 +115,10 @@ fn a_table_has_only_so_many_rows_and_cells_and_copies_only_short_ones() {
     check(1, "too_big", || vec![b'\n'; MAX_FILE_BYTES + 1]);
     check(200, "too_big", || format!("{HEADER}{}", "a\n".repeat(10_000_000)).into());
     check(8, "too_big", || format!("{HEADER}a{}", ",".repeat(30_000_000)).into());
-    check(32, "unknown_contact", || {
-        format!("A/P Aging\nNum,Open Balance\n{}\n{}", "a".repeat(1 << 20), "1,1\n".repeat(3000)).into()
-    });
+    for letter in ["a", "\u{fdfa}"] {
+        check(8, "unknown_contact", || {
+            format!("A/P Aging\nNum,Open Balance\n{}\n{}", letter.repeat(1 << 18), "1,1\n".repeat(3000))
+                .into()
+        });
+    }
 }

@@ -49,6 +49,20 @@ fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
 }
 
 #[test]
+fn one_answer_does_not_override_a_title_a_heading_or_a_sheets_name() {
+    assert_eq!(read("Aged Receivables\nFirm,Ref,Open\nMill,1,1.00"), "mixed_sides");
+    let parts = "Firm,Ref,Open\nPayables,,\nMill,1,1.00\nAccounts receivable,,\nMill,2,2.00";
+    assert_eq!(read(parts), "Payable 1 100, mixed_sides");
+    let cells = |row: [&str; 3]| String::from_iter(row.map(|it| format!("<c t='str'><v>{it}</v></c>")));
+    let rows =
+        format!("<row>{}</row><row>{}</row>", cells(["Firm", "Ref", "Open"]), cells(["Mill", "1", "1"]));
+    assert_eq!(
+        read(writers::with_sheets(&["Payables", "Debtors"], &rows, "", "")),
+        "Payable 1 100, mixed_sides"
+    );
+}
+
+#[test]
 fn a_side_is_not_taken_from_a_title_that_may_mean_either() {
     for title in ["Open invoices", "Customer Care Ltd"] {
         assert_eq!(

@@ -89,10 +89,13 @@ pub(crate) fn read_text(text: &str, side: Option<Side>, settings: &Settings) -> 
     }
 }
 
-pub(crate) fn read_sheet(rows: &[Row], side: Option<Side>, settings: &Settings) -> Reading {
+pub(crate) fn read_sheet(name: &str, rows: &[Row], side: Option<Side>, settings: &Settings) -> Reading {
     let top = &rows[..rows.len().min(TOP_ROWS)];
     match Layout::find(top, &settings.mappings) {
-        Some(layout) => read(rows, &layout, false, side, settings),
+        Some(layout) => {
+            let layout = Layout { side: layout.side.or(side_of_label(name)), ..layout };
+            read(rows, &layout, false, side, settings)
+        }
         None => unknown_columns([top].into_iter()),
     }
 }
@@ -182,6 +185,8 @@ impl Table<'_> {
         let mut headings = Vec::new();
         // Since the top, and since the last total. They are unknown once an amount could not be read.
         let (mut all_cents, mut recent_cents) = (Some(0i128), Some(0i128));
+        // The last heading that names a side.
+        let mut part = "";
         let mut is_side_reported = false;
         for (row, role) in body.iter().zip(self.roles(body)) {
             let amount_cents = self.amount(row).ok().map(|amount| i128::from(amount.cents));
@@ -190,7 +195,7 @@ impl Table<'_> {
                     for sum in [&mut all_cents, &mut recent_cents] {
                         *sum = sum.zip(amount_cents).map(|(sum, cents)| sum + cents);
                     }
-                    match self.record(row, headings.last().copied(), &mut reading.problems) {
+                    match self.record(row, headings.last().copied(), part, &mut reading.problems) {
                         Ok(record) => reading.records.push(record),
                         Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
                         Err(problem) => reading.problems.push((row.line, problem)),
@@ -198,7 +203,10 @@ impl Table<'_> {
                     continue;
                 }
                 Role::FurtherItem => {}
-                Role::Heading(heading) => headings.push(heading),
+                Role::Heading(heading) => {
+                    headings.push(heading);
+                    part = side_of_label(heading).map_or(part, |_| heading);
+                }
                 Role::Total => {
                     headings.pop();
                     if let Some((stated, summed)) = amount_cents.zip(recent_cents.replace(0))
@@ -350,6 +358,7 @@ impl Table<'_> {
         &self,
         row: &Row,
         heading: Option<&str>,
+        part: &str,
         notes: &mut Vec<(usize, Problem)>,
     ) -> Result<Record, Problem> {
         let cell = |field| self.layout.cell(row, field);
@@ -374,7 +383,7 @@ impl Table<'_> {
         let may_be_sent = amount.cents != 0 && matches!(kind, Kind::Invoice);
         let mut date = |field| if may_be_sent { self.date(row, field, notes) } else { Ok(None) };
         if may_be_sent {
-            self.check_side(row, side)?;
+            self.check_side(row, part, side)?;
         }
         Ok(Record {
             line: row.line,
@@ -404,17 +413,19 @@ impl Table<'_> {
         }
     }
 
-    /// One side for the whole file is wrong if a row's type speaks against it.
-    fn check_side(&self, row: &Row, side: Side) -> Result<(), Problem> {
+    /// One side for the whole file is wrong if a row's type, the part that it is in, or the title speaks against it.
+    fn check_side(&self, row: &Row, part: &str, side: Side) -> Result<(), Problem> {
         let kind = self.layout.cell(row, Field::Type);
         let of_type = side_of_type(kind)
             .or((self.has_both_sides && key(kind) == "INVOICE").then_some(Side::Receivable));
-        if self.layout.columns.contains_key(&Field::Side) || of_type.is_none_or(|it| it == side) {
-            Ok(())
-        } else if self.is_side_chosen {
-            Err(Problem::MixedSides(kind.to_owned()))
-        } else {
-            Err(Problem::UnknownSide)
+        let of_title = self.layout.side.filter(|_| of_type.is_none() && part.is_empty());
+        let title = if side == Side::Payable { "Receivables" } else { "Payables" };
+        let hints = [(kind, of_type), (part, side_of_label(part)), (title, of_title)];
+        match hints.into_iter().find(|(_, hint)| hint.is_some_and(|it| it != side)) {
+            _ if self.layout.columns.contains_key(&Field::Side) => Ok(()),
+            Some((words, _)) if self.is_side_chosen => Err(Problem::MixedSides(words.to_owned())),
+            Some(_) => Err(Problem::UnknownSide),
+            None => Ok(()),
         }
     }
 
@@ -480,5 +491,17 @@ fn side_of_type(text: &str) -> Option<Side> {
         Some(Side::Receivable)
     } else {
         None
+    }
+}
+
+/// Of a heading or a sheet's name. Only the whole text counts, since it may be a firm's name.
+fn side_of_label(text: &str) -> Option<Side> {
+    match key(text).trim_start_matches("ACCOUNTS").trim_start_matches("OPEN").trim_start_matches("AGED") {
+        "PAYABLE" | "PAYABLES" | "AP" | "BILLS" | "CREDITORS" | "SUPPLIERS" | "VENDORS" | "KREDITOREN"
+        | "VERBINDLICHKEITEN" => Some(Side::Payable),
+        "RECEIVABLE" | "RECEIVABLES" | "AR" | "DEBTORS" | "CUSTOMERS" | "DEBITOREN" | "FORDERUNGEN" => {
+            Some(Side::Receivable)
+        }
+        _ => None,
     }
 }

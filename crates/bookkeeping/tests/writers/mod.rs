@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test uses some")]
 
+use std::fmt::Display;
 use std::io::{Cursor, Write};
 
 use zip::ZipWriter;
@@ -33,12 +34,17 @@ pub fn workbook(rows: &[&str]) -> Vec<u8> {
 
 /// All its sheets name one part, with these rows.
 pub fn workbook_of(sheets: usize, rows: &str, strings: &str, styles: &str) -> Vec<u8> {
+    with_sheets(&Vec::from_iter((0..sheets).map(|i| format!("s{i}"))), rows, strings, styles)
+}
+
+/// The same with their names.
+pub fn with_sheets(names: &[impl Display], rows: &str, strings: &str, styles: &str) -> Vec<u8> {
     let link = |kind, to| {
         format!(
             "<Relationships><Relationship Id='r' Type='a/relationships/{kind}' Target='{to}'/></Relationships>"
         )
     };
-    let sheets = String::from_iter((0..sheets).map(|i| format!("<sheet name='s{i}' r:id='r'/>")));
+    let sheets = String::from_iter(names.iter().map(|name| format!("<sheet name='{name}' r:id='r'/>")));
     let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
     for (name, xml) in [
         ("_rels/.rels", link("officeDocument", "xl/workbook.xml")),
