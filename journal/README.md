@@ -48,6 +48,7 @@ Servers:
 
 Firms:
 
+- [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
 - [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
 - [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)

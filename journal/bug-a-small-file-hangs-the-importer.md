@@ -12,8 +12,9 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
   objects that an update replaced, so a file with two different invoices is refused.
 - A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
 - Rows, cells, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
+- `watch` waits 20 s for files to stop changing, and then tells of that as a problem. It had waited for good.
 
 Four real Factur-X and ZUGFeRD files read as before, also when qpdf and MuPDF had rewritten them with object streams, linearised them or updated them. Encrypted copies, which PDF/A forbids, are now refused.
 
-**Tests.** `bookkeeping/tests/bounds.rs` counts the memory for each such file. The fuzzers had allowed 64 MiB to 1 GiB and 2,000 bytes a byte, and had no input that multiplies work. They now start from such files, and bound time too.
+**Tests.** `bookkeeping/tests/bounds.rs` counts the memory for each such file, and `watch_tells_of_a_setoff_and_of_the_problem_whatever_is_in_its_folder` runs `watch`. The fuzzers had allowed 64 MiB to 1 GiB and 2,000 bytes a byte, and had no input that multiplies work. They now start from such files, and bound time too.
 The test of streams that are compressed twice now expects a refusal only where the stream would be unpacked.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id};
-use gridlock_bookkeeping::{Differences, Money};
+use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,16 @@ impl PartnerList {
         Ok(Self { invoices: open.into_iter().map(mirrored).collect(), from, to, after_run })
     }
 
+    /// The partner wrote it, so its texts are kept as those of any other file are.
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        serde_json::from_slice(bytes).ok()
+        let mut list: Self = serde_json::from_slice(bytes.get(..MAX_FILE_BYTES).unwrap_or(bytes)).ok()?;
+        let invoices = list.invoices.iter_mut();
+        let texts = invoices
+            .flat_map(|it| [&mut it.counterparty, &mut it.number, &mut it.name, &mut it.issued, &mut it.due]);
+        for text in texts.chain([&mut list.from, &mut list.to]) {
+            *text = kept_value(text).into_owned();
+        }
+        Some(list)
     }
 
     pub async fn compare(self, session: &Session) -> Result<Comparison> {

@@ -14,12 +14,18 @@ pub(crate) fn program() -> &'static str {
     PROGRAM_NAME.get().unwrap_or(&"gridlock firm")
 }
 
+/// Names and numbers come from other firms' files, and must not steer the terminal. They are kept to one line where they
+/// are read, so the line breaks here are the program's own.
+pub(crate) fn printable(text: &str) -> String {
+    Vec::from_iter(text.split('\n').map(gridlock_bookkeeping::one_line)).join("\n")
+}
+
 /// Prints a command's error, if it has one.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", printable(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -36,7 +36,7 @@ impl Room {
 }
 
 /// A value from a file as it is kept: trimmed, short, and on one line. What was cut is no amount and no date.
-pub(crate) fn value(text: &str) -> Cow<'_, str> {
+pub fn value(text: &str) -> Cow<'_, str> {
     let text = text.trim();
     // A ligature may stand for fifteen letters, and counts as those.
     let mut room = Room(MAX_VALUE_BYTES);

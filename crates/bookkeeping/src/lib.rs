@@ -38,7 +38,7 @@ mod table;
 mod vat;
 mod workbook;
 
-pub use bounds::{MAX_FILE_BYTES, one_line};
+pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};

@@ -16,6 +16,7 @@ use gridlock_protocol::Charter;
 use serde::Serialize;
 
 use crate::failure;
+use crate::process::printable;
 use crate::session::Session;
 
 /// A firm's own tool: its key, its book, its statements and its web page.
@@ -132,14 +133,22 @@ struct Output {
 
 impl Output {
     fn print(self, json: impl Serialize, text: impl AsRef<str>) -> Result<()> {
-        let text = if self.json { serde_json::to_string(&json)? } else { printable(text.as_ref()) };
+        let text = if self.json { escaped(&serde_json::to_string(&json)?) } else { printable(text.as_ref()) };
         Ok(std::io::Write::write_all(&mut std::io::stdout(), format!("{text}\n").as_bytes())?)
     }
 }
 
-/// Names and numbers come from other firms' files, and must not steer the terminal.
-fn printable(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && c != '\n', " ")
+/// JSON may hold some control characters as they are, and a terminal would obey them.
+fn escaped(json: &str) -> String {
+    let mut escaped = String::new();
+    for c in json.chars() {
+        if c.is_control() {
+            escaped += &format!("\\u{:04x}", u32::from(c));
+        } else {
+            escaped.push(c);
+        }
+    }
+    escaped
 }
 
 /// Reads a charter's file, or says which it could not.

@@ -1,8 +1,11 @@
 //! Writing a list for a partner, and comparing a partner's.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use gridlock_bookkeeping::MAX_FILE_BYTES;
 use serde_json::json;
 
 use super::{Output, count};
@@ -42,7 +45,10 @@ pub async fn list(session: &Session, args: List, out: Output) -> Result<()> {
 
 pub async fn compare(session: &Session, args: Compare, out: Output) -> Result<()> {
     let path = args.file.display();
-    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {path}"))?;
+    let mut bytes = Vec::new();
+    let read =
+        File::open(&args.file).and_then(|file| file.take(MAX_FILE_BYTES as u64).read_to_end(&mut bytes));
+    read.with_context(|| format!("cannot read {path}"))?;
     let not_a_list = || Failure::new("bad_list", format!("{path} is not a partner's list"));
     let comparison = PartnerList::read(&bytes).ok_or_else(not_a_list)?.compare(session).await?;
     out.print(&comparison, comparison.sentences().join("\n  "))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
-use gridlock_bookkeeping::{Differences, Import, Money, Problem, Severity, Source};
+use gridlock_bookkeeping::{Differences, Import, Money, Problem, Severity, Source, one_line};
 use gridlock_client::{Doubt, Error};
 use gridlock_protocol::{Receipt, day_of};
 use jiff::civil::Date;
@@ -282,7 +282,13 @@ fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> R
     let (einvoices, others): (Vec<_>, Vec<_>) =
         import.files.iter().partition(|file| file.format.starts_with("e-invoice"));
     for file in others {
-        write!(text, "{}: {}, {} to send", file.name, file.format, count(file.invoices, "invoice"))?;
+        write!(
+            text,
+            "{}: {}, {} to send",
+            one_line(&file.name),
+            file.format,
+            count(file.invoices, "invoice")
+        )?;
         match file.other_lines.len() {
             0 | 1 => writeln!(text)?,
             lines => writeln!(text, ", {lines} lines of headings, totals or further items")?,
