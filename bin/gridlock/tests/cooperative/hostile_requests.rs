@@ -252,7 +252,7 @@ async fn silent_calls_to_the_run_port_take_no_thread_and_no_more_memory_than_is_
     // Each begins a handshake, so that its answer shows that the server has taken the call.
     let call = |_| {
         let mut socket = std::net::TcpStream::connect(&charter.operator(server).run_address).unwrap();
-        let config = gridlock_net::tls::client_config(charter, server, None);
+        let config = gridlock_net::tls::client_config(charter, server, Some(&SecretKey::generate()));
         let mut tls =
             tokio_rustls::rustls::ClientConnection::new(config, gridlock_net::tls::server_name()).unwrap();
         tls.write_tls(&mut socket).and_then(|_| socket.peek(&mut [0])).ok();
