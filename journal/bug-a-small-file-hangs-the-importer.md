@@ -12,6 +12,8 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
   objects that an update replaced, so a file with two different invoices is refused.
 - A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
 - Rows, cells, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
+- If only e-invoices have errors, `watch` still withdraws what has left the files. It adds nothing, since the bad file may be a credit note. An error in a CSV file or a workbook stops the sending as before,
+  and is told: that may be the firm's own export.
 - `watch` waits 20 s for files to stop changing, and then tells of that as a problem. It had waited for good.
 
 Four real Factur-X and ZUGFeRD files read as before, also when qpdf and MuPDF had rewritten them with object streams, linearised them or updated them. Encrypted copies, which PDF/A forbids, are now refused.

@@ -8,7 +8,7 @@
 | A title such as "Open invoices", or a firm called "Customer Care", chose the side. An unchosen column "Side" or "S/H" was ignored | Asked, or read |
 | 04/02/2027 was read by the package's usual order | Asked once (`gridlock-firm dates`), unless the file proves it. Dates with full stops have the day first |
 | `2027-02-01Z` and `2027-02-01T00:00:00` were no date, nor was UBL's `PaymentDueDate`, so a bill did not drop out | Read |
-| An unreadable date was a note. `27-02-01` was in 2001 | The error `unreadable_date` |
+| An unreadable date was a note. `27-02-01` was in 2001 | The error `unreadable_date`. A file whose dates could all have the year first is asked about |
 | Forints were euros if only an unchosen column, the amount's header, a title, a cell's format or `currencyID` said so | Left out as another currency |
 | The number 119.595 in a workbook was 119,595.00 beside the text "1.890,40". Invoice 2026.10 was 2026.1 | A number keeps its point, and both are errors |
 | `1,250.00` without quotation marks was 1.00. Two stray marks joined two rows | Errors |

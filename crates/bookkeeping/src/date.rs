@@ -37,6 +37,15 @@ pub(crate) fn is_ambiguous(text: &str) -> bool {
     matches!(readings, [Some(one), Some(other)] if one != other)
 }
 
+/// Such as `27/02/01`, which is in 2027 in some countries.
+pub(crate) fn may_have_year_first(text: &str) -> bool {
+    let has_short_parts =
+        text.split(|c: char| !c.is_ascii_alphanumeric()).take(3).all(|part| part.len() == 2);
+    has_short_parts
+        && text.starts_with(['2', '3'])
+        && parse_date(&format!("20{text}"), DateOrder::DayFirst).is_some()
+}
+
 /// Reads `2027-01-04`, `20270104`, `4.1.27`, `01/04/2027`, `4 Jan 2027` and `January 4, 2027`. A time or a zone may follow.
 pub(crate) fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
     let mut parts = text.split(|c: char| !c.is_ascii_alphanumeric()).filter(|part| !part.is_empty());
@@ -47,10 +56,6 @@ pub(crate) fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
         _ if compact.len() == 8 && !is_name(compact) => (&compact[..4], &compact[4..6], &compact[6..]),
         (a, Some(b), Some(c)) if is_name(a) => (c, a, b),
         (a, Some(b), Some(c)) if a.len() == 4 => (a, b, c),
-        // 27-02-01 has the year first in some countries, and last in others.
-        (a, Some(b), Some(c)) if [a, b, c].map(str::len) == [2; 3] && text.starts_with(&format!("{a}-")) => {
-            return None;
-        }
         (a, Some(b), Some(c)) if is_name(b) || order == DateOrder::DayFirst => (c, b, a),
         (a, Some(b), Some(c)) => (c, a, b),
         _ => return None,

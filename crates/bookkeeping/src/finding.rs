@@ -71,7 +71,7 @@ pub enum Problem {
     MixedSides(String),
     #[error(
         "the file does not show whether {0} has the day or the month first. Say so once, on the page or with \
-         `gridlock firm dates`"
+         `gridlock firm dates`. If the year is first, write it with four digits"
     )]
     UnknownDateOrder(String),
     #[error("two columns are headed \"{0}\". Remove or rename one")]

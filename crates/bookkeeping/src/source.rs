@@ -45,6 +45,11 @@ impl Source {
         Self { name: name.into(), bytes, side: None }
     }
 
+    /// Whether a name is that of a PDF or of XML. Such a file holds one invoice at most.
+    pub fn is_name_of_einvoice(name: &str) -> bool {
+        [".pdf", ".xml"].iter().any(|it| name.to_lowercase().ends_with(it))
+    }
+
     /// A file, or every file in a folder and below it that is not hidden, in order of name.
     pub fn gather(path: &Path) -> Result<Vec<Self>, SourceError> {
         let failed = |source| SourceError { path: path.to_owned(), source };
@@ -97,7 +102,7 @@ impl Source {
 
     /// Or else a line, and what is wrong there.
     pub(crate) fn content(&self, settings: &Settings) -> Result<Content<'_>, (usize, Problem)> {
-        let is_named_as_einvoice = [".pdf", ".xml"].iter().any(|it| self.name.to_lowercase().ends_with(it));
+        let is_named_as_einvoice = Self::is_name_of_einvoice(&self.name);
         match self.bytes.as_slice() {
             bytes if bytes.len() > MAX_FILE_BYTES => Err((1, Problem::TooBig)),
             [b'P', b'K', 3, 4, ..] if is_named_as_einvoice => Err((1, Problem::Damaged)),

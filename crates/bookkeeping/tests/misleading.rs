@@ -84,6 +84,10 @@ fn the_order_of_day_and_month_is_proven_or_asked() {
     let answered = Settings { date_order: Some(DateOrder::DayFirst), ..settings() };
     assert_eq!(read_with(&answered, None, file(&["04/02/2027"])), "Payable 1 100 2027-02-04");
     assert!(read_with(&answered, None, file(&["04/02/2027", "04/13/2027"])).contains("2027-04-02"));
+    for year_first in ["27-02-04", "27/02/26", "27.02.15"] {
+        assert_eq!(read(file(&[year_first])), "unknown_date_order");
+    }
+    assert_eq!(read(file(&["27/02/26", "04/03/26"])), "Payable 1 100 2026-02-27, Payable 2 100 2026-03-04");
     // A spreadsheet has turned some of these round.
     assert!(read(file(&["13/02/2027", "02/13/2027", "04/02/2027"])).ends_with("unreadable_date"));
 
@@ -91,7 +95,7 @@ fn the_order_of_day_and_month_is_proven_or_asked() {
         let day = if date.contains("OCT") { "2027-10-04" } else { "2027-02-04" };
         assert_eq!(read(file(&[date])), format!("Payable 1 100 {day}"), "{date}");
     }
-    for date in ["46057", "31/02/2027", "27-02-04", "4/2/202", "4 marraskuuta 2027", "04022027"] {
+    for date in ["46057", "31/02/2027", "4/2/202", "4 marraskuuta 2027", "04022027"] {
         assert_eq!(read(file(&[date])), "unreadable_date", "{date}");
     }
 }

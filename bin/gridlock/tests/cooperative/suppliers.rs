@@ -111,3 +111,26 @@ fn watch_tells_of_a_setoff_and_of_the_problem_whatever_is_in_its_folder() {
         assert!(told.contains(problem) || told.contains(file), "{firm}: {told}");
     }
 }
+
+#[test]
+fn a_suppliers_bad_file_does_not_keep_a_paid_invoice_in_a_watched_book() {
+    let dir = tempfile::tempdir().unwrap();
+    let (workdir, inbox) = (Workdir(dir.path()), dir.path().join("in"));
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let arrives =
+        |number: &str| fs::write(inbox.join(format!("{number}.xml")), bill("B", "B", number)).unwrap();
+    fs::create_dir(&inbox).unwrap();
+    arrives("1");
+    arrives("2");
+    workdir.run("firm watch in --dir A --once").unwrap();
+
+    fs::remove_file(inbox.join("1.xml")).unwrap();
+    arrives("3");
+    fs::write(inbox.join("4.pdf"), "%PDF").unwrap();
+    for _ in 0..2 {
+        assert!(workdir.run("firm watch in --dir A --once").unwrap_err().contains("4.pdf"));
+        assert_eq!(workdir.run("firm receipts --dir A").unwrap().as_array().unwrap().len(), 2);
+    }
+    let changes = workdir.run("firm check in/2.xml --dir A").unwrap()["changes"].take();
+    assert_eq!(changes, json!({"agreed": 1, "added": [], "changed": [], "dropped": []}));
+}

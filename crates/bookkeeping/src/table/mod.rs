@@ -14,7 +14,7 @@ pub use self::contacts::read_contacts;
 use self::layout::{Layout, Style};
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::Row;
-use crate::date::{is_ambiguous, parse_date};
+use crate::date::{is_ambiguous, may_have_year_first, parse_date};
 use crate::meaning::Meaning;
 use crate::money::{Amount, AmountError, denotes, parse_amount};
 use crate::record::{Kind, Parties, Party, Reading, Record};
@@ -134,6 +134,9 @@ fn read(
         decimal_mark: (layout.decimal_mark)
             .or_else(|| DecimalMark::infer(written.map(|row| layout.cell(row, Field::Amount)))),
         date_orders: DateOrder::proven_by(column(Field::Issued).chain(column(Field::Due))),
+        may_have_years_first: (column(Field::Issued).chain(column(Field::Due)))
+            .filter(|text| text.contains(char::is_numeric))
+            .all(may_have_year_first),
         splits_at_commas,
         common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
     };
@@ -164,6 +167,8 @@ struct Table<'a> {
     decimal_mark: Option<DecimalMark>,
     /// Those that its dates prove.
     date_orders: Vec<DateOrder>,
+    /// All its dates are like `27/02/01`, and so prove nothing.
+    may_have_years_first: bool,
     splits_at_commas: bool,
     /// How many cells its rows have, if all have as many.
     common_width: Option<usize>,
@@ -338,7 +343,11 @@ impl Table<'_> {
             return Ok(None);
         }
         let unreadable = || Problem::UnreadableDate(text.to_owned());
+        let unknown = || Problem::UnknownDateOrder(text.to_owned());
         let order = match self.date_orders[..] {
+            _ if self.may_have_years_first => {
+                self.layout.date_order.or(self.settings.date_order).ok_or_else(unknown)?
+            }
             [proven] => proven,
             _ if !is_ambiguous(text) => {
                 let date = parse_date(text, DateOrder::DayFirst).or(parse_date(text, DateOrder::MonthFirst));
@@ -348,7 +357,7 @@ impl Table<'_> {
             [] => (self.layout.date_order)
                 .or(text.split(' ').next().is_some_and(|it| it.contains('.')).then_some(DateOrder::DayFirst))
                 .or(self.settings.date_order)
-                .ok_or_else(|| Problem::UnknownDateOrder(text.to_owned()))?,
+                .ok_or_else(unknown)?,
             _ => return Err(unreadable()),
         };
         parse_date(text, order).map(Some).ok_or_else(unreadable)
