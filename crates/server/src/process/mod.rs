@@ -196,7 +196,7 @@ fn open_node(
 fn open_book_store(dir: &Path) -> Result<BySize<FjallStore>, StoreError> {
     Ok(BySize {
         small: FjallStore::open_for_books(dir)?,
-        large: FjallStore::open(&dir.join("large"))?,
+        large: FjallStore::open_for_large_books(&dir.join("large"))?,
         small_bytes: SMALL_BOOK_BYTES as usize,
     })
 }

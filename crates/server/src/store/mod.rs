@@ -1,9 +1,21 @@
 //! A server's disk, as an ordered map with durable, atomic writes.
 
 mod by_size;
+mod journal;
 mod on_fjall;
+mod values;
 
 pub use gridlock_consensus::store::{Batch, Failure, Store, StoreError};
 
 pub use self::by_size::BySize;
 pub use self::on_fjall::FjallStore;
+
+fn failed(error: impl ToString) -> StoreError {
+    StoreError::Failed(error.to_string())
+}
+
+fn random_id() -> [u8; 16] {
+    let mut id = [0; 16];
+    getrandom::fill(&mut id).expect("the operating system provides randomness");
+    id
+}

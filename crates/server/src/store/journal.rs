@@ -1,0 +1,136 @@
+//! Mends fjall's journals before fjall reads them.
+//!
+//! A power cut may keep any part of the batch that was being synced. Left to itself, fjall refuses the whole journal if
+//! a batch has a wrong checksum, even the last. And if it cannot parse one, it silently drops all that follow.
+//!
+//! A batch is synced before the next is begun, so a bad one that has a successor is damage, and no tear. To find a
+//! successor, each batch begins with the store's [`Mark`]. It is random, so that no firm can put it into a book.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{StoreError, failed, random_id};
+
+// The journal's format in fjall 3. Numbers are little-endian.
+/// Then the number of items in 4 bytes, and a sequence number in 8.
+const START: u8 = 1;
+const START_BYTES: usize = 13;
+/// Then 10 bytes, the key's length in 2, the value's twice in 4, the key and the value.
+const ITEM: u8 = 2;
+const ITEM_BYTES: usize = 21;
+/// Then the checksum of the items in 8 bytes, and the trailer.
+const END: u8 = 3;
+const TRAILER: &[u8] = b"FJL\x03";
+
+const MARK_FILE: &str = "mark";
+
+/// The key of the first item in every batch.
+pub type Mark = [u8; 16];
+
+/// What becomes of a batch that was synced, and has gone bad.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnDamage {
+    /// The store is not opened, since a gap among its writes might not be noticed.
+    Refuse,
+    /// It is left out, and later ones are kept. Whoever uses the store checks that nothing is missing.
+    Skip,
+}
+
+/// The mark of the store in `dir`. If it has none, it gets one.
+pub fn mark(dir: &Path) -> io::Result<Mark> {
+    if let Some(mark) = read_mark(dir)? {
+        return Ok(mark);
+    }
+    let mark = random_id();
+    replace(&dir.join(MARK_FILE), [&mark[..]]).map(|()| mark)
+}
+
+fn read_mark(dir: &Path) -> io::Result<Option<Mark>> {
+    match fs::read(dir.join(MARK_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => Ok(bytes?.try_into().ok()),
+    }
+}
+
+/// Leaves only whole batches in the journals of the store in `dir`, or else changes nothing.
+pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<(), StoreError> {
+    let lock = match File::open(dir.join("lock")) {
+        // There is no store yet, or one that fjall will refuse.
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        lock => lock.map_err(failed)?,
+    };
+    lock.try_lock().map_err(failed)?;
+    let mend_all = || {
+        let (mark, journals) = (read_mark(dir).map_err(failed)?, journals_in(dir).map_err(failed)?);
+        journals.iter().try_for_each(|path| mend_one(path, Some(path) == journals.last(), mark, on_damage))
+    };
+    mend_all().and(lock.unlock().map_err(failed))
+}
+
+/// The oldest comes first.
+fn journals_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut numbers = Vec::new();
+    for file in fs::read_dir(dir)? {
+        let name = file?.file_name();
+        numbers.extend(name.to_str().and_then(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers.iter().map(|number| dir.join(format!("{number}.jnl"))).collect())
+}
+
+fn mend_one(path: &Path, is_newest: bool, mark: Option<Mark>, on_damage: OnDamage) -> Result<(), StoreError> {
+    let journal = fs::read(path).map_err(failed)?;
+    let (mut rest, mut whole, mut is_altered) = (&journal[..], Vec::new(), false);
+    loop {
+        while let Some(bytes) = batch_bytes(rest) {
+            whole.extend(rest.split_off(..bytes));
+        }
+        // A new journal is all zeros.
+        if rest.chunks(4096).all(|page| *page == [0; 4096][..page.len()]) {
+            break;
+        }
+        let (next, at) = (mark.and_then(|mark| next_batch(rest, mark)), journal.len() - rest.len());
+        if next.is_none() && is_newest {
+            tracing::warn!(path = %path.display(), at, "dropping a last write that is not whole");
+        } else if on_damage == OnDamage::Skip {
+            tracing::warn!(path = %path.display(), at, "skipping a damaged write");
+        } else {
+            return Err(StoreError::Damaged(format!("{} has a bad write at byte {at}", path.display())));
+        }
+        (rest, is_altered) = (next.unwrap_or_default(), true);
+    }
+    if is_altered { replace(path, whole).map_err(failed) } else { Ok(()) }
+}
+
+/// The length of the batch with which `journal` begins, if that is whole.
+fn batch_bytes(journal: &[u8]) -> Option<usize> {
+    let number = |bytes: &[u8]| bytes.iter().rfold(0, |high, &low| high << 8 | usize::from(low));
+    let start = journal.get(..START_BYTES).filter(|start| start[0] == START)?;
+    let mut end = START_BYTES;
+    for _ in 0..number(&start[1..5]) {
+        let item = journal.get(end..end + ITEM_BYTES).filter(|item| item[0] == ITEM)?;
+        end += ITEM_BYTES + number(&item[11..13]) + number(&item[17..]);
+    }
+    let checksum = xxh3_64(journal.get(START_BYTES..end)?).to_le_bytes();
+    let ending = [&[END][..], &checksum, TRAILER].concat();
+    journal[end..].starts_with(&ending).then_some(end + ending.len())
+}
+
+/// `journal` from its second batch on.
+fn next_batch(journal: &[u8], mark: Mark) -> Option<&[u8]> {
+    let after_its_own_mark = journal.get(START_BYTES + ITEM_BYTES + 1..)?;
+    Some(&journal[1 + after_its_own_mark.array_windows().position(|bytes| *bytes == mark)?..])
+}
+
+/// A power cut leaves the old file or the new one.
+fn replace<'a>(path: &Path, parts: impl IntoIterator<Item = &'a [u8]>) -> io::Result<()> {
+    let draft = path.with_file_name("draft");
+    let mut file = File::create(&draft)?;
+    parts.into_iter().try_for_each(|part| file.write_all(part))?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+}
