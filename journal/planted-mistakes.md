@@ -42,13 +42,13 @@ disks, and no other server may log that it found anything old or damaged.
 Without that name it opens as an empty store, silently. We now sync those directories when a store is opened. On ext4 or XFS a later sync should have carried the name along, which would be why
 cuts on real machines never showed it.
 
-Reading on, we saw one more of the kind, and **it is not fixed**. When fjall flushes, after 64 MiB, it syncs the new file of large values but not that file's directory,
+Reading on, we saw one more of the kind, and [fixed it only later](bug-power-cut-after-a-flush.md). When fjall flushes, after 64 MiB, it syncs the new file of large values but not that file's directory,
 and then commits a list that names it. That happens on its own thread, so a sync of ours could only narrow the gap. Giving up the separation of values would close it, at the price of
-rewriting every book at each compaction. We ask instead for a file system on which syncing a new file saves its name, as ext4, XFS and Btrfs do.
+rewriting every book at each compaction. We asked instead for a file system on which syncing a new file saves its name, as ext4, XFS and Btrfs do.
 
 ## What it does not show
 
-- The stores stay below 64 MiB, so fjall never flushes or compacts.
+- The servers' stores stay below 64 MiB, so fjall never flushes or compacts. A later test does that to one store alone.
 - Unsynced writes are lost whole. None is torn, and no later one survives an earlier.
 - What is on the disk when a server starts counts as synced, so founding is not tested.
 - There are three cuts, at the moments when a promise has just been made and in mid-run, and not one at every sync.

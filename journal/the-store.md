@@ -11,7 +11,8 @@ A night brings 400,000 books of about 3 KB, in a rush, each to be synced before 
 
 Any of the first three is fast enough for the rush, which needs 500 a second. The rebuild and the demo are what gain. The
 plan was fjall for records and flat files of our own for blobs. fjall's separation of keys from values *is* flat files, with
-checksums and garbage collection, so we wrote none.
+checksums and garbage collection, so we wrote none. We later gave it up, since [a power cut can lose those files](bug-power-cut-after-a-flush.md).
+The figures on this page are from before that.
 
 - **One thread commits** whatever has queued up, with one sync. Within one of fjall's batches all changes are simultaneous,
   so a put and a later removal of one key must be merged first.
