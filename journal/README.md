@@ -45,6 +45,7 @@ Servers:
 - [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
 - [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
 - [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
+- [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
 

@@ -22,6 +22,8 @@ const WRITTEN: Rate = Rate { a_second: 256 << 10, burst: 16 << 20 };
 const READ: Rate = Rate { a_second: 2 << 20, burst: 16 << 20 };
 /// Bytes of books copied for one peer. A server with an empty disk draws on six peers at once.
 const COPIED: Rate = Rate { a_second: 8 << 20, burst: 256 << 20 };
+/// Bytes of books' seeds copied for one peer, which makes about 20,000 books a second.
+const COPIED_SEEDS: Rate = Rate { a_second: 8 << 20, burst: 16 << 20 };
 /// Seconds for which the log is given to take one message of the operators, before a repeat is submitted.
 const SUBMITTED: Rate = Rate { a_second: 1, burst: 0 };
 
@@ -40,6 +42,8 @@ pub enum Spending {
     Read(Option<FirmTag>),
     /// Bytes copied for a peer.
     Copied(ServerId),
+    /// Bytes copied for a peer that has asked for seeds alone.
+    CopiedSeeds(ServerId),
     /// Seconds of waiting for the operators' message that has this digest.
     Submitted(Digest),
 }
@@ -51,6 +55,7 @@ impl Spending {
             Self::Written(_) => WRITTEN,
             Self::Read(_) => READ,
             Self::Copied(_) => COPIED,
+            Self::CopiedSeeds(_) => COPIED_SEEDS,
             Self::Submitted(_) => SUBMITTED,
         }
     }
