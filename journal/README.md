@@ -45,6 +45,9 @@ Servers:
 - [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
 - [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
 - [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
+- [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md)
+- [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
+- [Servers said that old seeds were erased while they held them](bug-erased-too-soon.md)
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)

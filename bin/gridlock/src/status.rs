@@ -94,7 +94,7 @@ pub fn health(status: &Status) -> String {
     match (&status.health, status.books_missing) {
         (Health::Serving, 0) => "serving".into(),
         (Health::Serving, missing) => format!("serving, and still copying {missing} books"),
-        (Health::Copying, _) => "taking part, and still copying older data".into(),
+        (Health::Copying, _) => "taking part, and still copying or checking data".into(),
         (Health::CatchingUp, _) => "catching up".into(),
         (Health::Paused(reason), _) => format!("paused: {reason}"),
     }
@@ -143,6 +143,7 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
         let has_erased = |other: &&&Status| other.refreshed >= Some(run) && other.has_erased_old_seeds;
         let erased = statuses.iter().filter(has_erased).count();
         lines.push(format!("The seeds were refreshed with run {run}, and {erased} of 7 servers say that they have erased the old ones."));
+        lines.push(format!("That covers the books of run {run} and earlier. Those that were saved for later runs keep their seeds until the next refresh."));
     }
     if status.is_refresh_due {
         lines.push("A refresh of the seeds is due, at the end of a run.".into());

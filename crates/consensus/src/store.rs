@@ -25,6 +25,11 @@ pub trait Store: Send + Sync {
     /// a later one that succeeds proves nothing.
     fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>>;
 
+    /// Whether it has overwritten the secrets that a crash or damage left behind without a key.
+    fn has_erased_leftovers(&self) -> bool {
+        true
+    }
+
     /// Resolves at the first write that fails, even if nobody waited for that write.
     fn failure(&self) -> BoxFuture<'static, StoreError>;
 }

@@ -7,7 +7,7 @@
 //! The note is only a hint, since a crash or damage can part the two: a record names the book that it belongs to.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufWriter, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -45,6 +45,15 @@ impl BookSeedFile {
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
         let inherited = file.metadata()?.len() / RECORD_BYTES as u64;
         Ok(Self { file, inherited, spare: Mutex::new(Spare { free: Vec::new(), end: inherited }) })
+    }
+
+    /// Overwrites all of a file that is no longer used, if there is one.
+    pub fn destroy(path: &Path) -> io::Result<()> {
+        let file = Self::open(path)?.file;
+        let mut zeros = io::repeat(0).take(file.metadata()?.len());
+        let mut writer = BufWriter::with_capacity(1 << 20, file);
+        io::copy(&mut zeros, &mut writer)?;
+        writer.into_inner()?.sync_data()
     }
 
     /// Erases what a crash has left in records other than those that were `taken` when the file was opened, and
@@ -93,9 +102,12 @@ impl BookSeedFile {
         self.spare.lock().free.extend(records);
     }
 
+    /// A record whose name has some wrong bits is still the key's, or else its seeds would never be overwritten.
     fn own(&self, key: &[u8], record: Option<Record>) -> io::Result<Option<Record>> {
         let Some(record) = record else { return Ok(None) };
-        Ok(self.get(key, record)?.map(|_| record))
+        let name = Digest::of_bytes(key).0;
+        let alike = self.read(record)?.iter().zip(name).filter(|&(&found, byte)| found == byte).count();
+        Ok((alike >= name.len() / 2).then_some(record))
     }
 
     fn read(&self, record: Record) -> io::Result<[u8; RECORD_BYTES]> {
@@ -141,6 +153,16 @@ mod tests {
         file.release(vec![1]);
         assert_eq!(write(5, None), 1);
         assert!(file.get(&[5], u64::MAX / RECORD_BYTES as u64).is_err(), "an error is no empty record");
+    }
+
+    #[test]
+    fn a_record_with_a_wrong_bit_in_its_name_is_erased_all_the_same() {
+        let disk = Disk::default();
+        let file = BookSeedFile::open(&disk.path().join("seeds")).unwrap();
+        let record = file.write(&[1], None, &[1; SEEDS_BYTES]).unwrap();
+        file.file.write_all_at(&[Digest::of_bytes(&[1]).0[0] ^ 1], offset(record)).unwrap();
+        assert_eq!(file.erase(&[1], Some(record)).unwrap(), Some(record));
+        assert_eq!(file.read(record).unwrap(), EMPTY);
     }
 
     #[test]

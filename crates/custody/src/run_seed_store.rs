@@ -49,6 +49,11 @@ impl RunSeedStore {
         Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0) })
     }
 
+    /// Erases all seeds of a store in `dir` that is no longer used.
+    pub fn destroy(dir: &Path) -> io::Result<()> {
+        Self::open(dir)?.retain(|_| false)
+    }
+
     /// The seeds that `public` fixes. A file that fails the check is erased, so that it is repaired.
     pub fn read(&self, public: &SeedsRef) -> io::Result<HeldSeeds> {
         let path = self.path(public);

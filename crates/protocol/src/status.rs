@@ -36,7 +36,7 @@ pub struct Status {
     pub unaware_of_replacement: Vec<ServerId>,
     /// The latest run that ended with a refresh of the seeds.
     pub refreshed: Option<RunId>,
-    /// Whether this server has erased the books' seeds from before that.
+    /// Whether this server has erased all seeds that it replaced. Books for later runs keep theirs.
     pub has_erased_old_seeds: bool,
     /// Whether the open run or an earlier one is to end with another.
     pub is_refresh_due: bool,
@@ -69,11 +69,11 @@ pub enum Health {
     /// It has just started, and is checking with its peers or catching up.
     #[default]
     CatchingUp,
-    /// It votes and answers, and holds all that it should.
+    /// It votes and answers, holds all that it should, and has checked its books.
     Serving,
     /// It cannot make progress, for this reason.
     Paused(String),
-    /// It votes, answers and can compute, but is still copying older books and results from its peers.
+    /// It votes, answers and can compute, but is still copying books or results from its peers, or checking its own.
     Copying,
 }
 

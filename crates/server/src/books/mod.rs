@@ -15,7 +15,7 @@ mod records;
 pub mod repair;
 mod scrub;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -49,7 +49,7 @@ pub struct Books {
     unlogged: Watched<Vec<Summary>>,
     /// Whether the books that were in use when this server started are on its disk, and intact.
     is_ready: Watched<bool>,
-    /// Whether the older ones are there too.
+    /// Whether the older ones are too.
     is_complete: AtomicBool,
     /// Whether the state may have dropped older books since `scrub` last began.
     is_scrub_due: Watched<bool>,
@@ -69,6 +69,8 @@ struct Index {
     entries: BTreeMap<BookKey, Entry>,
     /// Admitted books that are not known to be on the disk.
     missing: BTreeMap<BookKey, Priority>,
+    /// Missing books that did not come in time from their firms, or were damaged. It may list some that have come.
+    overdue: BTreeSet<BookKey>,
     /// The missing books by [`Priority`], with when each was noticed or last tried. They may list some that have come.
     repairs: [VecDeque<(SystemTime, BookKey)>; 2],
     /// Ends once all erasures that were queued so far are done.
@@ -158,14 +160,19 @@ impl Books {
         *self.is_ready.read()
     }
 
-    /// Whether it holds all books that were admitted before it started, however old.
+    /// Whether it has checked all its books since it started, however old, and has none to fetch. A book that has
+    /// just been admitted gets a moment to come from its firm.
     pub fn is_complete(&self) -> bool {
-        self.is_complete.load(Ordering::Acquire)
+        let Index { overdue, missing, .. } = &mut *self.index.lock();
+        while overdue.first().is_some_and(|key| !missing.contains_key(key)) {
+            overdue.pop_first();
+        }
+        overdue.is_empty() && self.is_complete.load(Ordering::Acquire)
     }
 
     /// The latest refresh from before which no book's seeds are left.
     pub fn erased_for(&self) -> Option<RunId> {
-        *self.erased_for.lock()
+        self.erased_for.lock().filter(|_| self.store.has_erased_leftovers())
     }
 
     /// How many admitted books have yet to be fetched.
@@ -274,6 +281,7 @@ impl Books {
             for key in keys {
                 index.entries.entry(key).or_default().is_durable = true;
                 index.missing.remove(&key);
+                index.overdue.remove(&key);
             }
         }
     }

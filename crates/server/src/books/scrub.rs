@@ -37,8 +37,9 @@ impl Books {
             self.is_ready.when(|&is_ready| is_ready).await;
             self.await_backlog(Priority::Background).await;
             tracing::info!("holding all older books");
-            self.is_complete.store(true, Ordering::Release);
             self.read_older_books().await;
+            self.await_backlog(Priority::Background).await;
+            self.is_complete.store(true, Ordering::Release);
         };
         futures::join!(at_start, async {
             loop {
@@ -51,7 +52,8 @@ impl Books {
         self.is_scrub_due.when(|&is_due| is_due).await;
         self.is_scrub_due.update(|is_due| *is_due = false);
         let refreshed = self.core.replica.state.read().runs().refreshed();
-        if refreshed > self.erased_for() {
+        let is_new = refreshed > *self.erased_for.lock();
+        if is_new {
             // Seeds that were queued before the refresh must be there to be listed. None are queued after it.
             self.erase(&mut self.index.lock(), vec![Record::Seeds.prefix().into()]);
             self.await_erasures().await;
@@ -72,7 +74,7 @@ impl Books {
                 self.core.platform.sleep(REPAIR_POLL).await;
             }
         }
-        if let Some(run) = refreshed.filter(|&run| Some(run) > self.erased_for()) {
+        if let Some(run) = refreshed.filter(|_| is_new) {
             tracing::info!(%run, "erased the books' seeds from before the refresh");
             *self.erased_for.lock() = refreshed;
         }

@@ -13,6 +13,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use gridlock_custody::RunSeedStore;
 use gridlock_protocol::{Charter, CharterId, Digest, Operator, SecretKey};
 
 use super::{ServerError, Settings};
@@ -243,13 +244,31 @@ impl ServerDir {
             fs::create_dir_all(&aside).map_err(at(&aside))?;
             let place = fs::read_dir(&aside).map_err(at(&aside))?.count();
             fs::rename(&from, aside.join(format!("{place}-{}", part.name()))).map_err(at(&from))?;
+            File::open(&aside).and_then(|dir| dir.sync_all()).map_err(at(&aside))?;
         }
         Ok(())
     }
 
+    pub(super) fn has_set_aside(&self) -> bool {
+        self.aside_path().try_exists().unwrap_or(true)
+    }
+
+    /// Overwrites its seeds first. If that fails, it all stays until the next start.
     pub(super) fn erase_set_aside(&self) {
-        if let Err(error) = fs::remove_dir_all(self.aside_path())
-            && error.kind() != io::ErrorKind::NotFound
+        let erase = || {
+            for part in fs::read_dir(self.aside_path())? {
+                let path = part?.path();
+                let is = |part: Data| path.is_dir() && path.to_string_lossy().ends_with(part.name());
+                if is(Data::Books) {
+                    FjallStore::destroy_seeds(&path)?;
+                } else if is(Data::Runs) {
+                    RunSeedStore::destroy(&path)?;
+                }
+            }
+            fs::remove_dir_all(self.aside_path())
+        };
+        if self.has_set_aside()
+            && let Err(error) = erase()
         {
             tracing::warn!(%error, path = %self.aside_path().display(), "cannot erase old data");
         }

@@ -32,6 +32,7 @@ pub use self::middleware::{Handler, Middleware};
 use self::nights::Nights;
 pub use self::settings::Settings;
 use crate::api::Api;
+use crate::books::Books;
 use crate::node::{Node, OpenError, Parts};
 use crate::store::{BySize, FjallStore, StoreError};
 use gridlock_consensus::halt::Halted;
@@ -95,7 +96,8 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
 
             let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
             let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
-            let runs = Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights))));
+            let runs =
+                Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights)), dir.clone()));
             let metrics = Arc::new(Metrics::new(&dir.data_path()));
             let api = Api { node: node.clone(), runs: runs.clone() };
 
@@ -118,12 +120,13 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             }
             let (noting, followed) = (runs.clone(), node.clone());
             tokio::spawn(async move { noting.nights.follow(&followed).await });
-            let (own_dir, charter_id) = (dir.clone(), charter.id());
+            tokio::spawn(runs.clone().watch_results());
+            let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
             tokio::spawn(async move {
                 runs.catch_up().await;
                 tracing::info!("caught up");
-                own_dir.erase_set_aside();
                 own_dir.note_charter(charter_id);
+                erase_set_aside(own_dir, &books).await;
             });
             tokio::select! {
                 reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
@@ -138,6 +141,14 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         return Err(ServerError::MustRestart);
     }
     stopped
+}
+
+/// Waits for the older books too, since what was set aside may have the last copy of one.
+async fn erase_set_aside(dir: ServerDir, books: &Books) {
+    while !books.is_complete() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    tokio::task::spawn_blocking(move || dir.erase_set_aside());
 }
 
 /// Stores each amended charter. Every connection, listener and vote is bound to the seats, so when those change

@@ -35,7 +35,7 @@ pub async fn serve(socket: TcpListener, api: Api, metrics: Arc<Metrics>) {
 fn health(status: &Status) -> (StatusCode, String) {
     match &status.health {
         Health::Serving => (StatusCode::OK, "serving".into()),
-        Health::Copying => (StatusCode::SERVICE_UNAVAILABLE, "copying older data".into()),
+        Health::Copying => (StatusCode::SERVICE_UNAVAILABLE, "copying or checking data".into()),
         Health::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up".into()),
         Health::Paused(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("paused: {reason}")),
     }

@@ -51,6 +51,10 @@ impl<S: Store> Store for BySize<S> {
         try_join_all(writes).map(|written| written.map(drop)).boxed()
     }
 
+    fn has_erased_leftovers(&self) -> bool {
+        self.small.has_erased_leftovers() && self.large.has_erased_leftovers()
+    }
+
     fn failure(&self) -> BoxFuture<'static, StoreError> {
         select(self.small.failure(), self.large.failure()).map(|first| first.factor_first().0).boxed()
     }
