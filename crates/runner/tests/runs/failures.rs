@@ -35,6 +35,21 @@ fn two_crashes_cost_an_interval_each() {
     assert_eq!((published.setbacks.intervals_redone, published.setbacks.refills), (2, 0));
 }
 
+/// The log panics in the thread that submits an entry. Only five are up, so the run needs them all.
+#[test]
+fn a_run_finishes_although_every_members_thread_has_panicked() {
+    let five = Servers::committees().next().unwrap();
+    let (cooperative, night) = (Cooperative::new(five, NEVER), Night::first(FIRMS, Mode::Fixed));
+    let mut panicked = std::collections::BTreeSet::new();
+    cooperative.log.lock().meddler = Some(Box::new(move |_, _, from, _| {
+        let is_the_worker = thread::current().name() == Some("run-worker");
+        assert!(!(is_the_worker && panicked.insert(from)), "the system refuses a thread");
+        true
+    }));
+    cooperative.close(&night);
+    cooperative.check(&night, five);
+}
+
 fn is_selected(cooperative: &Cooperative, committee: Servers) -> bool {
     let state = cooperative.state();
     matches!(&state.active().unwrap().stage, RunStage::Computing(attempt) if attempt.members() == committee)
