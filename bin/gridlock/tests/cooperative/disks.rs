@@ -213,3 +213,17 @@ async fn the_sample_settings_give_a_status_page_metrics_and_a_health_check() {
     tokio::time::timeout(PATIENCE, paused).await.unwrap();
     assert!(get("/health").starts_with("HTTP/1.0 503"));
 }
+
+/// The first write's sequence number gets its top bit set. The store then opens, and panics at the next write.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_whose_damage_shows_only_after_the_start_is_rebuilt() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, server) = (&cooperative.cluster, ServerId::ALL[0]);
+    cooperative.until_all_seven_serve().await;
+    cluster.kill(&[server]);
+    let journal = cooperative.server_dir(server).data_path().join("log/0.jnl");
+    let journal = fs::File::options().write(true).open(journal).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&journal, &[0x80], 12).unwrap();
+    cooperative.restart_the_dead().await;
+    assert!(crate::read(&cluster.server_dir(server), "log").contains("rebuilding a damaged store"));
+}

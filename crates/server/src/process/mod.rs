@@ -135,12 +135,14 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         },
     );
     for_firms.shutdown_background();
-    if let Err(ServerError::Halted(Halted::DamagedBooks(error))) = &stopped {
-        tracing::error!(%error, "rebuilding the damaged store of books from the peers");
-        dir.set_aside(Data::Books)?;
-        return Err(ServerError::MustRestart);
-    }
-    stopped
+    let (part, error) = match stopped {
+        Err(ServerError::Halted(Halted::DamagedBooks(error))) => (Data::Books, error),
+        Err(ServerError::Halted(Halted::Store(error @ StoreError::Damaged(_)))) => (Data::Log, error),
+        _ => return stopped,
+    };
+    tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
+    dir.set_aside(part)?;
+    Err(ServerError::MustRestart)
 }
 
 /// Waits for the older books too, since what was set aside may have the last copy of one.
