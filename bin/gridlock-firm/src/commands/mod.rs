@@ -2,6 +2,7 @@
 
 mod choices;
 mod notices;
+mod notifier;
 mod partner;
 mod records;
 mod sending;

@@ -240,6 +240,7 @@ pub async fn save_showing(
         Sending::Whole => session.send_whole(tell, show).await.context("not saved")?,
         Sending::Edit => session.firm.send(show).await.context("not saved")?,
     };
+    session.firm.client().linger(LINGER).await;
     if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
         eprintln!("{}", crate::session::SUSPENDED);
     }
@@ -262,7 +263,6 @@ pub async fn save_showing(
     let outlook = Sent::of(&session.firm, saved.admission.book)?.outlook(session.firm.today());
     report["outlook"] = json!(outlook);
     out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
-    session.firm.client().linger(LINGER).await;
     Ok(warnings)
 }
 

@@ -75,7 +75,8 @@ impl<'a> Fanout<'a> {
         bulk_bytes: usize,
         build: impl Fn(ServerId, Session) -> Request + Send + Sync + 'static,
     ) -> Self {
-        let (now, extra) = (Instant::now(), Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
+        let rest = client.rest();
+        let (now, extra) = (Instant::now() + rest, Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
         let mut unasked = ServerId::ALL.to_vec();
         if let Recipients::OneByOne(spread) = recipients {
             unasked.rotate_left((spread % SERVERS as u64) as usize);
@@ -94,12 +95,19 @@ impl<'a> Fanout<'a> {
             refusal_final_at: None,
             recipients,
         };
-        (0..if recipients == Recipients::All { SERVERS } else { 1 }).for_each(|_| fanout.ask_another());
+        (0..if recipients == Recipients::All { SERVERS } else { 1 })
+            .for_each(|_| fanout.ask_another_after(rest));
         fanout
     }
 
     /// The next answer that is not a refusal. Servers that fail or refuse are asked again meanwhile.
     pub async fn next(&mut self) -> Result<(ServerId, Response), Error> {
+        let answer = self.next_answer().await;
+        self.client.pace.iter().for_each(|pace| pace.restart());
+        answer
+    }
+
+    async fn next_answer(&mut self) -> Result<(ServerId, Response), Error> {
         loop {
             if let Some(refusal) = self.final_refusal() {
                 return Err(Error::Refused(refusal));
@@ -151,9 +159,13 @@ impl<'a> Fanout<'a> {
 
     /// Asks one more server, if any is left.
     pub fn ask_another(&mut self) {
+        self.ask_another_after(Duration::ZERO);
+    }
+
+    fn ask_another_after(&mut self, pause: Duration) {
         if let Some(server) = self.unasked.pop() {
-            self.hedge_at = Instant::now() + HEDGE + self.extra / 20;
-            self.ask(server, Duration::ZERO);
+            self.hedge_at = Instant::now() + pause + HEDGE + self.extra / 20;
+            self.ask(server, pause);
         }
     }
 

@@ -4,6 +4,7 @@ mod amendments;
 mod extras;
 mod fanout;
 mod operator;
+mod pace;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -15,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_net::runtime::{Instant, timeout, timeout_at};
+use gridlock_net::runtime::{Instant, sleep, timeout, timeout_at};
 use gridlock_net::{Link, NetError};
 use gridlock_protocol::{
     Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, QUORUM, Question,
@@ -26,6 +27,7 @@ use gridlock_sharing::Seeds;
 use tokio::sync::Semaphore;
 
 use self::fanout::{Fanout, REFUSAL_GRACE, Recipients};
+use self::pace::Pace;
 use crate::{Error, Owner, SealedBook, Trouble, sealed::seeds_from};
 
 /// How many saved books may still be on their way to slow servers. Peers repair the rest.
@@ -63,6 +65,7 @@ pub struct Client {
     /// About how long the answers to questions may be.
     download_bytes: usize,
     observer: Option<Arc<Observer>>,
+    pace: Option<Arc<Pace>>,
 }
 
 /// What clones have in common, under one version of the charter.
@@ -144,6 +147,7 @@ impl Client {
             options,
             download_bytes: 0,
             observer: None,
+            pace: None,
         }
     }
 
@@ -161,6 +165,21 @@ impl Client {
     /// shown requests for a status, which are one server's answer already.
     pub fn observed_by(&self, observer: Arc<Observer>) -> Self {
         Self { observer: Some(observer), ..self.clone() }
+    }
+
+    /// The same connections, with each pause between an answer and the next request made up to `step`, or to a power of
+    /// two of steps. Work on a firm's files takes longer after setoffs, and a server could time it.
+    pub fn paced(&self, step: Duration) -> Self {
+        Self { pace: Some(Arc::new(Pace::new(step))), ..self.clone() }
+    }
+
+    /// Waits as a [paced](Self::paced) request would. Call it before hanging up.
+    pub async fn keep_pace(&self) {
+        sleep(self.rest()).await;
+    }
+
+    fn rest(&self) -> Duration {
+        self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.rest())
     }
 
     /// The same connections, allowing time to download a book or a statement as large as this book.

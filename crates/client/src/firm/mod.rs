@@ -98,6 +98,11 @@ impl Firm {
         Self { client: self.client.with_timeout(timeout), ..self }
     }
 
+    /// See [`Client::paced`].
+    pub fn paced(self, step: Duration) -> Self {
+        Self { client: self.client.paced(step), ..self }
+    }
+
     /// The firm's id.
     pub fn id(&self) -> &FirmId {
         &self.id

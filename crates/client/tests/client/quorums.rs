@@ -323,3 +323,15 @@ async fn a_firm_takes_neither_an_older_charter_nor_another() {
     fs::write(dir.path().join("charter.toml"), Stage::new().await.charter.to_toml()).unwrap();
     assert!(matches!(Firm::open(dir.path()), Err(Error::OtherCharter)));
 }
+
+#[tokio::test]
+async fn a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let step = std::time::Duration::from_millis(500);
+    let firm = cooperative.enrol("A", &SecretKey::generate()).paced(step);
+    let began = std::time::Instant::now();
+    firm.account().await.unwrap();
+    firm.account().await.unwrap();
+    firm.client().keep_pace().await;
+    assert!(began.elapsed() >= 2 * step);
+}

@@ -1,0 +1,49 @@
+//! Hides from the servers how long the client works between an answer and its next request.
+
+use std::{
+    sync::{Mutex, PoisonError},
+    time::Duration,
+};
+
+use gridlock_net::runtime::Instant;
+
+/// Every pause is made up to a step, or to the least power of two of steps that holds it. It counts from the last
+/// answer and not by the clock, or a server could time an answer to just before the end of a step.
+pub struct Pace {
+    step: Duration,
+    answered_at: Mutex<Option<Instant>>,
+}
+
+impl Pace {
+    pub fn new(step: Duration) -> Self {
+        Self { step, answered_at: Mutex::default() }
+    }
+
+    /// The client's own work begins now.
+    pub fn restart(&self) {
+        *self.answered_at.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
+    }
+
+    /// How long the next request has to wait.
+    pub fn rest(&self) -> Duration {
+        let answered_at = *self.answered_at.lock().unwrap_or_else(PoisonError::into_inner);
+        answered_at.map_or(Duration::ZERO, |then| self.rest_after(then.elapsed()))
+    }
+
+    fn rest_after(&self, work: Duration) -> Duration {
+        let steps = work.div_duration_f64(self.step) as u32 + 1;
+        (self.step * steps.next_power_of_two()).saturating_sub(work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_a_power_of_two_of_steps() {
+        let pace = Pace::new(Duration::from_millis(500));
+        let pause = |ms| ms + pace.rest_after(Duration::from_millis(ms)).as_millis() as u64;
+        assert_eq!([0, 131, 432, 501, 2001, 3999].map(pause), [500, 500, 500, 1000, 4000, 4000]);
+    }
+}
