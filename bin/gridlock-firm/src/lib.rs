@@ -22,6 +22,7 @@ pub mod page;
 mod partner_list;
 mod process;
 mod session;
+mod standing;
 mod taking_part;
 
 #[cfg(not(target_family = "wasm"))]

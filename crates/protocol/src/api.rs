@@ -260,6 +260,8 @@ pub struct Account {
     /// Its newest admitted book, while that is kept. Servers may hold different signatures on it, so an account
     /// has none.
     pub book: Option<BookHeader>,
+    /// The last run of that book, unless a later one takes over or one of its runs is abandoned.
+    pub last_run: Option<RunId>,
     /// The run for which books are being taken.
     pub open_run: RunId,
     /// The latest published run.

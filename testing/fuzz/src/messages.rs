@@ -166,6 +166,7 @@ fn responses() -> Vec<Response> {
         is_suspended: false,
         sequence: 1,
         book: Some(book.header().clone()),
+        last_run: Some(run),
         open_run: run,
         published: Some(run),
         statements: vec![run],

@@ -15,7 +15,8 @@ use super::{Output, printable};
 use crate::Modes;
 use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
-use crate::session::{Format, SUSPENDED, Session};
+use crate::session::{Format, Session};
+use crate::standing::{Standing, describe_abandoned};
 use crate::taking_part::Sent;
 
 #[derive(clap::Args)]
@@ -38,6 +39,15 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
         let fetched = session.fetch().await.context("cannot fetch (--offline shows what is here)")?;
         if !fetched.complete {
             eprintln!("Fewer than five servers agree, so there may be a newer statement.");
+        }
+        if let Some(account) = &fetched.account {
+            if let Some(run) = wanted.filter(|run| account.abandoned.contains(run)) {
+                bail!(Failure::new("abandoned", describe_abandoned(run)));
+            }
+            Standing::of(&session.firm, account)?
+                .sentences()
+                .iter()
+                .for_each(|(_, text)| eprintln!("{text}"));
         }
         for run in &fetched.waiting {
             eprintln!(
@@ -135,8 +145,10 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     writeln!(text, "{modes}")?;
     let has_unsaved_changes = session.firm.has_unsaved_changes()?;
     let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
+    let standing = Standing::of(&session.firm, &account)?;
     text += match (&account.book, has_unsaved_changes) {
         _ if let Some(newer) = &newer => newer,
+        (Some(_), false) if standing.has_expired => "",
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) => {
             "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"
@@ -145,9 +157,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     };
     let outlook = Sent::newest(&session.firm)?.map(|sent| sent.outlook(session.firm.today()));
     outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
-    if account.is_suspended {
-        writeln!(text, "{SUSPENDED}")?;
-    }
+    standing.sentences().iter().try_for_each(|(_, sentence)| writeln!(text, "{sentence}"))?;
     session.unreadable()?.iter().try_for_each(|warning| writeln!(text, "Take care: {warning}."))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
@@ -156,7 +166,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
         text,
     )
 }
@@ -194,9 +204,11 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
     session.recover().await?;
     let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
-    let text =
+    let mut text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
-    let mut report = json!({"invoices": invoices.len(), "statements": runs});
+    let standing = Standing::of(&session.firm, &session.firm.account().await?)?;
+    standing.sentences().iter().try_for_each(|(_, sentence)| write!(text, "\n{sentence}"))?;
+    let mut report = json!({"invoices": invoices.len(), "standing": standing, "statements": runs});
     if let Some(book) = session.firm.saved_book()?
         && !session.firm.is_under_present_key(book)?
     {

@@ -16,7 +16,8 @@ use super::count;
 use super::{Output, printable};
 use crate::failure::Failure;
 use crate::partner_list::name;
-use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
+use crate::session::{BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
+use crate::standing::SUSPENDED;
 use crate::taking_part::Sent;
 
 /// How long the two slowest servers get after the book is saved.
@@ -241,8 +242,11 @@ pub async fn save_showing(
         Sending::Edit => session.firm.send(show).await.context("not saved")?,
     };
     session.firm.client().linger(LINGER).await;
-    if session.firm.clone().with_timeout(LINGER).account().await.is_ok_and(|account| account.is_suspended) {
-        eprintln!("{}", crate::session::SUSPENDED);
+    let account = session.firm.clone().with_timeout(BRIEFLY).account().await.ok();
+    let is_suspended = account.map(|account| account.is_suspended);
+    report["is_suspended"] = json!(is_suspended);
+    if is_suspended == Some(true) {
+        eprintln!("{SUSPENDED}");
     }
     let doubts = session.firm.doubts()?;
     let warn = |doubt| {

@@ -7,16 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
+use gridlock_client::Error;
 use gridlock_client::runtime::Instant;
-use gridlock_client::{Error, Firm};
-use gridlock_protocol::{Admission, Refusal, RunId, Saved, date_of};
+use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
 use super::draft::{SHOWN, shown};
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
-use crate::session::{Format, SUSPENDED, Session};
+use crate::session::{Format, Session};
+use crate::standing::Standing;
 use crate::taking_part::{Sent, identity};
 
 /// The page soon asks again.
@@ -30,8 +31,10 @@ pub struct Fetched {
     /// The first unpublished run when the firm was last known to have all its statements.
     complete_before: Option<RunId>,
     summaries: BTreeMap<RunId, Value>,
-    is_suspended: bool,
-    has_ended_books: bool,
+    /// As of the last fetch on which five servers agreed.
+    standing: Standing,
+    /// The open run and the newest book here when that fetch was made.
+    asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
 }
 
@@ -49,6 +52,10 @@ impl App {
         let (mut trouble, mut is_enrolled) = (None, true);
         let unpublished = Some(RunId::after(cooperative.published));
         let mut has_news = fetched.summaries.is_empty();
+        let now = (cooperative.open_run, firm.saved_book()?);
+        if std::mem::replace(&mut fetched.asked_at, now) != now {
+            fetched.complete_before = None;
+        }
         // One server is enough for a statement.
         if cooperative.servers_up > 0 && fetched.complete_before != unpublished {
             has_news = true;
@@ -56,9 +63,9 @@ impl App {
             match session.fetch().await {
                 Ok(outcome) => {
                     fetched.complete_before = unpublished.filter(|_| outcome.complete);
-                    let account = if outcome.complete { session.firm.account().await.ok() } else { None };
-                    fetched.is_suspended = account.as_ref().is_some_and(|it| it.is_suspended);
-                    fetched.has_ended_books = account.is_some_and(|it| !it.ended.is_empty());
+                    if let Some(account) = &outcome.account {
+                        fetched.standing = Standing::of(firm, account)?;
+                    }
                 }
                 Err(Error::Refused(Refusal::UnknownFirm)) => is_enrolled = false,
                 Err(error) => trouble = Some(sentence(&error.into())),
@@ -83,8 +90,7 @@ impl App {
         let (mut book, newest) = (None, firm.saved_book()?);
         let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {
-            let has_expired =
-                has_expired(firm, &admission, cooperative.open_run, fetched.has_ended_books).await;
+            let has_expired = fetched.standing.has_expired;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
                 "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
@@ -92,7 +98,8 @@ impl App {
         }
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
-        overview["trouble"] = json!(trouble.or(fetched.is_suspended.then(|| SUSPENDED.into())));
+        let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
+        overview["trouble"] = json!(trouble.into_iter().chain(standing).reduce(|a, b| format!("{a} {b}")));
         overview["has_newer_book"] = json!(has_newer_book);
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
         overview["is_unsaved"] =
@@ -161,15 +168,4 @@ fn unmatched(statement: &Statement) -> impl Iterator<Item = (&Row, Reason)> {
         .flat_map(|side| statement.rows(side))
         .filter_map(|row| Some((row, row.reason?)));
     explained.filter(|(_, reason)| matches!(reason, Reason::AmountDiffers | Reason::NotFound))
-}
-
-/// Abandoned runs prolong a book, and a firm that thinks it expired may pay an invoice that is then set off.
-async fn has_expired(firm: &Firm, book: &Admission, open_run: Option<RunId>, has_ended_books: bool) -> bool {
-    let may_have = has_ended_books || open_run >= Some(firm.charter().expiry(book.run, &[]));
-    let with_short_timeout = firm.clone().with_timeout(TIMEOUT);
-    may_have
-        && with_short_timeout
-            .account()
-            .await
-            .is_ok_and(|it| open_run >= Some(it.end_of(firm.charter(), book)))
 }

@@ -4,10 +4,12 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use gridlock_protocol::Limits;
+use gridlock_protocol::{Limits, ServerId};
+use gridlock_server::ServerDir;
+use serde_json::{Value, json};
 
 use crate::firm::Workdir;
-use crate::{PATIENCE, command, json, read};
+use crate::{PATIENCE, command, read};
 
 #[test]
 fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
@@ -28,7 +30,9 @@ fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
     let mut watch = watch.arg(hangs).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let (lines, (sender, events)) =
         (BufReader::new(watch.stdout.take().unwrap()).lines(), std::sync::mpsc::channel());
-    std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| sender.send(json(&line))));
+    std::thread::spawn(move || {
+        lines.map_while(Result::ok).try_for_each(|line| sender.send(crate::json(&line)))
+    });
     let mut events = std::iter::from_fn(|| events.recv_timeout(PATIENCE / 5).ok());
     let has_a_problem = events.any(|event| event["error"]["code"] == "findings");
     export("10.00");
@@ -43,4 +47,40 @@ fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
         assert!(watch.arg("cat >>told").status().unwrap().success());
     }
     assert_eq!(read(dir.path(), "told").matches("your files were not sent").count(), 1);
+}
+
+#[test]
+fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    let standing = || workdir.run("firm status --dir A").unwrap()["standing"].take();
+    let told =
+        || -> Vec<Value> { workdir.watch("A", "").iter().map(|it| it["error"]["code"].clone()).collect() };
+    assert_eq!(workdir.send("A", "payable,b,1,1.00", "").unwrap()["is_suspended"], false);
+
+    // With a file where its drafts should go, no server can finish the run.
+    workdir.until(7, |status| status["health"] == "Serving");
+    let drafts = ServerId::ALL
+        .map(|server| ServerDir::new(cluster.server_dir(server)).data_path().join("runs/drafts"));
+    drafts.iter().for_each(|path| fs::remove_dir(path).and_then(|()| fs::write(path, "")).unwrap());
+    workdir.as_operators("close --run 1");
+    workdir.as_operators("abandon --run 1");
+    workdir.until(7, |status| status["abandoned"] == 1);
+    drafts.iter().for_each(|path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap());
+    assert_eq!((&standing()["abandoned"], &standing()["has_expired"]), (&json!([1]), &json!(false)));
+    assert_eq!(workdir.error_of("firm statement --dir A --run 1"), "abandoned");
+    assert_eq!(told(), ["abandoned"]);
+
+    workdir.clear("A", 2);
+    workdir.until(7, |status| status["published"] == 2);
+    assert_eq!(standing()["has_expired"], true);
+    assert!(!crate::gridlock(dir.path(), "firm status --dir A").contains("hold your book"));
+    assert_eq!(told(), ["book_expired"]);
+    assert!(told().is_empty());
+
+    workdir.as_operators("suspend --id A");
+    while standing()["is_suspended"] == false {}
+    assert_eq!(workdir.run("firm send --dir A").unwrap()["is_suspended"], true);
+    assert_eq!(told(), ["suspended"]);
 }

@@ -309,6 +309,9 @@ impl Cooperative {
                     max_slots: u32::MAX,
                     sequence: newest.map_or(0, |book| book.header().sequence),
                     book: newest.map(|book| book.header().clone()),
+                    last_run: newest.map(|book| {
+                        RunId(self.charter.expiry(book.first_run.unwrap(), &model.abandoned).0 - 1)
+                    }),
                     open_run: RunId(model.closed + 1),
                     published: (published > 0).then_some(RunId(published)),
                     statements: (1..=published)

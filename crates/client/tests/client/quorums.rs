@@ -86,6 +86,7 @@ fn account(amendments: u32) -> Response {
         max_slots: 64,
         sequence: 0,
         book: None,
+        last_run: None,
         open_run: RunId(1),
         published: None,
         statements: Vec::new(),

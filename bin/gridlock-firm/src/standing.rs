@@ -1,0 +1,67 @@
+//! Why a firm gets no setoffs, or is not shown some, when nothing has failed.
+
+use anyhow::Result;
+use gridlock_client::Firm;
+use gridlock_protocol::{Account, RunId};
+use serde::Serialize;
+
+pub const SUSPENDED: &str =
+    "The operators have suspended you: none of your invoices is set off until they readmit you.";
+
+/// By the word of five servers.
+#[derive(Default, Serialize)]
+pub struct Standing {
+    /// The newest book is not in the open run.
+    pub has_expired: bool,
+    /// That book's last run.
+    last_run: Option<RunId>,
+    is_suspended: bool,
+    /// The runs since the firm's last statement that the operators gave up while it had a book.
+    abandoned: Vec<RunId>,
+    /// See [`Firm::incomplete_through`].
+    incomplete_through: Option<RunId>,
+}
+
+impl Standing {
+    pub fn of(firm: &Firm, account: &Account) -> Result<Self> {
+        let first_run = firm.receipts()?.first().map(|saved| saved.admission.run);
+        let after_last_statement = account.statements.last().map(|run| run.next());
+        let since = after_last_statement.or(first_run);
+        let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
+        Ok(Self {
+            has_expired: account.last_run.is_some_and(|last| last < account.open_run),
+            last_run: account.last_run,
+            is_suspended: account.is_suspended,
+            abandoned: account.abandoned.iter().copied().filter(is_ours).collect(),
+            incomplete_through: firm.incomplete_through()?,
+        })
+    }
+
+    /// Each with a code for programs.
+    pub fn sentences(&self) -> Vec<(&'static str, String)> {
+        let mut sentences = Vec::new();
+        if self.is_suspended {
+            sentences.push(("suspended", SUSPENDED.to_owned()));
+        }
+        if let Some(run) = self.last_run.filter(|_| self.has_expired) {
+            let text = format!(
+                "Your book has expired, and takes no part from run {} on. Send your open invoices again.",
+                run.next()
+            );
+            sentences.push(("book_expired", text));
+        }
+        sentences.extend(self.abandoned.iter().map(|&run| ("abandoned", describe_abandoned(run))));
+        if let Some(run) = self.incomplete_through {
+            let text = format!(
+                "Setoffs up to run {run} may be missing here, since their statements were erased before they were \
+                 fetched. If you have not booked those runs, agree the open amounts with your partners."
+            );
+            sentences.push(("incomplete", text));
+        }
+        sentences
+    }
+}
+
+pub fn describe_abandoned(run: RunId) -> String {
+    format!("The operators abandoned run {run}: it set nothing off, and has no statement.")
+}
