@@ -18,6 +18,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
 
 Servers:
+- [Servers see each book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
+- [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
+- [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
 - [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
 - [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)

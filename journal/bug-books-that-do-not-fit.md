@@ -21,4 +21,4 @@ The 28 GiB of the default cap are the forecast's formula, which was fitted to a 
 
 **What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book that nearly fills its quota needs spare room for its catch-up, and is refused if there is none.
 
-**The tests** are in `crates/rules/src/state/tests/room.rs`. They replace those of the earlier rule, which asserted that books within their quotas are refused.
+**The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, which asserted that books within their quotas are refused.

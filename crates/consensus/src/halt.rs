@@ -38,6 +38,12 @@ pub enum Halted {
          server recover`; otherwise more than two servers are faulty"
     )]
     Forked,
+    /// Four peers have made another state of the same log.
+    #[error(
+        "its replicated state differs from that of four peers, which is a bug or bad hardware: report it, and use \
+         `gridlock server recover` with the release that they run"
+    )]
+    OtherState,
     /// The charter has put a later version in force.
     #[error(
         "the cooperative has gone on to version {0}, and this release knows none after {VERSION}: upgrade it"

@@ -387,7 +387,9 @@ pub enum CharterError {
     #[error("the currency must be three capital letters such as EUR, not {0:?}")]
     Currency(String),
     /// The time zone is unknown.
-    #[error("unknown time zone {0:?}: use an IANA name such as Europe/Ljubljana")]
+    #[error(
+        "unknown time zone {0:?}: a charter holds UTC or a POSIX rule such as CET-1CEST,M3.5.0,M10.5.0/3. `charter assemble` and `charter amend` write the rule for a name such as Europe/Ljubljana, if it has one"
+    )]
     TimeZone(String),
     /// A key is mistyped, or listed twice.
     #[error("the key of {0} is not a valid public key, or is listed twice")]

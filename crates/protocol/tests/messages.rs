@@ -146,7 +146,7 @@ fn bad_charters_say_what_is_wrong() {
         ("[limits]", "[web]\npage_sha256 = '1'\n[limits]", "64 hexadecimal"),
         ("[limits]", "[web]\nurls = ['wss://one']\n[limits]", "none or seven"),
         ("[limits]", "[web]\nurls = ['1', '2', '3', '4', '5', '6', '7']\n[limits]", "begin with wss"),
-        ("Europe/Ljubljana", "Europe/Atlantis", "unknown time zone"),
+        ("CET-1CEST,M3.5.0,M10.5.0/3", "Europe/Ljubljana", "unknown time zone"),
         ("22:00", "25:00", "line "),
         ("book_expiry_runs", "book_expiry_days", "unknown field"),
         ("book_expiry_runs = 30", "book_expiry_runs = 0", "zero"),

@@ -9,6 +9,7 @@
 pub mod amendments;
 pub mod api;
 pub mod books;
+mod fingerprints;
 pub mod node;
 mod process;
 pub mod rate_limit;

@@ -80,6 +80,19 @@ impl Core {
         self.log.submit(encode(command).into())
     }
 
+    /// Lets the peers compare their states with this server's.
+    async fn log_fingerprints(self: Arc<Self>) {
+        loop {
+            self.log.next_block().await;
+            let unlogged = self.replica.fingerprints.lock().unlogged(self.me);
+            if let Some(ticket) =
+                unlogged.and_then(|(run, hash)| self.submit(&Command::Fingerprint(run, hash)))
+            {
+                self.log.applied(ticket).await;
+            }
+        }
+    }
+
     /// Tells the log when the cutoff has passed by this machine's clock, and takes that back if the clock does.
     /// The clock is read only as a block is applied, so no reading waits out a stall of the log.
     async fn keep_time(self: Arc<Self>) {
@@ -165,6 +178,7 @@ impl Node {
         let mut tasks = self.core.log.tasks(engine);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
+        tasks.push(("fingerprints", self.core.clone().log_fingerprints().boxed()));
         tasks.push(("amendments", self.amendments.clone().keep_up().boxed()));
         tasks
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{Charter, DecodeError, ServerId, decode, decode_up_to, encode};
+use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, decode, decode_up_to, encode};
 use gridlock_rules::run::RunState;
 use parking_lot::{Condvar, Mutex};
 
@@ -13,7 +13,9 @@ use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::Machine;
 use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::watched::Watched;
-use gridlock_rules::state::{Changed, State};
+use gridlock_rules::state::{Changed, Command, State};
+
+use crate::fingerprints::Fingerprints;
 
 /// The firms whose books this server should look at again.
 #[derive(Default)]
@@ -36,6 +38,7 @@ pub struct Replica {
     runs_changed: (Mutex<()>, Condvar),
     /// Work for [`crate::books`].
     pub touched: Watched<Touched>,
+    pub(crate) fingerprints: Mutex<Fingerprints>,
 }
 
 impl Replica {
@@ -48,6 +51,7 @@ impl Replica {
             runs: Watched::default(),
             runs_changed: Default::default(),
             touched: Watched::default(),
+            fingerprints: Mutex::default(),
         }
     }
 
@@ -80,8 +84,15 @@ impl Machine for Replica {
     fn apply(&self, author: ServerId, payload: &[u8]) {
         // Peers on an earlier release could not read a later command, so all ignore it.
         let version = self.charter.read().terms().version;
-        if let Ok(command) = decode_up_to(version, payload) {
-            self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
+        let Ok(command) = decode_up_to(version, payload) else { return };
+        if let Command::Fingerprint(run, hash) = command {
+            return self.fingerprints.lock().note_logged(author, run, hash);
+        }
+        let open = self.state.read().open_run();
+        self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
+        if self.state.read().open_run() != open {
+            let hash = Digest::of_bytes(&self.snapshot());
+            self.fingerprints.lock().note_own(open, hash);
         }
     }
 
@@ -90,6 +101,10 @@ impl Machine for Replica {
     }
 
     fn end_block(&self, block: BlockId) -> Result<(), Halted> {
+        let open = self.state.read().open_run();
+        if self.fingerprints.lock().is_outvoted(open) {
+            return Err(Halted::OtherState);
+        }
         if self.state.read().is_amendment_due() {
             self.state.update(|state| {
                 let amended = state.enact(&self.charter.read(), (block.view, block.digest));
@@ -118,6 +133,7 @@ impl Machine for Replica {
             self.charter.update(|charter| *charter = Arc::new(enacted));
             *state = restored;
         });
+        *self.fingerprints.lock() = Fingerprints::default();
         self.announce(Changed::Everything);
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::{Target, records};
 
 pub static COOPERATIVE: LazyLock<Charter> = LazyLock::new(|| {
     let nightly = Some(CutoffRule { cutoff: jiff::civil::time(22, 0, 0, 0), mode: ScheduleMode::Fixed });
-    let schedule = Schedule { time_zone: "Europe/Ljubljana".into(), nightly, month_end: nightly };
+    let schedule = Schedule { time_zone: "CET-1CEST,M3.5.0,M10.5.0/3".into(), nightly, month_end: nightly };
     let limits = Limits {
         book_expiry_runs: 3,
         statement_retention_runs: 2,

@@ -144,8 +144,10 @@ fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>, gives_reasons: bool
     let mut schedule = Schedule::on_request();
     if let Some(seconds) = cutoff_in_s {
         let at = Timestamp::from_second(Timestamp::now().as_second() + i64::from(seconds))?;
-        schedule.nightly =
-            Some(CutoffRule { cutoff: at.in_tz(&schedule.time_zone)?.time(), mode: ScheduleMode::Fixed });
+        schedule.nightly = Some(CutoffRule {
+            cutoff: at.to_zoned(schedule.zone().context("the charter has no time zone")?).time(),
+            mode: ScheduleMode::Fixed,
+        });
         println!("The cutoff is at {}.", at.as_second());
     }
     let (hosts, schedule, limits) = (Some(hosts), Some(schedule), faults::limits());

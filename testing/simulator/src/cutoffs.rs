@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_protocol::{Refusal, Request, Rescheduling, Response, RunId, ServerId};
+use gridlock_rules::state::Command;
 use jiff::Timestamp;
 
 use super::scenarios::{serving, start_with_books};
@@ -262,5 +263,21 @@ fn five_operators_put_the_calendar_right_and_a_replay_does_not_undo_it() {
         until_calendar_is(world, 2, 0).await;
         set_clocks(world, &honest, 0);
         until_calendar_is(world, 3, DAY).await;
+    });
+}
+
+/// As a release with other rules would, one server takes an entry that the others never saw.
+#[test]
+fn a_server_whose_state_differs_from_its_peers_stops() {
+    simulate(20, 0, async |world| {
+        let honest = start(world).await;
+        let altered = *world.altered.get_or_init(|| honest[0]);
+        let enrolment = Command::Enrol(fixtures::enrolment(&world.charter, vec![fixtures::firm(200, 0).0]));
+        let replica = world.api(altered).unwrap().node.core.replica.clone();
+        replica.state.update(|state| state.apply(&world.charter, altered, enrolment));
+        set_clocks(world, &ServerId::ALL, HOUR);
+        until(world, "its stop", || world.api(altered).is_none()).await;
+        until_calendar_is(world, 2, DAY).await;
+        assert_eq!(save(world, 2).await, 2);
     });
 }

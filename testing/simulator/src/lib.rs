@@ -89,7 +89,8 @@ fn simulate_on(
         let power = Power(world.clone());
         let watch = async {
             loop {
-                let running = world.honest().filter_map(|server| world.api(server));
+                let unaltered = world.honest().filter(|server| world.altered.get() != Some(server));
+                let running = unaltered.filter_map(|server| world.api(server));
                 running.for_each(|api| world.checker.saw_state(&api.node));
                 results::fetch_new(&world).await;
                 assert!(!os::has_a_thread_panicked());

@@ -38,6 +38,8 @@ pub struct World {
     pub liars: Vec<ServerId>,
     /// What they do in every attempt. Unless it is set, that is drawn for each.
     pub only_lie: OnceLock<Lie>,
+    /// A server whose state the test has altered, and which may therefore stop.
+    pub altered: OnceLock<ServerId>,
     pub checker: Checker,
     pub network_faults: Mutex<NetworkFaults>,
     pub run_ports_are_far_apart: bool,
@@ -156,6 +158,7 @@ impl World {
             charter,
             liars,
             only_lie: OnceLock::new(),
+            altered: OnceLock::new(),
             checker,
             network_faults,
             run_ports_are_far_apart,
@@ -293,6 +296,9 @@ impl World {
                 return std::future::pending().await;
             }
             let reason = node.run(log::Engine::new(context.child("log"))).await;
+            if world.altered.get() == Some(&me) && matches!(reason, Halted::OtherState) {
+                return Self::cut_power(&world.machines[place]);
+            }
             let has_journal_failed = context.storage_fault_config().read().sync_rate.is_some();
             let was_refused = has_journal_failed || disks.iter().any(|disk| disk.lock().has_refused);
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");

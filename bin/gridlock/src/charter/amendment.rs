@@ -26,7 +26,8 @@ pub struct Amend {
 pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     let client = signing.charter.connect().await?;
     let (charter, name) = (client.charter(), || to.display().to_string());
-    let terms = Terms::load(&to).with_context(name)?;
+    let mut terms = Terms::load(&to).with_context(name)?;
+    terms.schedule.spell_out_zone(jiff::Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
     let report = if terms == *charter.terms() {
         let text = "These terms are in force already.".into();

@@ -25,7 +25,7 @@ pub struct Assemble {
     /// The currency that it clears.
     #[arg(long, value_name = "CODE", default_value = "EUR")]
     currency: String,
-    /// The time zone of the cutoffs, such as Europe/Ljubljana.
+    /// The time zone of the cutoffs, such as Europe/Ljubljana. The charter gets its present rule.
     #[arg(long, value_name = "ZONE", default_value = "UTC")]
     time_zone: String,
     /// The nightly cutoff.
@@ -71,11 +71,12 @@ fn rule(flag: &str, cutoff: Option<Time>, mode: Option<ScheduleMode>) -> anyhow:
 pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Operator::load(path).with_context(|| path.display().to_string());
     let operators = args.operators.iter().map(load).collect::<anyhow::Result<_>>()?;
-    let schedule = Schedule {
+    let mut schedule = Schedule {
         time_zone: args.time_zone,
         nightly: rule("--nightly", args.nightly, args.nightly_mode)?,
         month_end: rule("--month-end", args.month_end, args.month_end_mode)?,
     };
+    schedule.spell_out_zone(Timestamp::now());
     let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::default() };
     let terms = Terms {
         schedule,
@@ -113,7 +114,7 @@ pub fn describe(charter: &Charter) -> Report {
     }));
     lines.push(terms.auditor.map_or("There is no auditor.".into(), |key| format!("Auditor: {key}")));
     lines.push(match next_cutoff.zip(terms.schedule.zone()) {
-        Some((cutoff, zone)) => format!("Next cutoff: {}", cutoff.at.to_zoned(zone).strftime("%F %R %Q")),
+        Some((cutoff, zone)) => format!("Next cutoff: {}", cutoff.at.to_zoned(zone).strftime("%F %R %Z")),
         None => "There are no cutoffs: a run closes when five operators ask.".into(),
     });
     lines.extend(terms.web.page_sha256.iter().map(|hash| format!("The firm's page has the SHA-256 {hash}.")));

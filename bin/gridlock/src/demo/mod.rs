@@ -27,6 +27,8 @@ const TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_ROWS_TO_SOLVE: usize = 1_500_000;
 /// Marks a folder as a demo's own, and so safe to clear for the next.
 const PROGRESS: &str = "progress";
+/// This file is there while a demo erases or founds its cooperative, so that the next knows whose the remains are.
+const FOUNDING: &str = "demo-is-founding";
 
 /// What to demonstrate.
 #[derive(clap::Args)]
@@ -80,6 +82,7 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
     };
     Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::default() })?;
     write_progress(dir, 0.0)?;
+    fs::remove_file(dir.join(FOUNDING))?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;
     let night = Night { cluster: &cluster, dir, books: &books, options: &options, narrate: !json };
     let (setoffs, report) = crate::runtime::until_interrupted(night.play())?;
@@ -103,16 +106,18 @@ fn small_economy() -> Economy {
 }
 
 fn clear_earlier_demo(dir: &Path) -> anyhow::Result<()> {
-    if !Cluster::exists(dir) {
-        return Ok(());
-    }
-    let earlier = Cluster::open(&std::env::current_exe()?, dir, Lifetime::Detached)?;
-    ensure!(
-        dir.join(PROGRESS).exists() && !ServerId::ALL.into_iter().any(|server| earlier.is_running(server)),
-        "{} holds a cooperative that is in use. Give --dir a new folder",
-        dir.display()
-    );
-    Ok(earlier.erase()?)
+    let was_interrupted = dir.join(FOUNDING).exists();
+    let is_free = if Cluster::exists(dir) {
+        let earlier = Cluster::open(&std::env::current_exe()?, dir, Lifetime::Detached)?;
+        let is_running = ServerId::ALL.into_iter().any(|server| earlier.is_running(server));
+        (was_interrupted || dir.join(PROGRESS).exists()) && !is_running
+    } else {
+        was_interrupted || !Cluster::has_remains(dir)
+    };
+    ensure!(is_free, "{} holds a cooperative that is in use. Give --dir a new folder", dir.display());
+    let marked = fs::create_dir_all(dir).and_then(|()| fs::write(dir.join(FOUNDING), ""));
+    marked.with_context(|| format!("cannot write to {}", dir.display()))?;
+    Ok(Cluster::erase(dir)?)
 }
 
 /// Replaces the file whole, so that a reader never finds half a number.

@@ -86,7 +86,7 @@ fn with_two_servers_down_a_third_moves_and_cutoffs_limits_and_the_auditor_change
     cluster.wipe(misled).unwrap();
     let founding = read(dir.path(), "coop/charter.toml");
     let path = cluster.server_dir(misled).join("charter.toml");
-    fs::write(&path, founding.replace("UTC", "Asia/Tokyo")).unwrap();
+    fs::write(&path, founding.replace("UTC", "JST-9")).unwrap();
     let refusal = command(dir.path(), "server run --dir coop/server-7").output().unwrap().stderr;
     let expected = format!("its peers' has {}", cluster.operators().charter().id());
     assert!(String::from_utf8_lossy(&refusal).contains(&expected), "{}", String::from_utf8_lossy(&refusal));

@@ -10,15 +10,17 @@ use jiff::Timestamp;
 
 use crate::{Cooperative, PATIENCE, command, files_under, gridlock, json};
 
-const TIME_ZONE: &str = "Asia/Kathmandu";
+const TIME_ZONE: &str = "<+0545>-5:45";
 /// Time to start seven servers and save four books, on a slow machine that runs other tests too.
 const LEAD: Duration = Duration::from_secs(40);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_so() {
     let cutoff = Timestamp::from_second((Timestamp::now() + LEAD).as_second()).unwrap();
-    let rule =
-        CutoffRule { cutoff: cutoff.in_tz(TIME_ZONE).unwrap().time(), mode: ScheduleMode::UntilOptimal };
+    let rule = CutoffRule {
+        cutoff: cutoff.to_zoned(jiff::tz::TimeZone::posix(TIME_ZONE).unwrap()).time(),
+        mode: ScheduleMode::UntilOptimal,
+    };
     let schedule = Schedule { time_zone: TIME_ZONE.into(), nightly: Some(rule), month_end: None };
     let mut founding = Founding { schedule: Some(schedule), ..Founding::default() };
     founding.limits.max_books_a_run = u32::MAX;
@@ -75,7 +77,7 @@ async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
     let cutoff = Timestamp::from_second(Timestamp::now().as_second() - 25 * 3600).unwrap();
-    let local = cutoff.in_tz(TIME_ZONE).unwrap();
+    let local = cutoff.to_zoned(jiff::tz::TimeZone::posix(TIME_ZONE).unwrap());
     let nightly = Some(CutoffRule { cutoff: local.time(), mode: ScheduleMode::Fixed });
     let schedule = Schedule { time_zone: TIME_ZONE.into(), nightly, month_end: None };
     let cooperative = Cooperative::start(&Founding { schedule: Some(schedule), ..Founding::default() }).await;

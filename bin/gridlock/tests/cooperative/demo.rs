@@ -148,3 +148,16 @@ fn a_bad_file_is_refused_by_name_and_line() {
         assert!(String::from_utf8_lossy(&output.stderr).contains("e.csv, line 3"));
     }
 }
+
+/// A folder in the place of the charter's last copy stops the founding where Ctrl-C could.
+#[test]
+fn a_demo_that_was_stopped_while_founding_leaves_a_folder_that_the_next_can_use() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("e.csv"), "invoice,debtor,creditor,amount_cents\n1,a,b,5\n2,b,a,5\n").unwrap();
+    let (obstacle, demo) = (dir.path().join("d/charter.partial"), "demo --invoices e.csv --dir d");
+    fs::create_dir_all(&obstacle).unwrap();
+    assert!(!command(dir.path(), demo).output().unwrap().status.success());
+    assert!(dir.path().join("d/server-7").exists());
+    fs::remove_dir(obstacle).unwrap();
+    gridlock(dir.path(), demo);
+}

@@ -1,4 +1,4 @@
-//! Operators suspend a firm and readmit it, with two servers down.
+//! Operators suspend a firm and readmit it, with two servers down, or end its book.
 
 use gridlock_protocol::{Limits, ServerId};
 use serde_json::{Value, json};
@@ -54,4 +54,35 @@ fn a_suspended_firm_has_no_setoffs_and_keeps_its_statements_and_its_book() {
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 3000);
     workdir.as_operators("suspend --id B");
     assert_eq!(workdir.to_book("B"), [0, 3000]);
+}
+
+#[test]
+fn a_cut_quota_ends_a_book_and_its_firm_can_come_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { max_run_slots: 1000, statement_retention_runs: 1, ..Limits::default() };
+    let _cluster = workdir.found(limits, &["A", "B"]);
+    let key = workdir.run(&format!("firm init --dir C --id C {CHARTER}")).unwrap()["key"].take();
+    let keys = [1, 2, 3].map(|server| format!("--key coop/server-{server}/identity.key")).join(" ");
+    let set_quota = |verb: &str, slots: u32| {
+        workdir.run(
+            &format!("charter {verb} --id C --firm-key {key} --max-slots {slots} {CHARTER} {keys}")
+                .replace('"', ""),
+        )
+    };
+    assert!(set_quota("enrol", 1000).unwrap_err().contains("no room"));
+    set_quota("enrol", 100).unwrap();
+    let (of_a, of_c) = ("payable,c,1,9.00\nreceivable,c,2,5.00", "receivable,a,1,9.00\npayable,a,2,5.00");
+    workdir.send("A", of_a, "").unwrap();
+    workdir.send("C", of_c, "").unwrap();
+
+    set_quota("replace-key", 0).unwrap();
+    for run in 1..=3 {
+        assert_eq!(workdir.clear("A", run)["setoff_cents"], 0);
+    }
+    assert!(workdir.send("C", of_c, "").unwrap_err().contains("quota of 0"));
+    set_quota("replace-key", 100).unwrap();
+    // It holds nothing back for the statements that it never had.
+    workdir.send("C", of_c, "").unwrap();
+    assert_eq!(workdir.clear("A", 4)["setoff_cents"], 500);
 }

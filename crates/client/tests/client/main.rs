@@ -61,3 +61,18 @@ fn figures(firm: &Firm, run: u64) -> Vec<(u64, u64)> {
     let lines = firm.statement(gridlock_protocol::RunId(run)).unwrap().lines;
     lines.iter().map(|(_, line)| (line.open_cents, line.setoff_cents)).collect()
 }
+
+/// Promise 5 says that what two servers see does not change with a firm's inputs.
+#[tokio::test]
+#[should_panic(expected = "known bug: a book's shape shows")]
+async fn by_default_servers_see_the_same_shape_whatever_a_firm_lists() {
+    let cooperative = Cooperative::start(Default::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    let mut shapes = Vec::new();
+    for partners in [1, 20] {
+        let invoices = (0..partners).map(|partner| invoice(Side::Payable, &format!("P{partner}"), "1", 100));
+        send(&firm, invoices.collect(), Basis::AsIssued).await;
+        shapes.push(firm.account().await.unwrap().book.unwrap().shape);
+    }
+    assert_eq!(shapes[0], shapes[1], "known bug: a book's shape shows its numbers of invoices and partners");
+}

@@ -20,8 +20,8 @@ use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, Cutoff, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix, QUORUM,
-    Refresh, Refusal, Rescheduling, RunId, ServerId,
+    Abandonment, Amendment, Charter, Cutoff, Digest, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix,
+    QUORUM, Refresh, Refusal, Rescheduling, RunId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,8 @@ pub enum Command {
     Amend(Box<Endorsed<Amendment>>),
     /// Five operators have signed this.
     Refresh(Endorsed<Refresh>),
+    /// My state had this hash when this run had just closed. That changes no state, and is for peers to compare.
+    Fingerprint(RunId, Digest),
 }
 
 /// What an entry may have changed.
@@ -170,6 +172,7 @@ impl State {
                 self.request_refresh(charter, &request);
                 Changed::Runs
             }
+            Command::Fingerprint(..) => Changed::Firms(Vec::new()),
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
                     self.erase_old_runs(charter, published);

@@ -174,15 +174,20 @@ impl Cluster {
         attempt("recover", &dir, ServerDir::new(&dir).recover())
     }
 
-    /// Kills the servers, and removes all that founding and running made.
-    pub fn erase(self) -> Result<(), ClusterError> {
-        self.kill(&ServerId::ALL);
-        let auditor = self.operators.charter().terms().auditor.map(|_| self.dir.join(AUDITOR_KEY));
-        for file in auditor.into_iter().chain([self.charter_path()]) {
-            attempt("remove", &file, fs::remove_file(&file))?;
-        }
-        let folders = ServerId::ALL.map(|server| self.server_dir(server));
-        folders.iter().try_for_each(|folder| attempt("remove", folder, fs::remove_dir_all(folder)))
+    /// Whether `dir` holds anything that founding makes.
+    pub fn has_remains(dir: &Path) -> bool {
+        parts_of(dir).any(|path| path.exists())
+    }
+
+    /// Removes all that founding and running made in `dir`, however far they came. No server may be running.
+    pub fn erase(dir: &Path) -> Result<(), ClusterError> {
+        parts_of(dir).filter(|path| path.exists()).try_for_each(|path| {
+            attempt(
+                "remove",
+                &path,
+                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) },
+            )
+        })
     }
 
     /// The end of each server's log, to explain a failure.
@@ -220,6 +225,11 @@ pub fn read_operators(dir: &Path) -> Result<Operators, ClusterError> {
 
 fn server_dir(dir: &Path, server: ServerId) -> PathBuf {
     dir.join(format!("server-{server}"))
+}
+
+fn parts_of(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let files = [CHARTER, AUDITOR_KEY].map(|file| dir.join(file));
+    files.into_iter().chain(ServerId::ALL.map(|server| server_dir(dir, server)))
 }
 
 fn init_server(
