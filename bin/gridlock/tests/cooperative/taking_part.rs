@@ -155,4 +155,5 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
     workdir.run("firm recover --dir new").unwrap();
     assert_eq!(workdir.run("firm send --dir new").unwrap()["outlook"]["dropped_out"], 2);
+    assert!(crate::gridlock(dir.path(), "firm watch --once --dir new").contains("do not book it again"));
 }

@@ -46,4 +46,13 @@ mod tests {
         let pause = |ms| ms + pace.rest_after(Duration::from_millis(ms)).as_millis() as u64;
         assert_eq!([0, 131, 432, 501, 2001, 3999].map(pause), [500, 500, 500, 1000, 4000, 4000]);
     }
+
+    #[test]
+    #[should_panic(expected = "known bug: a long history shows in the length of a pause")]
+    fn a_pause_does_not_depend_on_the_work() {
+        let pace = Pace::new(Duration::from_millis(500));
+        let [without_setoffs, with] =
+            [400, 600].map(Duration::from_millis).map(|work| work + pace.rest_after(work));
+        assert_eq!(without_setoffs, with, "known bug: a long history shows in the length of a pause");
+    }
 }

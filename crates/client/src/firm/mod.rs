@@ -239,7 +239,7 @@ impl Firm {
     }
 
     /// Each invoice of any book here, with an amount of 0, and the last run in which it was set off. If it is in a
-    /// book that may have a statement yet to come, that is the run after the last statement.
+    /// book that may have a statement yet to come, that is the first run that is not known to be published.
     pub fn last_setoffs(&self) -> Result<HashMap<Entry, Option<RunId>>, Error> {
         let (history, headers) = self.history()?;
         let last_run = self.directory.runs()?.pop();
@@ -247,13 +247,14 @@ impl Firm {
         let last_book = last_book.map(|bundle| bundle.slice.book);
         let standing =
             headers.iter().find(|header| Some(header.id()) == last_book).map_or(0, |it| it.sequence);
+        let unpublished = RunId::after(last_run.max(self.gapless_through()?));
         let mut last_setoffs = HashMap::new();
         for header in &headers {
             for slot in OpenBook::of(&self.directory.book(header.id())?)?.slots {
                 let invoice = Entry { amount_cents: 0, ..slot };
                 let last = last_setoffs.entry(invoice).or_insert_with(|| history.last_setoff(&key(&slot)));
                 if header.sequence >= standing && slot.amount_cents > 0 {
-                    *last = Some(RunId::after(last_run)).max(*last);
+                    *last = Some(unpublished).max(*last);
                 }
             }
         }

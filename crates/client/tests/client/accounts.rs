@@ -189,3 +189,23 @@ async fn a_sum_begins_after_the_statements_that_are_here() {
     assert_eq!(figures(&other, 2), [(70, 20), (120, 20)]);
     assert_eq!(other.statement(RunId(2)).unwrap().summed_from, Some(RunId(2)));
 }
+
+/// Invoice 1 is set off in full. Before either firm has booked that, both cancel it in their accounts and enter it
+/// anew under another number. Their lists are just those of firms that have paid it and traded again.
+#[tokio::test]
+#[should_panic(expected = "known bug: a debt that is billed anew without a word is set off twice")]
+async fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let (firms, _) = two_firms(&cooperative).await;
+    assert_eq!(cooperative.night(1000), 100);
+    for firm in &firms {
+        let mut invoices = mutual(firm, 100, 500);
+        (invoices[0].number, invoices[1].number) = ("1-new".into(), "3".into());
+        send(firm, invoices, Basis::AsIssued).await;
+    }
+    assert_eq!(
+        cooperative.night(1000),
+        0,
+        "known bug: a debt that is billed anew without a word is set off twice"
+    );
+}
