@@ -208,7 +208,10 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
     let standing = Standing::of(&session.firm, &session.firm.account().await?)?;
     standing.sentences().iter().try_for_each(|(_, sentence)| write!(text, "\n{sentence}"))?;
-    let mut report = json!({"invoices": invoices.len(), "standing": standing, "statements": runs});
+    let mut report = json!({"invoices": invoices.len(), "statements": runs});
+    if !standing.sentences().is_empty() {
+        report["standing"] = json!(standing);
+    }
     if let Some(book) = session.firm.saved_book()?
         && !session.firm.is_under_present_key(book)?
     {
