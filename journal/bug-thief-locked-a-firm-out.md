@@ -9,7 +9,7 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
 - Five servers whose parts of an escrow agree include three honest ones. If those do not open the book, it is noted as unreadable and the client goes on. Two liars cannot bring that about.
   `status`, `recover`, `statement`, `watch` and the page name its runs. Every invoice that is not dated later is held back until the firm sends confirmed amounts.
 - A row of any backup counts only if it has its slot's side, firm and number, at least its amount, and no run after the book's.
-- A book under an earlier key, which was not saved from this folder, loses its names and confirmations. So no false name gets into a statement, the contacts or the next book. Its totals of past setoffs count only for runs
+- A book under an earlier key, which was not saved from this folder, loses its names, its confirmations and its consent to telling partners. So no false name gets into a statement, the contacts or the next book. Its totals of past setoffs count only for runs
   whose statements were erased before the folder asked. A firm that has merely lost its key loses the names too, since nothing tells the two cases apart.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 

@@ -8,12 +8,18 @@ import csv
 import json
 import subprocess
 import tempfile
+import warnings
 from importlib import metadata
 from pathlib import Path
 
 __all__ = ["Error", "Firm", "verify_notice"]
 
 _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
+_WARNINGS = {
+    "has_newer_book": "the servers hold a newer book than this folder",
+    "replaced_newer_book": "a newer book than this folder's was replaced",
+    "unreadable_runs": "a thief's book has made some statements unreadable",
+}
 
 
 class Error(Exception):
@@ -42,6 +48,9 @@ def _run(command, paths, options):
     report = json.loads(done.stdout)
     if done.returncode:
         raise Error(**report.pop("error"), report=report)
+    for field, text in _WARNINGS.items():
+        if isinstance(report, dict) and report.get(field):
+            warnings.warn(f"{text}: see `{field}` in the result of `{command}`", stacklevel=2)
     return report
 
 

@@ -1,6 +1,6 @@
 //! What a firm chooses about its invoices' part in the runs.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use gridlock_client::Choices;
 use serde_json::json;
 
@@ -50,6 +50,9 @@ pub async fn choose(session: &Session, args: Choose, out: Output) -> Result<()> 
     firm.set_choices(choices)?;
     let (report, text) = (json!({"choices": choices}), describe(choices));
     if !is_named || firm.invoices()?.is_empty() {
+        if is_named {
+            session.look_for_a_newer_book().await.context("your choices are kept here, but were not sent")?;
+        }
         return out.print(report, text);
     }
     if !out.json {

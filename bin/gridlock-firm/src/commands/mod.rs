@@ -98,7 +98,9 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
 
 async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
     let session = || Session::open(&dir);
-    match command {
+    let reads_the_folder =
+        matches!(command, Command::Statement(_) | Command::Notice(_) | Command::Receipts | Command::Verify);
+    let outcome = match command {
         Command::Init(args) => setup::init(&dir, args, out),
         Command::Ui(args) => ui::serve(dir.clone(), args, out).await,
         Command::Check(files) => sending::check(&session()?, &files, out).await,
@@ -123,7 +125,11 @@ async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
         Command::Columns(args) => setup::columns(&session()?, args, out),
         Command::Meaning(args) => setup::meaning(&session()?, args, out),
         Command::Padding(args) => setup::padding(&session()?, args, out),
+    };
+    if reads_the_folder && let Ok(Some(newer)) = session()?.firm.newer_book() {
+        eprintln!("Take care: {}.", gridlock_client::Error::NewerBook(newer));
     }
+    outcome
 }
 
 /// Each command prints one outcome, for a person or for a program.

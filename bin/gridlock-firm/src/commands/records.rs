@@ -216,7 +216,7 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         && !session.firm.is_under_present_key(book)?
     {
         eprintln!(
-            "That book was sent with an earlier key. If that key was stolen, send your own invoices now."
+            "That book was sent with an earlier key. If that key was stolen, send your own invoices now, and look at `choose`."
         );
     }
     if let Some(warning) = session.unreadable()? {

@@ -35,6 +35,9 @@ fn every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list() {
         assert_eq!(workdir.error_of(&on_a(words)), "newer_book", "{words}");
     }
 
+    workdir.run(&format!("firm init --dir empty --id A --key A/firm.key {CHARTER}")).unwrap();
+    assert_eq!(workdir.error_of("firm choose --dir empty --drop-out-days 3"), "newer_book");
+
     // The export still has the paid bill, and must not undo the book that is taken over.
     assert_eq!(workdir.run(&on_a("recover")).unwrap()["invoices"], 1);
     assert_eq!(workdir.error_of(&on_a("watch open.csv --once")), "old_files");

@@ -20,12 +20,14 @@ async fn heir_after(alter: impl Fn(&mut Vec<Row>)) -> Firm {
     let mut backup: (Choices, Padding, Vec<Row>) =
         decode(&decompress_to_vec(&draft.backup).unwrap()).unwrap();
     alter(&mut backup.2);
+    backup.0.tells_partners = true;
     let draft = Draft { sequence: 2, backup: compress_to_vec(&encode(&backup), 9), ..draft };
     a.client().save(&SealedBook::seal(a.charter(), &thief, draft)).await.unwrap();
     assert_eq!(cooperative.night(1000), 100);
 
     let heir = cooperative.enrol("A", &SecretKey::generate());
     heir.recover().await.unwrap();
+    assert!(!heir.choices().unwrap().tells_partners);
     heir.send(|_| {}).await.unwrap();
     assert!(heir.invoices().unwrap().iter().all(|listed| listed.invoice.name.is_empty()));
     send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
