@@ -84,6 +84,7 @@ Firms:
 - [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
 - [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md)
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)
+- [Another local page could guess the password, or put back single files](bug-another-local-page.md)
 
 Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)

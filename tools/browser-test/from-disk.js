@@ -24,7 +24,6 @@ const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/rele
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-from-disk-"));
 const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
 const PAGE = path.join(root, "target/page/gridlock.html");
-const PASSWORD = "rye and spelt";
 const SLOW = { timeout: 300_000 };
 
 const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
@@ -95,8 +94,9 @@ async function freshProfile(proxy, address = `file://${PAGE}`) {
       await page.see("Compare this fingerprint");
       await page.locator("#own-id").fill(id);
       await page.locator("#old-code").fill(code);
+      page.password = await page.$eval("#new-password", (field) => field.value);
     },
-    async unlock(password = PASSWORD) {
+    async unlock(password = page.password) {
       await page.locator("#password").fill(password);
       await page.press("Open");
     },
@@ -129,8 +129,8 @@ try {
     await page.see(gridlock("charter", "show", "--charter", charter).digest);
     await page.see("not a valid VAT number");
     await page.locator("#own-id").fill(BAKERY);
-    assert.ok(!(await page.$eval("#join", (form) => form.checkValidity())), "a firm can do without a password");
-    await page.locator("#new-password").fill(PASSWORD);
+    assert.match(page.password, /^([a-z2-9]{4}-){4}[a-z2-9]{4}$/);
+    assert.ok(await page.$eval("#new-password", (field) => field.readOnly), "a firm can choose a weak password");
     await page.inspect("1-setting-up");
     await page.press("Continue");
     await page.see("It is not shown again");
@@ -220,7 +220,6 @@ try {
   await step("a second profile recovers all from the printed code, and withdraws the book", async () => {
     page = await freshProfile(proxy);
     await page.setUp(charter, BAKERY, code.replace(/^./, (digit) => (digit === "0" ? "1" : "0")));
-    await page.locator("#new-password").fill(PASSWORD);
     await page.press("Continue");
     await page.see("has a typing mistake");
     await page.locator("#old-code").fill(code.toLowerCase());
@@ -299,6 +298,27 @@ try {
     await page.see("The servers cannot be reached");
   });
 
+  await step("one file that another page has put back is noticed", async () => {
+    const swap = (record) => page.evaluate((record) => new Promise((resolve) => {
+      indexedDB.open("gridlock").onsuccess = ({ target }) => {
+        const files = target.result.transaction("files", "readwrite").objectStore("files");
+        const old = files.get("firm/firm.json");
+        if (record) files.put({ name: "firm/firm.json", iv: Uint8Array.from(record.iv), bytes: Uint8Array.from(record.bytes) });
+        files.transaction.oncomplete = () => resolve({ iv: [...old.result.iv], bytes: [...new Uint8Array(old.result.bytes)] });
+      };
+    }), record);
+    const old = await swap();
+    await page.$eval("#stands-days", (field) => {
+      field.value = 11;
+      field.form.requestSubmit();
+    });
+    await page.see("Not saved yet");
+    await swap(old);
+    await page.reload();
+    await page.unlock();
+    await page.see("Another page has changed");
+  });
+
   await step("plain files that another page has put in the database are not opened", async () => {
     const names = ["charter.toml", "firm.key", "firm.json"];
     const records = names.map((name) => ({ name: `firm/${name}`, bytes: [...fs.readFileSync(`${dir}/mill/${name}`)] }));
@@ -326,7 +346,6 @@ try {
     }));
     await page.reload();
     await page.setUp(charter, OUTSIDER);
-    await page.locator("#new-password").fill(PASSWORD);
     await page.press("Continue");
     await page.press("I have kept it");
     await page.see(`${OUTSIDER} ·`);

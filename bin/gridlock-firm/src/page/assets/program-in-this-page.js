@@ -8,10 +8,16 @@ import compressed from "./gridlock_firm_bg.wasm.gz";
 const ITERATIONS = 600_000;
 /** The one record that is never encrypted. It is absent until a firm has been set up. */
 const HEADER = "header";
+/** The record that names the present version of every file, so that none can be deleted or put back alone. */
+const INDEX = "index";
+/** No two of these look alike. Twenty of them are 100 bits. */
+const SYMBOLS = "abcdefghijkmnpqrstuvwxyz23456789";
 
 let database;
 /** What encrypts the files. It is never optional: Chromium lets every page on the disk read and write this database. */
 let secret;
+/** Each file's nonce, which no other version of it has. */
+let versions = {};
 let keeping = Promise.resolve();
 
 const done = (request) => new Promise((resolve, reject) => {
@@ -35,26 +41,43 @@ async function secretFrom(password, salt) {
 
 const cipher = (name, iv) => ({ name: "AES-GCM", iv, additionalData: bytesOf(name) });
 
-async function toRecord(name) {
-  const [bytes, iv] = [wasm.file(name), crypto.getRandomValues(new Uint8Array(12))];
+/** Another local page can copy the records and guess at leisure, so nobody chooses a password of their own. */
+function drawPassword() {
+  const symbols = Array.from(crypto.getRandomValues(new Uint8Array(20)), (byte) => SYMBOLS[byte % SYMBOLS.length]);
+  return symbols.join("").match(/.{4}/g).join("-");
+}
+
+async function toRecord(name, bytes) {
+  const iv = crypto.getRandomValues(new Uint8Array(12));
   return { name, iv, bytes: await crypto.subtle.encrypt(cipher(name, iv), secret, bytes) };
 }
 
 /** Stores what the program has written, in order. Once that has failed, it always does. */
 function keep(...more) {
-  const records = Promise.all(wasm.changed_files().map(toRecord));
+  const records = Promise.all(wasm.changed_files().map((name) => toRecord(name, wasm.file(name))));
   return (keeping = keeping.then(async () => {
-    const all = [...(await records), ...more];
-    if (all.length > 0) await write(all);
+    const files = await records;
+    for (const { name, iv } of files) versions[name] = iv.join();
+    if (files.length > 0) await write([...files, await toRecord(INDEX, bytesOf(JSON.stringify(versions))), ...more]);
     wasm.note_kept();
   }));
 }
 
 async function restore(password, salt) {
-  secret = await secretFrom(password, salt);
-  for (const { name, iv, bytes } of await read((files) => files.getAll())) {
-    if (name === HEADER) continue;
-    wasm.restore_file(name, new Uint8Array(await crypto.subtle.decrypt(cipher(name, iv), secret, bytes)));
+  const records = new Map((await read((files) => files.getAll())).map((record) => [record.name, record]));
+  const open = async ({ name, iv, bytes }) => new Uint8Array(await crypto.subtle.decrypt(cipher(name, iv), secret, bytes));
+  try {
+    secret = await secretFrom(password.trim(), salt);
+    versions = JSON.parse(new TextDecoder().decode(await open(records.get(INDEX))));
+  } catch {
+    throw new Error("That is not the password.");
+  }
+  try {
+    for (const [name, version] of Object.entries(versions)) {
+      wasm.restore_file(name, await open({ name, iv: Uint8Array.from(version.split(",")), bytes: records.get(name).bytes }));
+    }
+  } catch {
+    throw new Error("Another page has changed what this browser keeps for you. Choose “I have forgotten it”, and give your recovery code.");
   }
 }
 
@@ -87,6 +110,7 @@ async function join() {
     fill($("checked-notice"), genuine(wasm.verify_notice(await charter(), bytes)));
   });
   $("own-id").oninput = () => ($("mistyped").hidden = !wasm.is_mistyped($("own-id").value));
+  const password = ($("new-password").value = drawPassword());
   const given = () => $("old-code").value.trim() || undefined;
   const code = await complete($("join"), async () => wasm.set_up(await charter(), $("own-id").value, given()));
   if (!given()) {
@@ -98,7 +122,7 @@ async function join() {
     fill($("code"));
   }
   const salt = crypto.getRandomValues(new Uint8Array(16));
-  secret = await secretFrom($("new-password").value, salt);
+  secret = await secretFrom(password, salt);
   $("join").reset();
   // Files under an earlier password would make this one look wrong.
   await done(database.transaction("files", "readwrite").objectStore("files").clear());
@@ -107,9 +131,7 @@ async function join() {
 }
 
 async function unlock(salt) {
-  await restore($("password").value, salt).catch(() => {
-    throw new Error("That is not the password.");
-  });
+  await restore($("password").value, salt);
   $("unlock").reset();
 }
 
