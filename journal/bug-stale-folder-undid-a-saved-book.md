@@ -14,4 +14,4 @@ killed is not taken for a stranger's. If five servers agree on any other book, `
 - A person who gives the whole list (`send FILES`, `withdraw --all`, the page's button) may replace the newer book, since that is how a thief's is ended. They are told so before it leaves, with the
   differences. Its pay days and choices are kept, if it was sealed under the present key. `watch` never does this.
 
-**Tests.** `crates/client/tests/client/folders.rs`, and `every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list` against real servers.
+**Tests.** `crates/client/tests/client/folders.rs`, and `every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list` against real servers. `tools/browser-test/from-disk.js` has a step for the page.

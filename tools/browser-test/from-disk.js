@@ -217,6 +217,7 @@ try {
     await page.see("Saved for run 2.");
   });
 
+  const first = page;
   await step("a second profile recovers all from the printed code, and withdraws the book", async () => {
     page = await freshProfile(proxy);
     await page.setUp(charter, BAKERY, code.replace(/^./, (digit) => (digit === "0" ? "1" : "0")));
@@ -229,6 +230,18 @@ try {
     await page.press("Withdraw all");
     await page.see("Saved for run 2.");
     await page.waitForSelector("#saved", { hidden: true });
+  });
+
+  await step("the first profile is told of that newer book, sends nothing of its own, and takes it over", async () => {
+    await first.reload();
+    await first.unlock();
+    await first.see("The servers hold a newer book");
+    await first.press("Keep these choices");
+    await first.see("Not saved. The servers hold a newer book");
+    await first.press("Take the newer book over");
+    await first.waitForSelector("#enrolment", { hidden: true });
+    await first.waitForSelector("#saved", { hidden: true });
+    await first.close();
   });
 
   await step("a change that four servers could not save is not forgotten with the tab", async () => {
