@@ -1,6 +1,7 @@
-//! One firm in several folders, against seven real servers.
+//! Folders and files that have fallen behind, against seven real servers.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use gridlock_protocol::Limits;
 use serde_json::json;
@@ -48,4 +49,18 @@ fn every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list() {
     let replaced = workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].clone();
     assert_eq!(replaced["dropped"][0]["number"], json!("3"));
     assert!(workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].is_null());
+}
+
+#[test]
+#[should_panic(expected = "known bug: an operator's command trusts a charter of any age")]
+fn an_operators_command_refuses_a_charter_that_has_lain_for_a_year() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    fs::copy(dir.path().join("coop/charter.toml"), dir.path().join("old.toml")).unwrap();
+    workdir.run("charter update --charter old.toml").unwrap();
+    let copy = fs::File::options().write(true).open(dir.path().join("old.toml")).unwrap();
+    copy.set_modified(SystemTime::now() - Duration::from_secs(365 * 86_400)).unwrap();
+    let outcome = workdir.run("charter update --charter old.toml");
+    assert!(outcome.is_err(), "known bug: an operator's command trusts a charter of any age");
 }
