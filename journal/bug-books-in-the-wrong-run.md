@@ -13,6 +13,7 @@ Four readings include a right one, and an admitted book is never moved, so no bo
 A book that is in time for the open run replaces its firm's book for the next one too.
 
 **What remains** is the time that the servers' readings take to get into the log ([cutoffs](../docs/cutoffs.md#while-a-close-is-late)).
+`no_book_is_completed_for_a_run_between_its_cutoff_and_the_first_readings` is expected to fail. Refusing a late fifth attestation would stop all saving with two servers down and one clock fast, and a lying fifth could date it early anyway.
 
 **The tests,** in `crates/rules/src/state/tests.rs`: `liars_cannot_complete_a_book_for_a_run_whose_cutoff_has_passed`, `a_book_that_four_servers_had_at_the_cutoff_…` and `a_book_in_time_replaces_one_that_fast_clocks_put_in_a_later_run`.
 The model `close` asked only about books that were first sent after the cutoff. It now asks about those that are completed after it, and finds the first case without the fix. It has no four wrong clocks, and so not the third.

@@ -18,7 +18,9 @@
 - A quota or `max_book_slots` that is cut below a book ends it from the open run on. The firm's account lists such books, so that its client does not miss their statements. A suspension still ends no book.
 
 The 28 GiB of the default cap are the forecast's formula, which was fitted to a market. No run of hostile books was measured at full size.
+By calculation from generated economies of 400,000 firms and 12 million invoices, a `market` counts for 27 million slots, and a `spot`, with one invoice a pair, for 54 million. In the first, 19,000 firms need more than 180.
 
-**What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book that nearly fills its quota needs spare room for its catch-up, and is refused if there is none.
+**What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book may need more than its quota for its catch-up: behind two, if it fills over half. It then needs spare room, and is refused if there is none.
+Equal shares leave none, unless `max_book_slots` bounds them. `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` is expected to fail. A catch-up that read one old book at a time would fix it.
 
 **The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, which asserted that books within their quotas are refused.

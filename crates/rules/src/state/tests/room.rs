@@ -144,6 +144,15 @@ fn behind_several_closed_runs_a_book_gets_spare_room_and_none_that_is_reserved()
 }
 
 #[test]
+#[should_panic(expected = "known bug: a book within its quota is refused")]
+fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
+    let mut coop = Cooperative::with_quotas(Limits::default(), &[&[100], &[SHARE; 9][..]].concat());
+    coop.send(0, 100).unwrap();
+    (0..2).for_each(|_| coop.close());
+    assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: a book within its quota is refused");
+}
+
+#[test]
 fn late_books_take_room_in_the_next_run_and_free_none_in_this_one() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[SHARE; 2]);
     coop.say(&ALL, Command::Clock(0));
