@@ -10,8 +10,8 @@ use std::{
 
 use gridlock_net::{Caller, Link, ListenerLimits, NetError, serve, serve_api, tls, tls::Audience};
 use gridlock_protocol::{
-    Charter, Operator, Refusal, Request, Response, RunId, RunStatus, SecretKey, ServerId, Status, Terms,
-    VERSION, decode, encode,
+    Charter, FirmId, Operator, Question, Refusal, Request, Response, RunId, RunStatus, SecretKey, ServerId,
+    SignedQuestion, Status, Terms, VERSION, decode, encode,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -466,8 +466,12 @@ async fn a_lying_server_cannot_fill_a_firms_memory_with_a_list() {
         let run = RunStatus { strikes: vec![String::new(); 4 << 20], ..RunStatus::new(RunId::FIRST) };
         encode(&Response::Status(Box::new(Status { run: Some(run), ..Status::default() })))
     };
-    let link = Link::to_api(&start(Audience::Public, Default::default(), answer).await, FIRST);
-    assert!(matches!(link.request(TIMEOUT, |_| Request::Status).await, Err(NetError::Unreadable(_))));
+    let charter = start(Audience::Public, Default::default(), answer).await;
+    // Only such a question may have so long an answer at all.
+    let question = Question::Statement(FirmId::new("A").unwrap().tag(), RunId::FIRST);
+    let ask = |session| Request::Ask(SignedQuestion::new(charter.id(), FIRST, session, question, &key(8)));
+    let answer = Link::to_api(&charter, FIRST).request(TIMEOUT, ask).await;
+    assert!(matches!(answer, Err(NetError::Unreadable(_))));
 }
 
 #[tokio::test]
