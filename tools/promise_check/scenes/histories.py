@@ -1,6 +1,7 @@
 """Many nights of firms that invoice, pay and book, while servers fail and lie."""
 import csv
 import json
+import os
 import shutil
 import time
 from collections import Counter
@@ -96,6 +97,29 @@ class Trade:
             self.c.expect("P52", firm("verify"), f"`verify` fails on the folder of {firm.id}")
 
 
+class CarelessTrade(Trade):
+    """Folders are also lost, or put back from backups, and sendings are killed. The firms still tell the truth."""
+
+    def send(self, firm):
+        mishap, backup = self.draw.choice(["none", "none", "restored", "lost", "killed"]), f"{firm.folder}-backup"
+        self.c.record.add("mishap", firm=firm.id, what=mishap)
+        if mishap == "restored" and os.path.exists(backup):
+            shutil.rmtree(firm.folder)
+            shutil.copytree(backup, firm.folder)
+        elif mishap == "lost":
+            shutil.copy(f"{firm.folder}/firm.key", "kept.key")
+            shutil.rmtree(firm.folder)
+            self.c.expect("P51", Firm(self.c, firm.id, key="kept.key").insist("recover"), f"{firm.id} cannot recover")
+        elif mishap == "killed" and os.path.exists(f"{firm.folder}.csv"):
+            firm("send", f"{firm.folder}.csv", "--booked-through", self.booked[firm.id], seconds=self.draw.uniform(0.02, 0.2))
+            time.sleep(1)
+        saved = super().send(firm)
+        if self.draw.random() < 0.5:
+            shutil.rmtree(backup, ignore_errors=True)
+            shutil.copytree(firm.folder, backup)
+        return saved
+
+
 def nights(c, count):
     return range(3 * count if c.options.long else count)
 
@@ -110,6 +134,16 @@ def nights_of_trade(c):
             c.night()
             trade.read_statements()
     trade.end()
+
+
+@scene("old-folders", minutes=5)
+def nights_with_lost_and_restored_folders(c):
+    c.open(refresh_every_runs=4)
+    trade = CarelessTrade(c, 6)
+    for _ in nights(c, 7):
+        trade.day()
+        c.night()
+        trade.read_statements()
 
 
 def play_with_liars(c, lies):
