@@ -350,15 +350,19 @@ def expired_book_keeps_its_room(c):
     c.open(book_expiry_runs=1, statement_retention_runs=1, max_kept_megabytes=1)
     hostile, a = Firm(c, "H"), Firm(c, "A")
     c.enrol(*(f"IDLE{n}" for n in range(20)), quota=8)
-    if c.operators("enrol", "--id", "H", "--firm-key", hostile.key, "--max-slots", 10240, tries=1):
-        hostile("padding", "--at-least", 5120)
-        hostile.send(bills(hostile, 1))
-        c.need(c.operators("suspend", "--id", "H"))
-        c.need(c.operators("replace-key", "--id", "H", "--firm-key", hostile.key, "--max-slots", 8))
-        for _ in range(3):
-            c.night()
-    if c.operators("enrol", "--id", "A", "--firm-key", a.key, "--max-slots", 2560, tries=1):
-        a.save(bills(a, 2000), rows="P25")
+
+    def is_enrolled(firm, quota):
+        return c.operators("enrol", "--id", firm.id, "--firm-key", firm.key, "--max-slots", quota, tries=1)
+
+    quota = next(it for it in (10240 >> halvings for halvings in range(8)) if is_enrolled(hostile, it))
+    c.need(hostile("padding", "--at-least", quota // 2))
+    c.need(hostile.send(bills(hostile, 1)))
+    c.need(c.operators("suspend", "--id", "H"))
+    c.need(c.operators("replace-key", "--id", "H", "--firm-key", hostile.key, "--max-slots", 8))
+    for _ in range(3):
+        c.night()
+    c.require("P25", is_enrolled(a, quota // 2), "an expired book whose quota is cut still keeps a firm from enrolling")
+    a.save(bills(a, quota // 5), rows="P25")
 
 
 @scene("hostile-books", minutes=5)
