@@ -411,17 +411,23 @@ class Cooperative:
     @contextlib.contextmanager
     def storm(self, firms=12):
         """Meanwhile other firms keep sending books, and servers fail. With the liars, at most two are faulty at once."""
-        stop, draw = threading.Event(), random.Random(self.random.random())
+        stop, draw, sequences = threading.Event(), random.Random(self.random.random()), itertools.count(1)
         honest, most = [it for it in ALL if it not in self.lies], 2 - len(self.lies)
 
         def fail():
             while most and not stop.wait(draw.uniform(1, 6)):
                 self.play_a_fault(draw, draw.sample(honest, draw.randint(1, most)))
 
+        def send(booked):
+            after = ["--after-run", booked] if booked else []
+            return self.simulate("send", "--rate", 10, "--own-connections", "--run", next(sequences), *after)
+
         def load():
-            for sequence in itertools.takewhile(lambda _: not stop.wait(3), itertools.count(1)):
-                booked = ["--after-run", self.last_published] if self.last_published else []
-                sent = self.simulate("send", "--rate", 10, "--own-connections", "--run", sequence, *booked)
+            while not stop.wait(3):
+                sent = send(self.last_published)
+                # A run was published meanwhile. These firms fetch nothing, so we do for them what the refusal says.
+                if behind := re.search(r"must account for run (\d+)", sent.text):
+                    sent = send(int(behind[1]))
                 self.expect("P24", sent, f"books are not saved, with at most two servers faulty: {sent.text[-200:]}")
 
         if firms:

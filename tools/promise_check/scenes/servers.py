@@ -275,7 +275,9 @@ def one_flipped_bit_in_a_large_store(c):
     c.open()
     c.populate(1000, 400_000)
     c.supervise()
-    path, is_flipped = "server-3/data/books/large/keyspaces/1/blobs/0", False
+    # The first file of values. At 07b5525 they had files of their own.
+    keyspaces, is_flipped = "server-3/data/books/large/keyspaces", False
+    path = f"{keyspaces}/1/blobs/0" if os.path.isdir(f"{keyspaces}/1/blobs") else f"{keyspaces}/2/tables/0"
     for sequence in range(1, 81):
         part = f"{c.random.randrange(1, 7)}/7" if sequence % 2 else f"{c.random.randrange(1, 3)}/3"
         c.need(c.simulate("send", "--run", sequence, "--part", part if is_flipped else f"{sequence % 4 + 1}/4", "--at-once", 64))
