@@ -15,6 +15,7 @@ import net from "node:net";
 import os from "node:os";
 import path from "node:path";
 import tls from "node:tls";
+import zlib from "node:zlib";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
 
@@ -142,6 +143,18 @@ try {
     await page.inspect("3-joining");
     operators("enrol", "--firms", file("join.csv", `id,key\n${await page.text("#enrolment .code")}\n`));
     await page.waitForSelector("#enrolment", { hidden: true });
+  });
+
+  await step("it reads a workbook and a PDF, and refuses a PDF that unpacks to too much", async () => {
+    const fixture = (name) => path.join(root, "crates/bookkeeping/tests/fixtures", name);
+    const head = "%PDF-1.7\n1 0 obj<</F(factur-x.xml)/EF<</F 2 0 R>>>>endobj\n2 0 obj<</Filter/FlateDecode>>stream\n";
+    const bomb = file("bomb.pdf", Buffer.concat([Buffer.from(head), zlib.deflateSync(Buffer.alloc(100 << 20)), Buffer.from("\nendstream")]));
+    for (const [name, text] of [[fixture("open-items.xlsx"), "3 invoices to send"], [fixture("factur-x.pdf"), "e-invoice (CII)"], [bomb, "unpacks to too much"]]) {
+      await page.choose("#picker", name);
+      await page.see(text);
+      await page.locator("#files button::-p-text(Remove)").click();
+      await page.waitForSelector("#files li", { hidden: true });
+    }
   });
 
   await step("it is asked which letters it uses, sends, and gets its statement", async () => {

@@ -18,7 +18,6 @@ const MAX_PARTS: usize = 4096;
 /// The library copies a path for each sheet, and a font's name and a format for each style. These bound the products.
 const MAX_SHEETS: usize = 256;
 const MAX_RELATIONSHIP_BYTES: usize = 16 << 10;
-const MAX_STYLES: usize = 1 << 17;
 const MAX_STYLE_BYTES: usize = 512;
 /// Excel keeps no more digits than this.
 const SIGNIFICANT_DIGITS: usize = 15;
@@ -37,7 +36,9 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     let mut workbook = Xlsx::new(Metered::new(&unpacked)).map_err(unreadable)?;
     // A shared string may be named by any number of cells.
     let mut text_room = Room::to_unpack(bytes);
-    let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0)));
+    let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0 / 8)));
+    // A real cell takes about five bytes of the file.
+    let mut filled_room = Room(200_000 + bytes.len() / 2);
     let (mut sheets, mut currencies) = (Vec::new(), None);
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
@@ -57,6 +58,7 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
             let is_number = matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
             let number_in = is_number.then(|| currencies.get(style).copied().unwrap_or_default());
             if !text.is_empty() {
+                filled_room.take(1)?;
                 cells.push(Cell { row, column, text, number_in });
             }
         }
@@ -93,7 +95,7 @@ fn unpack(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
         let (name, mut content) = (String::from_utf8_lossy(part.name_raw()).into_owned(), Vec::new());
         part.take(room.0 as u64 + 1).read_to_end(&mut content).map_err(unreadable)?;
         room.take(content.len())?;
-        check_what_is_copied(&content)?;
+        check_what_is_copied(&content, bytes.len())?;
         unpacked.start_file(name, stored).map_err(unreadable)?;
         unpacked.write_all(&content).map_err(unreadable)?;
     }
@@ -101,10 +103,12 @@ fn unpack(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
 }
 
 /// It reads a part as the library does, which therefore stops at the same fault, if there is one.
-fn check_what_is_copied(part: &[u8]) -> Result<(), Problem> {
+fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
     let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(part), Vec::new());
     reader.config_mut().check_end_names = false;
-    let (mut sheets, mut styles, mut depth) = (Room(MAX_SHEETS), Room(MAX_STYLES), Room(MAX_PARTS));
+    // A style takes as much memory as a row.
+    let mut styles = Room::for_rows(file_bytes);
+    let (mut sheets, mut depth) = (Room(MAX_SHEETS), Room(MAX_PARTS));
     loop {
         buffer.clear();
         let tag = match reader.read_event_into(&mut buffer) {
