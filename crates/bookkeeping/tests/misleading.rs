@@ -117,6 +117,7 @@ fn another_currency_is_seen_wherever_it_is_named() {
     for file in [
         "Firm,Ref,Open,Currency\nMill,1,100000.00,HUF",
         "Firm;Ref;Open;Währung\nMill;1;100000,00;HUF",
+        "Firm,Ref,Open,Unit\nMill,1,100000.00,HUF",
         "Firm,Ref,Open (HUF)\nMill,1,100000.00",
         "All amounts in HUF\nFirm,Ref,Open\nMill,1,100000.00",
         "Firm,Ref,Open,Currency\nMill,1,$10.00,EUR",
@@ -199,4 +200,13 @@ fn a_suppliers_pdf_is_never_read_as_a_table() {
     let rows = "side,counterparty,number,amount\npayable,DE1,1,1.00\n";
     assert_eq!(read(format!("{rows}\"\n%PDF-1.7")), "unsupported_file");
     assert!(import(&[Source::new("invoice.PDF", rows.into())], FIRM, &settings()).items.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "known bug: a title's own words are not understood")]
+fn a_currency_or_a_scale_that_a_title_spells_out_is_seen() {
+    for title in ["All amounts in forints", "Amounts in thousands"] {
+        let read = read(format!("{title}\nFirm,Ref,Open\nMill,1,100.00"));
+        assert_ne!(read, "Payable 1 10000", "known bug: a title's own words are not understood");
+    }
 }

@@ -169,6 +169,11 @@ impl Layout {
                     layout.columns.entry(field).or_insert(found);
                 }
             }
+            if let Some(found) = (0..header.len()).find(|&column| holds_currencies(&rows[at + 1..], column))
+                && !layout.columns.values().any(|&used| used == found)
+            {
+                layout.columns.entry(Currency).or_insert(found);
+            }
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
             let is_preset = layout.is_sign_known;
             layout.side = side_named_in(name_header.into_iter(), [&["VENDOR", "SUPPLIER"], &["CUSTOMER"]])
@@ -237,6 +242,13 @@ impl Layout {
 fn column(header: &[String], name: &str) -> Option<usize> {
     let name = key(name);
     header.iter().position(|cell| *cell == name)
+}
+
+/// Whatever its header is.
+fn holds_currencies(rows: &[Row], column: usize) -> bool {
+    let mut cells =
+        rows.iter().filter_map(|row| row.cells.get(column)).filter(|it| !it.is_empty()).peekable();
+    cells.peek().is_some() && cells.all(|cell| currency_named_in(cell) == Some(cell))
 }
 
 /// As in `Amounts in USD` or `Currency: USD`.
