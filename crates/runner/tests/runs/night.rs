@@ -138,12 +138,13 @@ impl Night {
         );
     }
 
-    /// The gates and layers that it adds to take a run over just before its last step.
+    /// The gates and layers that it adds to take a run over once, as its final check begins.
     fn cost_of_a_set_up(&self) -> (u64, u64) {
         let (job, mut clear) = (&self.roster.job, Clear::new(1));
         let mut run = Run::start(job, Column::from_bytes(&self.input)).unwrap();
+        let mut is_taken_over = false;
         while !run.is_done() {
-            if run.phase() == "final check" {
+            if run.phase() == "final check" && !std::mem::replace(&mut is_taken_over, true) {
                 let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
                 run = Run::resume(job, &run.cursor(), parts).unwrap();
             }
