@@ -10,8 +10,11 @@ killed is not taken for a stranger's. If five servers agree on any other book, `
 
 - A book used to take a sequence number above the folder's own failed attempts, and could thus overtake a book that another computer saved at that moment. It now takes the number after the servers' newest.
   Servers admit one book for each number, so of two computers that race one is refused. If the folder's own earlier attempt wins, the book is made anew.
-- `recover`, or a link on the page, takes the newer book over. `watch` then sends no files that are all older than that moment.
+- `recover`, or a link on the page, takes the newer book over. `watch` then sends nothing until some file is newer than that moment, and the older ones hold only what that book does.
 - A person who gives the whole list (`send FILES`, `withdraw --all`, the page's button) may replace the newer book, since that is how a thief's is ended. They are told so before it leaves, with the
   differences. Its pay days and choices are kept, if it was sealed under the present key. `watch` never does this.
+- At first that was all, so a scheduled `send` of a stale export still brought a paid bill back, with a warning that nobody read. Now the list is compared with every earlier book in the folder, which includes
+  all that were in a run whose statement is kept. It is refused if it has an invoice or amount of one of them that the newer book withdrew or changed, or equals one and lacks what was added.
+  A book under an earlier key can always be replaced. An export that has moved on, and lacks an invoice that was added elsewhere, is sent and told: that invoice may have been paid.
 
-**Tests.** `crates/client/tests/client/folders.rs`, and `every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list` against real servers. `tools/browser-test/from-disk.js` has a step for the page.
+**Tests.** `crates/client/tests/client/folders.rs`, and `bin/gridlock/tests/cooperative/folders.rs` against real servers. `tools/browser-test/from-disk.js` has a step for the page.

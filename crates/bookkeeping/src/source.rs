@@ -14,6 +14,7 @@ use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf
 
 /// A file to read invoices from. Its content decides how it is read, but what is named as an e-invoice is never read
 /// as a table.
+#[derive(Clone)]
 pub struct Source {
     /// What to call it in findings.
     pub name: String,

@@ -74,6 +74,13 @@ pub enum Error {
          none of you sent it, have the operators replace your key"
     )]
     NewerBook(BookRef),
+    /// See [`Firm::supersede`](crate::Firm::supersede).
+    #[error(
+        "these invoices would undo a newer book, which was saved from another computer or after this folder was backed \
+         up. Take it over with `recover`, export your open invoices again, and send those. If none of you sent it, have \
+         the operators replace your key"
+    )]
+    StaleList,
     /// A book's escrow does not give its seeds, which no server can check, and a refresh has erased those.
     #[error("a book that was sent with an earlier key was made so that nobody can open it or its statements")]
     FalseEscrow,
@@ -132,7 +139,7 @@ impl Error {
             Self::NoSetoff { .. } => "no_setoff",
             Self::NotAttested(_) => "not_attested",
             Self::StatementsLost { .. } => "statements_lost",
-            Self::NewerBook(_) => "newer_book",
+            Self::NewerBook(_) | Self::StaleList => "newer_book",
             Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
             Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter => "bad_charter",

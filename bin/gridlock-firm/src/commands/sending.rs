@@ -204,7 +204,7 @@ fn named(id: Option<&str>, number: Option<&str>) -> impl Fn(&Invoice) -> bool {
 /// Whether a sending may replace a newer book than the folder knows.
 #[derive(Clone, Copy)]
 pub enum Sending {
-    /// It may, and says so: a person has just given the whole list.
+    /// It may unless it undoes that book's changes, and says so: the whole list has just been given.
     Whole,
     /// It may not: it builds on the list here, or nobody is there to be told.
     Edit,

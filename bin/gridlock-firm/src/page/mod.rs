@@ -148,7 +148,7 @@ pub fn sentence(error: &anyhow::Error) -> String {
             cooperative, and choose it under “The cooperative's file”"
                 .into()
         }
-        Some(Error::NewerBook(_)) => format!("{error:#}").replace(" with `recover`", ""),
+        Some(Error::NewerBook(_) | Error::StaleList) => format!("{error:#}").replace(" with `recover`", ""),
         _ => format!("{error:#}").replace(crate::session::AS_STATED, ""),
     };
     let mut chars = text.chars();

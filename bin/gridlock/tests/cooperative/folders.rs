@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use gridlock_cluster::Cluster;
 use gridlock_protocol::Limits;
 use serde_json::json;
 
@@ -46,9 +47,60 @@ fn every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list() {
     fs::write(dir.path().join("open.csv"), "side,counterparty,number,amount\npayable,b,3,1.00").unwrap();
     assert_eq!(workdir.run(&on_a("watch open.csv --once")).unwrap()["event"], "saved");
 
+    let rows = "payable,b,4,1.00";
     let replaced = workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].clone();
     assert_eq!(replaced["dropped"][0]["number"], json!("3"));
     assert!(workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].is_null());
+}
+
+/// A, in the office, and the same firm on a laptop, after the office has saved these rows.
+fn two_computers(workdir: &Workdir<'_>, rows: &str) -> Cluster {
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", rows, "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    cluster
+}
+
+#[test]
+fn a_script_that_sends_a_stale_export_whole_undoes_no_saved_book() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let stale = "payable,b,1,500.00\npayable,b,2,70.00";
+    let _cluster = two_computers(&workdir, stale);
+    let with_news = &*format!("{stale}\npayable,b,9,1.00");
+    for (saved, export) in [
+        (&*format!("{stale}\npayable,b,3,1.00"), stale),
+        ("payable,b,1,400.00\npayable,b,2,70.00", with_news),
+        ("payable,b,2,70.00", with_news),
+    ] {
+        workdir.send("laptop", saved, "").unwrap();
+        assert!(workdir.send("A", export, "").unwrap_err().contains("would undo a newer book"), "{saved}");
+        assert_eq!(workdir.error_of("firm send --dir A open.csv"), "newer_book");
+        assert_eq!(workdir.run("firm status --dir laptop").unwrap()["has_newer_book"], false);
+    }
+    // The payment has bounced.
+    workdir.run("firm recover --dir A").unwrap();
+    workdir.send("A", stale, "").unwrap();
+}
+
+#[test]
+fn one_new_file_does_not_let_watch_bring_back_a_paid_bill_from_an_old_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = two_computers(&workdir, "payable,b,1,500.00");
+    workdir.send("laptop", "payable,b,2,70.00", "").unwrap();
+    let write = |name: &str, row: &str, age_s: u64| {
+        fs::write(dir.path().join(name), format!("side,counterparty,number,amount\n{row}")).unwrap();
+        let file = fs::File::options().write(true).open(dir.path().join(name)).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(age_s)).unwrap();
+    };
+    write("paid.csv", "payable,b,1,500.00", 3600);
+    write("unpaid.csv", "payable,b,2,70.00", 3600);
+    workdir.run("firm recover --dir A").unwrap();
+    write("new.csv", "receivable,b,3,1.00", 0);
+    assert_eq!(workdir.error_of("firm watch --once --dir A paid.csv unpaid.csv new.csv"), "old_files");
+    assert_eq!(workdir.run("firm watch --once --dir A unpaid.csv new.csv").unwrap()["event"], "saved");
 }
 
 #[test]

@@ -7,8 +7,9 @@
 //! Each book has the sequence number after the servers' newest, and servers admit one book for each number. That makes
 //! a sending a compare-and-swap: of two computers that race, one is refused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use gridlock_book::Entry;
 use gridlock_protocol::{Account, BookHeader, BookId};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +57,7 @@ impl Firm {
     }
 
     /// Lets the next sending replace this newer book. Call it only when somebody has just given the whole list anew,
-    /// and tell them.
+    /// and tell them. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
     /// invoices, and its choices unless those were changed here.
@@ -66,6 +67,9 @@ impl Firm {
         if let Some(id) = newer.id
             && self.is_under_present_key(id)?
         {
+            if self.would_undo(id, &list)? {
+                return Err(Error::StaleList);
+            }
             let (theirs, choices) = self.sent_as(id)?;
             let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
             let pay_days: HashMap<_, _> = theirs.iter().map(|it| (identity(it), it.pay_day)).collect();
@@ -81,6 +85,32 @@ impl Firm {
         }
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
+    }
+
+    /// Whether `list` goes back from the book `newer` to another that is here: it has an invoice of that one which has
+    /// since been withdrawn, or an amount which has since changed, or it is just that book and lacks what was added.
+    fn would_undo(&self, newer: BookId, list: &[Listed]) -> Result<bool, Error> {
+        let entries = |id| -> Result<HashSet<Entry>, Error> {
+            Ok(self.sent_as(id)?.0.iter().map(|listed| listed.invoice.entry()).collect())
+        };
+        let (ours, theirs): (HashSet<_>, _) =
+            (list.iter().map(|it| it.invoice.entry()).collect(), entries(newer)?);
+        let kept: HashSet<_> = OpenBook::of(&self.directory.book(newer)?)?.slots.iter().map(key).collect();
+        let (our_keys, their_keys): (HashSet<_>, HashSet<_>) =
+            (ours.iter().map(key).collect(), theirs.iter().map(key).collect());
+        let is_withdrawn = |old: &Entry| our_keys.contains(&key(old)) && !kept.contains(&key(old));
+        let is_changed =
+            |old: &Entry| ours.contains(old) && their_keys.contains(&key(old)) && !theirs.contains(old);
+        let lacks_some = !ours.is_empty() && !their_keys.is_subset(&our_keys);
+        for id in self.directory.book_ids()?.into_iter().filter(|&id| id != newer) {
+            let earlier = entries(id)?;
+            if earlier.iter().any(|old| is_withdrawn(old) || is_changed(old))
+                || (lacks_some && earlier == ours)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether this book is here and its seeds come from the firm's present key. If not, it may be a thief's.
