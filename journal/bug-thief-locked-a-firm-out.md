@@ -10,11 +10,20 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
   `status`, `recover`, `statement`, `watch` and the page name its runs. Every invoice that is not dated later is held back until the firm sends confirmed amounts.
 - A row of any backup counts only if it has its slot's side, firm and number, at least its amount, and no run after the book's.
 - A book under an earlier key, which was not saved from this folder, loses its names, its confirmations and its consent to telling partners. So no false name gets into a statement, the contacts or the next book. Its totals of past setoffs count only for runs
-  whose statements were erased before the folder asked. A firm that has merely lost its key loses the names too, since nothing tells the two cases apart.
+  whose statements were erased before the folder asked, and a sum that rests on them is marked incomplete. A firm that has merely lost its key loses the names too, since nothing tells the two cases apart.
+- Four of its claims got past that at first. It could say that a setoff belonged to an earlier invoice with the same number, and 130 were then set off on a debt of 100: now the invoice is held back until the firm confirms that.
+  It could say that a run was booked, which `watch` took for the firm's word: now `watch` takes none from such a book. It could say that an amount showed more than the total, which swallowed all later setoffs.
+  And as a firm's first book it could make up a sum of setoffs that was called whole.
+- A firm that puts its new key into its old folder, and sends from there, takes nothing from the thief's backup.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 
 **Still open.** The statements of a book with a false escrow stay unreadable once a refresh has passed. The partners' statements show the same setoffs, but an accomplice need not tell.
 The fix is for the refresh to keep a book's own 21 seeds in escrow, as it does an audit's. We worked that through and did not build it: it takes 672 bytes for each kept book in place of 32. With 12 million books that is 8 GB
-to seal, and six times as much in memory as shares and masks (calculated), so the refresh would first have to be cut into slices. Nor can anything check a thief's totals for runs whose statements are erased.
+to seal, and six times as much in memory as shares and masks (calculated), so the refresh would first have to be cut into slices.
 
-**Tests.** `crates/client/tests/client/thieves.rs` and `a_firm_ends_a_thiefs_book_that_has_a_false_escrow`. Expected to fail: `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.
+A new folder that runs `recover` also takes the thief's pay days, choices of days and padding, and its word on runs whose statements are erased. If the thief leaves an old setoff out, and an accomplice lists the
+invoice in full, it is set off again. The same bytes are true after a key was merely lost, and dropping them would then set off paid bills and show the book's size. Asking the firm to confirm does not help, since its own
+amount and basis are right. A fix would take certified totals that outlive their statements, and was not tried.
+
+**Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.
+Expected to fail: `a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.

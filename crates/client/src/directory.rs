@@ -87,8 +87,6 @@ pub struct Coverage {
     pub agreed_through: Option<RunId>,
     /// See [`Firm::incomplete_through`](crate::Firm::incomplete_through).
     pub incomplete_through: Option<RunId>,
-    /// The last run whose statements were erased before this directory had asked for them.
-    pub last_missed: Option<RunId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -216,7 +216,8 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         && !session.firm.is_under_present_key(book)?
     {
         eprintln!(
-            "That book was sent with an earlier key. If that key was stolen, send your own invoices now, and look at `choose`."
+            "That book was sent with an earlier key. If that key was stolen, its invoices, pay days, choices, padding and \
+             oldest setoffs may be the thief's. Then copy this folder's firm.key into your old folder, and send from there."
         );
     }
     if let Some(warning) = session.unreadable()? {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use gridlock_client::Firm;
 use gridlock_cluster::Cluster;
 use gridlock_protocol::Limits;
 use serde_json::json;
@@ -115,4 +116,26 @@ fn an_operators_command_refuses_a_charter_that_has_lain_for_a_year() {
     copy.set_modified(SystemTime::now() - Duration::from_secs(365 * 86_400)).unwrap();
     let outcome = workdir.run("charter update --charter old.toml");
     assert!(outcome.is_err(), "known bug: an operator's command trusts a charter of any age");
+}
+
+#[test]
+fn watch_does_not_take_a_thiefs_word_for_what_is_booked() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let unbooked = "payable,b,1,100.00\nreceivable,b,2,30.00";
+    workdir.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
+    workdir.send("A", unbooked, "").unwrap();
+    workdir.clear("A", 1);
+    // The thief says that the 100.00 are what the setoff has left.
+    workdir.send("A", unbooked, " --booked-through 1 --as-stated").unwrap();
+
+    let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    workdir.run("firm recover --dir new").unwrap();
+    fs::write(dir.path().join("open.csv"), format!("side,counterparty,number,amount\n{unbooked}")).unwrap();
+    workdir.watch("new", "open.csv");
+    let heir = Firm::open(&dir.path().join("new")).unwrap();
+    assert!(heir.is_under_present_key(heir.saved_book().unwrap().unwrap()).unwrap());
+    assert!(heir.open_invoices().unwrap().iter().all(|invoice| invoice.amount_cents <= 7000));
 }

@@ -87,9 +87,6 @@ impl Firm {
         self.directory.write_coverage(Coverage {
             agreed_through: Some(published),
             incomplete_through: lost.max(old.incomplete_through),
-            last_missed: Some(last_erased)
-                .filter(|&run| run >= RunId::after(old.agreed_through))
-                .max(old.last_missed),
         })
     }
 

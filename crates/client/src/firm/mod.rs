@@ -389,13 +389,23 @@ impl Firm {
         Ok(if is_none { Vec::new() } else { self.history()?.0.unreadable_runs() })
     }
 
+    /// Whether any book here may be a thief's.
+    pub fn may_hold_a_thiefs_book(&self) -> Result<bool, Error> {
+        for id in self.directory.book_ids()? {
+            if self.open_book(&self.directory.book(id)?)?.may_be_a_thiefs {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// A book under an earlier key may be a thief's, unless it was saved from here.
     fn open_book(&self, sealed: &SealedBook) -> Result<OpenBook, Error> {
         let mut book = OpenBook::of(sealed)?;
         let is_own = sealed.is_under(&self.owner)
             || self.receipts()?.iter().any(|saved| saved.admission.book == sealed.id());
         if !is_own {
-            book.distrust(self.directory.coverage()?.last_missed);
+            book.distrust(self.incomplete_through()?);
         }
         Ok(book)
     }

@@ -96,6 +96,8 @@ struct Past {
     issued: String,
     /// Setoffs up to this run were made against an earlier invoice with the same number.
     reused_after: Option<RunId>,
+    /// The same by the word of a book that may be a thief's. It counts only once the firm has confirmed it.
+    said_reused_after: Option<RunId>,
     /// Whether the latest book is without it.
     is_withdrawn: bool,
 }
@@ -128,8 +130,10 @@ impl Past {
         }
     }
 
-    fn note_listing(&mut self, row: &Row) {
-        if self.reused_after < row.reused_after {
+    fn note_listing(&mut self, book: &OpenBook, row: &Row) {
+        if book.may_be_a_thiefs {
+            self.said_reused_after = self.said_reused_after.max(row.reused_after);
+        } else if self.reused_after < row.reused_after {
             self.reused_after = row.reused_after;
             self.gross_cents.clear();
         }
@@ -188,7 +192,7 @@ impl History {
                 });
             }
             if let Some(past) = self.invoices.get_mut(&key(sent)).filter(|_| !row.is_held_back) {
-                past.note_listing(row);
+                past.note_listing(book, row);
             }
         }
     }
@@ -206,7 +210,7 @@ impl History {
             }
             let past = self.invoices.entry(key(sent)).or_insert_with(|| {
                 let mut past = Past::default();
-                row.inspect(|row| past.note_listing(row));
+                row.inspect(|row| past.note_listing(book, row));
                 past
             });
             past.note(eve(run), past.total(book.basis).saturating_add(since_sending), || {

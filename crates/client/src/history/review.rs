@@ -172,12 +172,17 @@ impl History {
         let is_redated =
             is_new && !is_confirmed && past.total((*basis).max(past.reused_after.into())) < past.total(now);
         let is_new = is_new && !is_redated;
-        let reused_after = if is_new { past.last_setoff(now) } else { past.reused_after };
+        let shown_cents = past.total((*basis).max(past.reused_after.into()));
+        let said = past.said_reused_after.filter(|&run| shown_cents < past.total(Basis::AfterRun(run)));
+        let reused_after =
+            if is_new { past.last_setoff(now) } else { said.filter(|_| *is_confirmed).or(past.reused_after) };
         let basis = (*basis).max(reused_after.into());
         let doubt = if is_redated {
             past.last_setoff(now).map(|run| (run, Reason::Redated))
         } else if is_new || *is_confirmed {
             None
+        } else if let Some(run) = said {
+            Some((run, Reason::Redated))
         } else {
             past.doubt(entry.amount_cents, basis, now)
         };
