@@ -6,4 +6,9 @@
 
 **Fix.** A firm keeps up to seven attestations. A notice opens all of them, every share must lie on the polynomial, and five signers must still serve by the verifier's charter.
 
-**Test.** `two_liars_and_a_former_operator_cannot_forge_a_notice`.
+A genuine notice so stops verifying once fewer than five of its signers serve. The firm at first got none in its place. It now gets the notice of its book's next run that five present operators attested.
+
+**Still open.** That one gives the setoff only within a sum, and there is none if the book had ended. Four present signers may include two liars, so the old one cannot be believed. A replacement brings a refresh, so
+the servers [cannot attest the old statement again](bug-no-notice-after-a-refresh.md).
+
+**Tests.** `two_liars_and_a_former_operator_cannot_forge_a_notice` and `a_notice_that_has_lost_a_signer_is_given_again_from_a_later_run`. Expected to fail: `a_statement_has_its_own_notice_after_a_signer_is_replaced`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlock_cluster::Hosts;
 use gridlock_protocol::{Limits, ServerId};
 use serde_json::{Value, json};
 
@@ -76,5 +77,44 @@ fn a_statement_that_is_first_fetched_after_a_refresh_has_a_notice() {
     assert_eq!(
         notice["run"], 1,
         "known bug: there is no notice of a statement that is first fetched after a refresh"
+    );
+}
+
+/// A's notice of run 1, which only five servers attested, after one of those has been replaced and run 2 is published.
+fn notice_after_a_signer_is_replaced() -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let [first, second, .., seat] = ServerId::ALL;
+    workdir.until(7, |status| status["health"] == "Serving");
+    cluster.kill(&[first, second]);
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    assert_eq!(workdir.notice("A", "b", 1)["run"], 1);
+    cluster.start_all().unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
+
+    cluster.kill(&[seat]);
+    let port = Hosts::loopback().unwrap().first_port;
+    let newcomer = workdir.run(&format!("server init --dir newcomer --port {port}")).unwrap();
+    workdir.amend(|terms| terms.operators[seat.index()] = serde_json::from_value(newcomer).unwrap());
+    workdir.clear("A", 2);
+    workdir.run(&format!("charter update {CHARTER}")).unwrap();
+    workdir.notice("A", "b", 1)
+}
+
+#[test]
+fn a_notice_that_has_lost_a_signer_is_given_again_from_a_later_run() {
+    let line = &notice_after_a_signer_is_replaced()["invoices"][0];
+    assert_eq!(line["earlier_cents"].as_u64().unwrap() + line["setoff_cents"].as_u64().unwrap(), 3000);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a statement has no notice once fewer than five of its signers serve")]
+fn a_statement_has_its_own_notice_after_a_signer_is_replaced() {
+    assert_eq!(
+        notice_after_a_signer_is_replaced()["run"],
+        1,
+        "known bug: a statement has no notice once fewer than five of its signers serve"
     );
 }

@@ -36,8 +36,8 @@ impl Firm {
 
     /// A notice of what `run` set off with one other firm. It needs no network.
     ///
-    /// If that statement was not attested in time, it is a notice of the next that was, which has the sum of the
-    /// earlier setoffs of its book.
+    /// If that statement was not attested in time by five who still serve, it is a notice of the next that was, which
+    /// has the sum of the earlier setoffs of its book.
     pub fn notice(&self, run: RunId, counterparty: &str) -> Result<Notice, Error> {
         let to = FirmId::new(normalise_firm_id(counterparty))?;
         let statement = self.statement(run)?;
@@ -66,10 +66,12 @@ impl Firm {
                 (row.listed.invoice.number, trees.iter().map(|tree| tree.open(row.slot as usize)).collect())
             });
             let Publication { run: later, cutoff, .. } = bundle.certificate.message;
-            let notice =
-                Notice { from: self.id.clone(), to, run: later, cutoff, attested, lines: lines.collect() };
+            let (from, to) = (self.id.clone(), to.clone());
+            let notice = Notice { from, to, run: later, cutoff, attested, lines: lines.collect() };
             // A sum of erased statements may have setoffs of earlier books, which this one does not show.
-            return notice.verify(self.charter()).map(|_| notice).map_err(|_| Error::NotAttested(run));
+            if notice.verify(self.charter()).is_ok() {
+                return Ok(notice);
+            }
         }
         Err(Error::NotAttested(run))
     }
