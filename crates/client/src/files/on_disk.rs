@@ -28,12 +28,16 @@ pub fn list(folder: &Path) -> io::Result<Vec<String>> {
 
 /// Replaces a file whole, and syncs it. On Unix only its owner can read it.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_on(cfg!(unix), path, bytes)
+}
+
+fn write_on(is_unix: bool, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
+    if is_unix { File::open(folder)?.sync_all() } else { Ok(()) }
 }
 
 /// Locks a file, unless somebody else has.
@@ -66,5 +70,17 @@ mod tests {
         let disk = gridlock_syncs::Disk::default();
         super::write(&disk.path().join("receipts"), b"five").unwrap();
         assert_eq!(disk.after_a_cut("receipts").unwrap(), b"five");
+    }
+
+    /// It takes the steps that are taken on Windows, on a disk that keeps only what was synced.
+    #[test]
+    #[should_panic(expected = "known bug: on Windows a file's renaming is not synced")]
+    fn a_file_that_is_written_as_on_windows_survives_a_power_cut() {
+        let disk = gridlock_syncs::Disk::default();
+        super::write_on(false, &disk.path().join("receipts"), b"five").unwrap();
+        assert!(
+            disk.after_a_cut("receipts").is_some_and(|bytes| bytes == b"five"),
+            "known bug: on Windows a file's renaming is not synced"
+        );
     }
 }
