@@ -45,7 +45,7 @@ Servers:
 - [Honest servers are muted and named as liars when an operator is replaced](bug-honest-peers-muted-across-epochs.md)
 - [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
 - [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
-- [Liars can outrun the download of a large snapshot (open)](bug-liars-outrun-a-snapshot.md)
+- [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
 
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)

@@ -124,7 +124,8 @@ impl Peers {
     /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
     /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
-        if matches!(Query::about_the_log(query), None | Some(log::Query::Report | log::Query::Epoch)) {
+        if !matches!(Query::about_the_log(query), Some(log::Query::Blocks { .. } | log::Query::Chunk { .. }))
+        {
             return Duration::ZERO;
         }
         self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))

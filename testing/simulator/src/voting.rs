@@ -144,14 +144,16 @@ fn a_journal_is_dropped_only_when_the_disk_has_the_proof_that_its_views_are_over
 }
 
 /// Scaled down: here the log is snapshotted every 24 KiB, and the whole snapshot is one piece that takes 8 s to fetch.
-#[test]
-#[should_panic(expected = "known bug: liars outrun the download of a snapshot")]
-fn a_server_catches_up_while_two_liars_grow_the_log_with_junk() {
+fn catch_up_while_two_liars_grow_the_log(is_wiped: bool) {
     let mut has_caught_up = false;
     simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 5, 0, async |world| {
         let [laggard, .., one, other] = ServerId::ALL;
         start_with_books(world).await;
         world.keep_off(&[laggard]).await;
+        if is_wiped {
+            world.restore(laggard, Image::default()).await;
+            world.network_faults.lock().unheard.insert(laggard);
+        }
         world.network_faults.lock().time_for_a_snapshot = Duration::from_secs(8);
         let grow = async |liar| loop {
             let log = world.api(liar).unwrap().node.core.log.clone();
@@ -162,14 +164,30 @@ fn a_server_catches_up_while_two_liars_grow_the_log_with_junk() {
         let catch_up = async {
             world.rng.pause(10_000..10_001).await;
             world.start(laggard);
-            world.rng.0.within(Duration::from_secs(90), serving(world, &[laggard])).await.is_some()
+            let height = |server| world.api(server).map(|api| api.node.core.log.height());
+            let draw_level = async {
+                until(world, "the laggard", || height(laggard) >= height(one)).await;
+                world.network_faults.lock().unheard.clear();
+                serving(world, &[laggard]).await;
+            };
+            world.rng.0.within(Duration::from_secs(90), draw_level).await.is_some()
         };
         has_caught_up = tokio::select! {
             biased;
             has_caught_up = catch_up => has_caught_up,
             _ = futures::future::join(grow(one), grow(other)) => unreachable!(),
         };
-        serving(world, &[laggard]).await;
     });
-    assert!(has_caught_up, "known bug: liars outrun the download of a snapshot");
+    assert!(has_caught_up, "liars outrun the download of a snapshot");
+}
+
+#[test]
+fn a_server_catches_up_while_two_liars_grow_the_log_with_junk() {
+    catch_up_while_two_liars_grow_the_log(false);
+}
+
+/// It is not readmitted until it has caught up. So it does not vote, and stores no block unless it sets out to.
+#[test]
+fn a_wiped_server_catches_up_while_two_liars_grow_the_log_with_junk() {
+    catch_up_while_two_liars_grow_the_log(true);
 }

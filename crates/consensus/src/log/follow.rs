@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridlock_protocol::{decode, encode};
+use tokio::sync::oneshot;
 
 use super::Machine;
 use super::blocks::{Block, BlockId, BlockStore};
 use super::env::Env;
 use super::epoch;
 use super::mempool::Mempool;
-use super::progress::{Position, Progress};
+use super::progress::{Finality, Position, Progress};
 use super::reports::Reports;
-use super::snapshot::{self, Snapshots};
+use super::snapshot::{self, Manifest, Snapshots};
 use crate::halt::Halted;
 use crate::store::{Batch, StoreError};
 use crate::watched::Watched;
@@ -53,27 +54,25 @@ impl Follower {
                 return self.env.halt.because(Halted::Forked);
             }
         }
+        let mut collector = None;
         while self.is_in_our_epoch() {
             let tip = self.progress.position.read().tip;
-            let goal = self
-                .progress
-                .finality
-                .until(|newest| newest.clone().filter(|it| it.block.view > tip.view))
-                .await;
-            // With two snapshots ahead of us, the peers have pruned the blocks that we need.
+            let goal = self.final_after(tip.view).await;
+            // With two snapshots ahead of us, the peers have pruned the blocks that we need, unless we have collected them.
             let snapshots = snapshot::attested_after(&self.reports.read(), tip.view);
-            let chain = if snapshots.len() < 2 { self.chain(tip, goal.block).await } else { None };
+            let may_have_blocks = snapshots.len() < snapshot::KEPT || collector.is_some();
+            let chain = if may_have_blocks { self.chain(tip, goal.block).await } else { None };
             let Some(chain) = chain else {
-                if let Some(newest) = snapshots.last()
-                    && let Some(state) = self.snapshots.download(newest).await
-                {
-                    self.move_to(newest.position);
-                    self.snapshots.keep(newest.clone(), &state).await;
+                if let Some(newest) = snapshots.last() {
+                    collector = self.take_over(newest).await;
                 }
                 self.env.platform.sleep(RETRY_AFTER).await;
                 continue;
             };
-            for block in chain.into_iter().rev().take_while(|_| self.is_in_our_epoch()) {
+            // With so short a way to go, we have caught up.
+            collector.take_if(|_| chain.len() == 1);
+            for id in chain.into_iter().rev().take_while(|_| self.is_in_our_epoch()) {
+                let Some(block) = self.blocks.ancestry(id, id.view - 1).await.pop() else { break };
                 self.env.halt.unless(self.apply(&block)).await;
             }
             // Losing this write only means asking the peers again.
@@ -83,18 +82,56 @@ impl Follower {
         std::future::pending().await
     }
 
+    /// Waits for a final block after `view`, and gives the newest.
+    async fn final_after(&self, view: u64) -> Finality {
+        self.progress.finality.until(|newest| newest.clone().filter(|it| it.block.view > view)).await
+    }
+
+    /// Goes to a snapshot of the peers. They may prune the blocks after it before we have fetched it and applied those.
+    /// So it gives a task that collects them, which ends when it is dropped.
+    async fn take_over(self: &Arc<Self>, manifest: &Manifest) -> Option<oneshot::Receiver<()>> {
+        let (follower, view) = (self.clone(), manifest.position.tip.view);
+        let (mut is_wanted, collector) = oneshot::channel();
+        drop(self.env.platform.spawn(async move {
+            tokio::select! {
+                biased;
+                () = is_wanted.closed() => {}
+                () = follower.collect(view) => {}
+            }
+        }));
+        let state = self.snapshots.download(manifest).await?;
+        self.move_to(manifest.position);
+        self.snapshots.keep(manifest.clone(), &state).await;
+        Some(collector)
+    }
+
+    /// Stores the blocks after `view` as they become final, for ever.
+    async fn collect(&self, mut view: u64) {
+        loop {
+            let goal = self.final_after(view).await.block;
+            let mut wanted = goal;
+            while wanted.view > view {
+                match self.blocks.ancestry(wanted, view).await.last() {
+                    Some(oldest) => wanted = oldest.parent,
+                    None => self.env.platform.sleep(RETRY_AFTER).await,
+                }
+            }
+            view = goal.view;
+        }
+    }
+
     /// Whatever our keys make final after the end of their epoch is void.
     fn is_in_our_epoch(&self) -> bool {
         self.machine.epoch() <= self.env.charter.epoch()
     }
 
-    /// The blocks after `tip` up to `goal`, newest first.
-    async fn chain(&self, tip: BlockId, goal: BlockId) -> Option<Vec<Arc<Block>>> {
+    /// The blocks after `tip` up to `goal`, newest first. They are then on the disk, since they may not fit in memory.
+    async fn chain(&self, tip: BlockId, goal: BlockId) -> Option<Vec<BlockId>> {
         let (mut chain, mut wanted) = (Vec::new(), goal);
         while wanted.view > tip.view {
             let blocks = self.blocks.ancestry(wanted, tip.view).await;
             wanted = blocks.last()?.parent;
-            chain.extend(blocks);
+            chain.extend(blocks.iter().map(|block| block.id));
         }
         if wanted != tip {
             self.env.halt.because(Halted::Forked);
@@ -119,7 +156,8 @@ impl Follower {
         position.bytes_to_snapshot =
             position.bytes_to_snapshot.saturating_sub(block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES);
         if position.bytes_to_snapshot == 0 {
-            self.snapshots.take(&mut position);
+            let later = snapshot::attested_after(&self.reports.read(), block.id.view);
+            self.snapshots.take(&mut position, later.len() >= snapshot::KEPT);
         }
         self.move_to(position);
         Ok(())

@@ -57,6 +57,11 @@ pub enum Query {
     },
     /// Under which epoch's keys are you running?
     Epoch,
+    /// Do you have this snapshot, and will you keep it while I fetch it?
+    Hold {
+        /// The view of its last block.
+        view: u64,
+    },
 }
 
 impl Gossip {

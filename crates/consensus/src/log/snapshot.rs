@@ -1,14 +1,16 @@
 //! Snapshots, which let the log forget its blocks.
 //!
 //! All servers take them after the same blocks and get the same bytes, so a snapshot that three peers
-//! list is right. Each keeps its last two, and the blocks since the older.
+//! list is right. Each keeps its last two, and the blocks since the older. Liars can make snapshots follow each other
+//! faster than a large one is fetched, so each peer may have one more held for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use gridlock_protocol::{DecodeError, Digest, WITNESSES, decode, encode};
+use futures::future::join_all;
+use gridlock_protocol::{DecodeError, Digest, SERVERS, ServerId, WITNESSES, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +29,9 @@ const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 /// All seven must agree on it.
 const MAX_REPLAY_BYTES: u64 = 192 << 20;
 pub(super) const KEPT: usize = 2;
+/// For how long a snapshot is held after a peer has last asked for that.
+const HOLD: Duration = Duration::from_secs(60);
+const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
 
@@ -45,8 +50,12 @@ impl Manifest {
     }
 }
 
+fn chunk_prefix(view: u64) -> Vec<u8> {
+    [CHUNK_PREFIX, &view.to_be_bytes()].concat()
+}
+
 fn chunk_key(view: u64, digest: Digest) -> Vec<u8> {
-    [CHUNK_PREFIX, &view.to_be_bytes(), &digest.0].concat()
+    [&chunk_prefix(view)[..], &digest.0].concat()
 }
 
 /// This server's snapshots of the [`Machine`].
@@ -58,6 +67,8 @@ pub(super) struct Snapshots {
     every_bytes: u64,
     /// Those on the disk, oldest first.
     kept: Mutex<Vec<Manifest>>,
+    /// For each peer, the view of the one that it is fetching, and when it last said so.
+    held: Mutex<[Option<(u64, SystemTime)>; SERVERS]>,
     storing: tokio::sync::Mutex<()>,
 }
 
@@ -74,6 +85,7 @@ impl Snapshots {
             blocks: blocks.clone(),
             every_bytes,
             kept: Mutex::default(),
+            held: Mutex::default(),
             storing: tokio::sync::Mutex::default(),
         }
     }
@@ -85,9 +97,13 @@ impl Snapshots {
 
     /// Snapshots the machine at `position`, and sets when the next is due: once the log has grown by as
     /// much again, so that snapshots cost no more than the blocks that they replace, or else by [`MAX_REPLAY_BYTES`].
-    pub(super) fn take(self: &Arc<Self>, position: &mut Position) {
+    pub(super) fn take(self: &Arc<Self>, position: &mut Position, is_outdated: bool) {
         let state = self.machine.snapshot();
         position.bytes_to_snapshot = self.every_bytes.max(MAX_REPLAY_BYTES.min(state.len() as u64));
+        // A server that catches up would make them faster than its disk takes them.
+        if is_outdated {
+            return;
+        }
         let (snapshots, position) = (self.clone(), *position);
         drop(self.env.platform.spawn(async move {
             let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
@@ -112,9 +128,13 @@ impl Snapshots {
         kept.drain(..kept.len().saturating_sub(KEPT));
         let mut batch = Batch::put(MANIFESTS_KEY, encode(&kept).into());
         if let [older, _] = &kept[..] {
-            let first_kept = chunk_key(older.view(), Digest([0; 32]));
+            let first_kept = chunk_prefix(older.view());
             let chunks = self.env.store.keys(CHUNK_PREFIX).unwrap_or_default();
-            batch.0.extend(Batch::remove(chunks.into_iter().filter(|key| *key < first_kept)).0);
+            let held = *self.held.lock();
+            let held = held.into_iter().flatten().filter(|&(_, then)| self.env.platform.since(then) < HOLD);
+            let held: Vec<_> = held.map(|(view, _)| chunk_prefix(view)).collect();
+            let is_needless = |key: &Vec<u8>| *key < first_kept && !held.iter().any(|it| key.starts_with(it));
+            batch.0.extend(Batch::remove(chunks.into_iter().filter(is_needless)).0);
             batch.0.extend(Batch::remove(self.blocks.keys_through(older.view())).0);
         }
         self.env.sync(batch).await;
@@ -146,13 +166,20 @@ impl Snapshots {
         self.env.store.get(&chunk_key(view, digest)).ok()?.filter(|chunk| Digest::of_bytes(chunk) == digest)
     }
 
+    /// Answers [`Query::Hold`].
+    pub(super) fn hold(&self, peer: ServerId, view: u64) -> bool {
+        self.held.lock()[peer.index()] = Some((view, self.env.platform.now()));
+        self.kept.lock().iter().any(|manifest| manifest.view() == view)
+    }
+
     /// Restores the machine from a snapshot of the peers, and gives its bytes. Fails if they have dropped it, or
     /// may have gone on to another epoch.
     pub(super) async fn download(&self, manifest: &Manifest) -> Option<Vec<u8>> {
-        let mut state = Vec::new();
-        for &digest in &manifest.chunks {
-            state.extend_from_slice(&self.fetch_chunk(manifest.view(), digest).await?);
-        }
+        let state = tokio::select! {
+            biased;
+            state = self.fetch(manifest) => state?,
+            () = self.have_held(manifest.view()) => return None,
+        };
         epoch::is_current(&self.env).await.then_some(())?;
         if let Err(error) = self.machine.restore(&state) {
             tracing::error!(%error, "the peers' snapshot cannot be read");
@@ -162,6 +189,29 @@ impl Snapshots {
             return None;
         }
         tracing::info!(height = manifest.position.height, "took over the peers' snapshot");
+        Some(state)
+    }
+
+    /// Has the peers hold a snapshot, for ever. Returns if none of them has it to begin with.
+    async fn have_held(&self, view: u64) {
+        let query = peers::Query::Log(Query::Hold { view });
+        let ask_all = async || {
+            let ask = |peer| self.env.peers.ask::<bool>(peer, &query, CHUNK_LIMIT);
+            join_all(self.env.peers.all().map(ask)).await
+        };
+        if ask_all().await.contains(&Some(true)) {
+            loop {
+                self.env.platform.sleep(HOLD_AGAIN_AFTER).await;
+                ask_all().await;
+            }
+        }
+    }
+
+    async fn fetch(&self, manifest: &Manifest) -> Option<Vec<u8>> {
+        let mut state = Vec::new();
+        for &digest in &manifest.chunks {
+            state.extend_from_slice(&self.fetch_chunk(manifest.view(), digest).await?);
+        }
         Some(state)
     }
 
