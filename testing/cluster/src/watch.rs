@@ -106,7 +106,7 @@ impl Watch {
 
         // Those who have not said so yet may not have given their final figures either.
         let deadline = Instant::now() + STATUS_TIMEOUT;
-        while self.count(is_published) < self.count(|status| status.health == Health::Serving)
+        while self.count(|status| status.health.takes_part() && !is_published(status)) > 0
             && let Ok(server) = timeout_at(deadline, self.hear()).await
         {
             tally.note(server, self.latest[server.index()].as_ref(), run);
@@ -165,5 +165,26 @@ impl Tally {
             let since = view.bytes_sent.checked_sub(before).unwrap_or(view.bytes_sent);
             self.bytes_sent[i] = self.bytes_sent[i].saturating_add(since);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server says that it is copying until it has seen a new result on its disk.
+    #[tokio::test]
+    async fn the_last_to_publish_are_heard_although_the_first_are_copying() {
+        let (tell, news) = mpsc::channel(2 * SERVERS);
+        let published =
+            Status { health: Health::Copying, published: Some(RunId::FIRST), ..Status::default() };
+        let behind = Status { health: Health::Serving, ..Status::default() };
+        let said = ServerId::ALL[4..].iter().map(|&server| (server, behind.clone()));
+        for (server, status) in said.chain(ServerId::ALL.map(|server| (server, published.clone()))) {
+            tell.try_send((server, Some(status))).unwrap();
+        }
+        let mut watch = Watch { latest: Default::default(), news, _askers: JoinSet::new() };
+        watch.until_published(RunId::FIRST, |_, _| {}).await;
+        assert_eq!(watch.count(|status| status.published.is_some()), SERVERS);
     }
 }
