@@ -5,7 +5,7 @@ which has no checksum, made the store's thread panic at the first write after ev
 
 **The cause.** After a failed compaction fjall only says that it is poisoned, which we took for a failing disk. Nothing caught the panic. And the log's store was set aside only for damage that showed as it was opened.
 
-**The fix.** A poisoned store is read through, and if that meets damage, it is called damaged. So is one that panics in a write. Either store is then set aside and rebuilt from the peers, whenever the damage shows.
+**The fix.** We [compact on a thread of our own](bug-a-large-store-halts-for-good.md), and a store is called damaged if that meets damage. So is one that panics there or in a write. Either store is then set aside and rebuilt from the peers, whenever the damage shows.
 
 A bad block of a table costs only its books until a compaction meets it. Then it costs the store, since fjall cannot compact past it. For a bad write in the journal, see [torn writes](bug-torn-write-drops-the-store.md).
 

@@ -1,6 +1,7 @@
 //! A server's disk, as an ordered map with durable, atomic writes.
 
 mod by_size;
+mod compaction;
 mod journal;
 mod on_fjall;
 mod values;

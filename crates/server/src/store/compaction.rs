@@ -1,0 +1,175 @@
+//! Compacts a store's tables, in fjall's place.
+//!
+//! fjall takes two steps of compaction after each flush, and no others. A store of many levels needs more, so it falls
+//! behind however slowly it is written to. At 30 new tables fjall halts all writes until a step has taken them, and so
+//! there is no further flush, and no such step.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use fjall::compaction::Leveled;
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+
+use super::on_fjall::{Joined, classify};
+use super::{Failure, StoreError, failed};
+
+const POLL: Duration = Duration::from_millis(50);
+/// Writes wait at so many tables in the first level, or full memory tables. fjall's own waits begin at 30 and at 4, and
+/// go on for ever if the disk fails meanwhile.
+const MAX_NEW_TABLES: usize = 24;
+const MAX_SEALED: usize = 2;
+/// fjall looks for files that no reader needs at each flush, and whenever so many snapshots have been closed.
+const SNAPSHOTS_A_SWEEP: usize = 10_000;
+
+/// Options under which fjall itself never finds a level full.
+pub fn left_to_us(options: KeyspaceCreateOptions) -> KeyspaceCreateOptions {
+    let never = Leveled::default().with_l0_threshold(u8::MAX).with_table_target_size(1 << 50);
+    options.compaction_strategy(Arc::new(never))
+}
+
+/// The tables of a store.
+#[derive(Clone)]
+pub struct Tables {
+    pub database: Database,
+    pub keyspaces: Vec<Keyspace>,
+    pub failure: Failure,
+}
+
+/// A thread that compacts until this is dropped, or the store fails.
+pub struct Compactor {
+    _stop: mpsc::Sender<()>,
+    _thread: Joined,
+}
+
+impl Tables {
+    pub fn start_compacting(&self, strategy: Leveled) -> Result<Compactor, StoreError> {
+        let (tables, strategy, (stop, stopped)) = (self.clone(), Arc::new(strategy), mpsc::channel());
+        let compact = move || {
+            let mut has_changed = false;
+            let pause = |has_changed| if has_changed { Duration::ZERO } else { POLL };
+            while stopped.recv_timeout(pause(has_changed)) == Err(RecvTimeoutError::Timeout) {
+                let step = || {
+                    has_changed =
+                        catch_unwind(AssertUnwindSafe(|| tables.step(&strategy))).unwrap_or_else(|_| {
+                            Err(StoreError::Damaged("the store cannot be compacted".into()))
+                        })?;
+                    Ok(())
+                };
+                if tables.failure.guard(step).is_err() {
+                    return;
+                }
+            }
+        };
+        let thread =
+            std::thread::Builder::new().name("store-compact".into()).spawn(compact).map_err(failed)?;
+        Ok(Compactor { _stop: stop, _thread: Joined(Some(thread)) })
+    }
+
+    /// Compacts once in each keyspace that needs it. True if any has changed.
+    fn step(&self, strategy: &Arc<Leveled>) -> Result<bool, StoreError> {
+        let mut has_changed = false;
+        for tree in self.keyspaces.iter().map(|keyspace| &keyspace.tree) {
+            let before = tree.current_version().id();
+            let unread_before = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
+            tree.compact(strategy.clone(), unread_before).map_err(|error| classify(error.into()))?;
+            has_changed |= tree.current_version().id() != before;
+        }
+        if has_changed {
+            (0..SNAPSHOTS_A_SWEEP).for_each(|_| drop(self.database.snapshot()));
+        }
+        Ok(has_changed)
+    }
+
+    /// Waits while flushes or compactions are far behind, unless one of them fails.
+    pub fn await_room(&self) -> Result<(), StoreError> {
+        let is_full = |keyspace: &Keyspace| {
+            keyspace.l0_table_count() >= MAX_NEW_TABLES || keyspace.sealed_memtable_count() >= MAX_SEALED
+        };
+        while self.keyspaces.iter().any(is_full) {
+            self.failure.guard(|| self.database.persist(PersistMode::Buffer).map_err(failed))?;
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::{Path, PathBuf};
+
+    use fjall::config::CompressionPolicy;
+
+    use super::*;
+    use crate::store::random_id;
+
+    const TABLE_BYTES: u64 = 16 << 10;
+
+    /// So that a few hundred small tables make many levels.
+    fn small_levels() -> Leveled {
+        Leveled::default().with_table_target_size(TABLE_BYTES).with_level_ratio_policy(vec![1.5])
+    }
+
+    fn tables_in(dir: &Path) -> Tables {
+        let database = Database::builder(dir).worker_threads(2).open().unwrap();
+        let options = left_to_us(KeyspaceCreateOptions::default());
+        let uncompressed = || options.data_block_compression_policy(CompressionPolicy::disabled());
+        let keyspaces = vec![database.keyspace("pieces", uncompressed).unwrap()];
+        Tables { database, keyspaces, failure: Failure::default() }
+    }
+
+    fn files_in(dir: &Path) -> Vec<PathBuf> {
+        fs::read_dir(dir.join("keyspaces/1/tables")).unwrap().map(|file| file.unwrap().path()).collect()
+    }
+
+    /// It lets fjall take its two steps, as in a store that is written to slowly.
+    fn flush_a_table(tables: &Tables) -> Result<(), StoreError> {
+        tables.await_room()?;
+        let (keyspace, steps) = (&tables.keyspaces[0], tables.database.compactions_completed());
+        (0..TABLE_BYTES >> 10).for_each(|_| keyspace.insert(random_id(), [1; 1 << 10]).unwrap());
+        keyspace.rotate_memtable_and_wait().unwrap();
+        while tables.database.compactions_completed() < steps + 2 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    fn fill_the_first_level(tables: &Tables) {
+        while tables.keyspaces[0].l0_table_count() < MAX_NEW_TABLES {
+            flush_a_table(tables).unwrap();
+        }
+    }
+
+    /// Left to fjall, it hangs after about 350 tables.
+    #[test]
+    fn a_store_of_many_levels_goes_on_taking_writes() {
+        let dir = tempfile::tempdir().unwrap();
+        let tables = tables_in(dir.path());
+        let _compactor = tables.start_compacting(small_levels()).unwrap();
+        (0..450).for_each(|_| flush_a_table(&tables).unwrap());
+    }
+
+    #[test]
+    fn compacted_tables_are_removed_without_waiting_for_a_flush() {
+        let dir = tempfile::tempdir().unwrap();
+        let (tables, strategy) = (tables_in(dir.path()), Arc::new(small_levels()));
+        fill_the_first_level(&tables);
+        tables.step(&strategy).unwrap();
+        fill_the_first_level(&tables);
+        let first = files_in(dir.path());
+        while tables.step(&strategy).unwrap() {}
+        assert!(first.iter().filter(|file| file.exists()).count() < first.len() * 2 / 3);
+    }
+
+    #[test]
+    fn a_write_that_waits_for_compaction_fails_when_that_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let tables = tables_in(dir.path());
+        fill_the_first_level(&tables);
+        files_in(dir.path()).iter().for_each(|table| fs::write(table, b"gone").unwrap());
+        let _compactor = tables.start_compacting(small_levels()).unwrap();
+        assert!(matches!(tables.await_room(), Err(StoreError::Damaged(_))));
+    }
+}
