@@ -12,4 +12,7 @@ A statement after a gap can still be read by its number. `watch` reports a probl
 The folder also notes when a book from elsewhere accounts for runs that were erased before it saw them. A sum that touches those runs, or whose sides differ, is marked incomplete in every form, and only such a statement may be unbalanced.
 A sum from a backup now begins after the statements that are here, and has the true remainder of an invoice that was held back.
 
-**Tests.** In `crates/client/tests/client`: the two `liars_who_leave_out_statements_…`, `a_sum_that_may_lack_setoffs_says_so` and `a_sum_begins_after_the_statements_that_are_here`.
+**Found by review.** Two liars could keep a statement that the others had erased, and hand it over after its sum had been booked: 90 was booked for 60. Without five servers, only runs after the last agreed one are now fetched.
+And a statement beyond a gap made the invoices of earlier books pass as never set off, so that a credit note for one was taken for harmless. Those books now count as standing until the gap is closed.
+
+**Tests.** In `crates/client/tests/client`: the four `liars_who_…`, `a_sum_that_may_lack_setoffs_says_so` and `a_sum_begins_after_the_statements_that_are_here`.

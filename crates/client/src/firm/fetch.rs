@@ -141,8 +141,10 @@ impl Firm {
     }
 
     /// Tries every statement that any server mentions. A malicious server can waste a few seconds by this.
+    ///
+    /// Those of runs that have been agreed are left alone: one that a liar has kept would split a sum that may be booked.
     async fn follow_unconfirmed(&self, accounts: &[Account]) -> Result<(), Error> {
-        let here = self.directory.runs()?;
+        let (here, agreed) = (self.directory.runs()?, self.directory.coverage()?.agreed_through);
         let kept =
             MOST_BEYOND_RETENTION.saturating_add(self.charter().limits().statement_retention_runs as usize);
         let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
@@ -150,7 +152,8 @@ impl Firm {
             let firm = self.clone().with_timeout(UNCONFIRMED_TIMEOUT.min(self.client.timeout()));
             async move { firm.fetch_statement(run).await }
         };
-        let wanted: BTreeSet<RunId> = mentioned.copied().filter(|run| !here.contains(run)).collect();
+        let wanted: BTreeSet<RunId> =
+            mentioned.copied().filter(|&run| Some(run) > agreed && !here.contains(&run)).collect();
         let outcomes = futures::future::join_all(wanted.into_iter().map(fetch)).await;
         outcomes.into_iter().try_for_each(|outcome| match outcome {
             Err(Error::Refused(_) | Error::NoQuorum(_)) => Ok(()),

@@ -242,12 +242,14 @@ impl Firm {
     /// book that may have a statement yet to come, that is the first run that is not known to be published.
     pub fn last_setoffs(&self) -> Result<HashMap<Entry, Option<RunId>>, Error> {
         let (history, headers) = self.history()?;
-        let last_run = self.directory.runs()?.pop();
-        let last_book = last_run.map(|run| self.directory.statement(self.charter(), run)).transpose()?;
+        let (runs, through) = (self.directory.runs()?, self.gapless_through()?);
+        // A statement beyond a gap says nothing of the books before its own.
+        let last_run = runs.iter().rfind(|&&run| Some(run) <= through);
+        let last_book = last_run.map(|&run| self.directory.statement(self.charter(), run)).transpose()?;
         let last_book = last_book.map(|bundle| bundle.slice.book);
         let standing =
             headers.iter().find(|header| Some(header.id()) == last_book).map_or(0, |it| it.sequence);
-        let unpublished = RunId::after(last_run.max(self.gapless_through()?));
+        let unpublished = RunId::after(runs.last().copied().max(through));
         let mut last_setoffs = HashMap::new();
         for header in &headers {
             for slot in OpenBook::of(&self.directory.book(header.id())?)?.slots {
