@@ -71,6 +71,7 @@ Firms:
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
+- [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
 - [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
 - [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)

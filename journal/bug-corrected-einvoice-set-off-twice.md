@@ -13,9 +13,7 @@ An invoice that was corrected and then credited was sent if the credit note's fi
   all invoices of that firm and side after a credit note, and a ledger's row with its number after a correction. That ends when the amount shows the run as booked, or when a person confirms after having been asked.
 - A number that comes back with another date is held back unless its setoffs are booked, or a person confirms that it is a new debt.
 
-**Still open.** A debt that is cancelled and billed anew under another number is set off again if neither firm's program sees an e-invoice that says so. That is also so if both have lost their folders since, or if it happens in the ledgers alone before the setoff is booked.
-The lists are then just those of firms that paid the invoice and traded again. For ledgers, one could hold back a partner's new invoices whenever one with an unbooked setoff has gone. That was not tried: under `watch` it would stop all new invoices after most setoffs, until a person answers.
-`a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff` in `crates/client` shows it, and is expected to fail.
+What is billed anew without such an e-invoice has [a page of its own](bug-debt-billed-anew.md).
 
 **Tests.** `twice::a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date` and `twice::an_einvoice_that_follows_a_credit_note_waits_for_a_person` in `bin/gridlock/tests/cooperative`,
 and `an_invoice_that_was_corrected_and_then_credited_is_left_out_in_any_order` in `crates/bookkeeping`.

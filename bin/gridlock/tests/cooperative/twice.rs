@@ -79,8 +79,11 @@ fn a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date() {
     // Accounts that have not booked the setoff show the correction whole.
     let sent = workdir.send("A", "payable,b,41-K,900.00", " --booked-through 0").unwrap();
     assert_eq!(sent["held_back"][0]["code"], "may_replace");
+    // Run 1 answers for the correction. But invoice 60, of run 2, has left the list as well.
+    let sent = workdir.send("A", "payable,b,41-K,900.00", " --booked-through 1").unwrap();
+    assert_eq!(sent["held_back"][0]["code"], "may_bill_anew");
     assert_eq!(
-        workdir.send("A", "payable,b,41-K,900.00", " --booked-through 1").unwrap()["held_back"],
+        workdir.send("A", "payable,b,41-K,900.00", " --booked-through 2").unwrap()["held_back"],
         json!([])
     );
 }
@@ -133,5 +136,14 @@ fn watch_does_not_take_a_payment_for_a_booked_setoff() {
     assert_eq!(workdir.clear("A", 1)["setoff_cents"], 50_000);
     let saved = both("1,500.00", "3,800.00");
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 0);
-    assert_eq!(saved.map(|it| it["held_back"][0]["code"].clone()), ["looks_booked"; 2]);
+    let code = |saved: &Value, number| {
+        let mut held_back = saved["held_back"].as_array().unwrap().iter();
+        held_back.find(|it| it["invoice"]["number"] == number).unwrap()["code"].clone()
+    };
+    assert_eq!(saved.each_ref().map(|it| code(it, "1")), ["looks_booked"; 2]);
+
+    // Invoice 3 may be invoice 2 under a new number, until a person says that the setoff on that is booked.
+    assert_eq!(saved.each_ref().map(|it| code(it, "3")), ["may_bill_anew"; 2]);
+    let sent = workdir.run("firm send --dir B open.csv --booked-through 1").unwrap();
+    assert_eq!(sent["held_back"], json!([]));
 }

@@ -9,7 +9,7 @@ mod send;
 mod verify;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     path::Path,
     time::Duration,
 };
@@ -225,7 +225,7 @@ impl Firm {
         let mut list = self.invoices()?;
         for listed in list.iter_mut().filter(|listed| is_right(&listed.invoice)) {
             listed.is_confirmed = true;
-            listed.may_replace = None;
+            (listed.may_replace, listed.may_bill_anew) = (None, None);
         }
         self.directory.write_invoices(&list)
     }
@@ -236,6 +236,11 @@ impl Firm {
         invoices: impl Iterator<Item = &'a Invoice>,
     ) -> Result<Vec<RunId>, Error> {
         Ok(self.history()?.0.runs_with_setoffs(invoices))
+    }
+
+    /// The published runs that must be booked before all of this list goes ahead: see [`Listed::may_bill_anew`].
+    pub fn runs_with_stranded_setoffs(&self, list: &[Listed]) -> Result<BTreeSet<RunId>, Error> {
+        Ok(self.history()?.0.billed_anew(list, None).into_iter().flatten().collect())
     }
 
     /// Each invoice of any book here, with an amount of 0, and the last run in which it was set off. If it is in a

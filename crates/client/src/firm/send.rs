@@ -37,11 +37,11 @@ impl Firm {
             if !newest.is_known_to(&followed) {
                 return Err(Error::NewerBook(newest));
             }
-            let book = self.next_book(&account)?;
+            let (book, list) = self.next_book(&account)?;
             self.directory.write_book(&book)?;
             let attempt = BookRef::of(book.header());
             followed.retain(|it| it.sequence > newest.sequence && *it != attempt);
-            self.directory.write_list(&self.invoices()?, &[&[newest], &followed[..], &[attempt]].concat())?;
+            self.directory.write_list(&list, &[&[newest], &followed[..], &[attempt]].concat())?;
             crate::files::kept().await;
             match self.client.save_watching(&book, &mut watch).await {
                 Ok(saved) => {
@@ -57,11 +57,16 @@ impl Firm {
         }
     }
 
-    /// The list as a book that accounts for every published run.
-    fn next_book(&self, account: &Account) -> Result<SealedBook, Error> {
+    /// The list as a book that accounts for every published run, and with what that holds back marked.
+    fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
         let (mut history, headers) = self.history()?;
-        let (list, receipts) = (self.invoices()?, self.receipts()?);
+        let (mut list, receipts) = (self.invoices()?, self.receipts()?);
         self.note_losses(&mut history, account, &receipts, &headers)?;
+
+        let closed = (RunId::after(account.published).0..account.open_run.0).map(RunId);
+        let running = closed.rev().find(|run| !account.abandoned.contains(run));
+        let marks = history.billed_anew(&list, running);
+        list.iter_mut().zip(marks).for_each(|(listed, run)| listed.may_bill_anew = run);
 
         let now = account.published.into();
         let offers = history.review(&list, now)?;
@@ -77,7 +82,7 @@ impl Firm {
             let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
-        let rows: Vec<Row> = list.into_iter().zip(offers).zip(slot_of).map(row).collect();
+        let rows: Vec<Row> = list.iter().cloned().zip(offers).zip(slot_of).map(row).collect();
         let backup = backup::pack(shape, choices, padding, rows)?;
 
         let sequence = account.sequence;
@@ -92,7 +97,7 @@ impl Firm {
         let is_retry =
             receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
         // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
-        Ok(if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) })
+        Ok((if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) }, list))
     }
 
     /// Finds books whose last statement is gone. Servers keep it until a later book accounts for it, so

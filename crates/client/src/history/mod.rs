@@ -5,6 +5,7 @@
 //! their own night's figure, so the latest statement of a book makes up for any earlier ones missed.
 //! What it shows of those is presented as a statement of its own, so that the firm can book it.
 
+mod billed_anew;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -13,6 +14,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
+use self::billed_anew::Listings;
 pub use self::review::{Doubt, Offer, Reason};
 use crate::backup::{OpenBook, Row};
 
@@ -48,6 +50,12 @@ pub struct Listed {
     /// Present if it may take the place of an invoice that was credited or corrected, and that was or may yet be
     /// set off in this run. It is then held back.
     pub may_replace: Option<RunId>,
+    /// It is a row of accounts in which invoices may be cancelled and entered anew under other numbers. Set this only
+    /// if the basis will also be given truly for invoices that have had no setoff.
+    pub is_from_ledger: bool,
+    /// Present if it is such a row, and has come or grown since an invoice with that firm and side went or shrank
+    /// whose setoff in this run is not booked, or not yet known. It is then held back. Each sending sets this.
+    pub may_bill_anew: Option<RunId>,
 }
 
 impl Listed {
@@ -60,6 +68,8 @@ impl Listed {
             listed_on: Day::default(),
             pay_day: None,
             may_replace: None,
+            is_from_ledger: false,
+            may_bill_anew: None,
         }
     }
 }
@@ -82,6 +92,7 @@ pub struct History {
     lost: HashMap<Key, RunId>,
     /// The runs in which any invoice may have been set off, with their dates, until the firm has confirmed its amounts.
     unreadable: BTreeMap<RunId, Day>,
+    listings: Listings,
 }
 
 /// What is known of one invoice, and of those that had its number before.
@@ -168,6 +179,7 @@ impl Basis {
 impl History {
     /// Learns what the firm knew when it sent a book. Add books oldest first, each followed by its statements.
     pub fn add_book(&mut self, book: &OpenBook) {
+        self.listings.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
         if book.rows.iter().any(|row| row.listed.is_confirmed) {
             self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis);
@@ -219,6 +231,7 @@ impl History {
             });
             past.note(run, past.total(Basis::AfterRun(eve(run))).saturating_add(line.setoff_cents), || None);
         }
+        self.listings.add_statement(book, lines);
         self.runs.insert(run);
     }
 

@@ -48,6 +48,8 @@ pub enum Reason {
     Redated,
     /// See [`Listed::may_replace`].
     MayReplace,
+    /// See [`Listed::may_bill_anew`].
+    MayBillAnew,
 }
 
 impl fmt::Display for Reason {
@@ -69,6 +71,9 @@ impl fmt::Display for Reason {
             }
             Self::MayReplace => {
                 "may have been made under the number of an invoice that was credited or corrected"
+            }
+            Self::MayBillAnew => {
+                "may have been made under the number of an invoice that has left the accounts"
             }
         })
     }
@@ -126,6 +131,10 @@ impl History {
                 let doubt = past.unconfirmed(listed, now, &evidence[&listed.basis]);
                 offer.doubt =
                     doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
+            }
+            if let Some(run) = listed.may_bill_anew.filter(|_| offer.doubt.is_none()) {
+                offer.doubt =
+                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayBillAnew });
             }
             if let Some(run) = listed.may_replace {
                 offer.doubt =

@@ -1,11 +1,11 @@
 //! Amounts that change between setoffs, and firms that are wrong about what they have booked.
 
 use gridlock_book::Invoice;
-use gridlock_client::{Basis, Firm, Reason};
-use gridlock_protocol::{Limits, RunId, SecretKey};
+use gridlock_client::{Basis, Firm, Listed, Reason};
+use gridlock_protocol::{Limits, Response, RunId, SecretKey};
 
 use crate::{
-    cooperative::Cooperative,
+    cooperative::{Conduct::Liar, Cooperative},
     figures, mutual,
     nights::{SHORT_MEMORY, open_amounts},
     send, two_firms,
@@ -190,8 +190,115 @@ async fn a_sum_begins_after_the_statements_that_are_here() {
     assert_eq!(other.statement(RunId(2)).unwrap().summed_from, Some(RunId(2)));
 }
 
-/// Invoice 1 is set off in full. Before either firm has booked that, both cancel it in their accounts and enter it
-/// anew under another number. Their lists are just those of firms that have paid it and traded again.
+/// A's debts by number, and one of B's that never runs out.
+fn bills(firm: &Firm, debts: &[(&str, u64)]) -> Vec<Invoice> {
+    let [debt, other] = mutual(firm, 0, 1000).try_into().unwrap();
+    let debt = |&(number, amount_cents): &(&str, u64)| Invoice {
+        number: number.into(),
+        amount_cents,
+        ..debt.clone()
+    };
+    debts.iter().map(debt).chain([other]).collect()
+}
+
+async fn send_ledger(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) {
+    let row = |invoice| Listed { is_from_ledger: true, ..Listed::new(invoice, basis) };
+    firm.replace_list(invoices.into_iter().map(row).collect()).unwrap();
+    firm.send(|_| {}).await.unwrap();
+}
+
+/// Firms that have sent a debt of 100 from their ledgers.
+async fn two_ledgers(cooperative: &Cooperative) -> [Firm; 2] {
+    let firms = ["A", "B"].map(|id| cooperative.enrol(id, &SecretKey::generate()));
+    for firm in &firms {
+        send_ledger(firm, bills(firm, &[("1", 100)]), Basis::AsIssued).await;
+    }
+    firms
+}
+
+/// Before either firm has booked its setoff, both enter all or part of invoice 1 anew under another number.
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff() {
+    for debts in [&[("9", 100)][..], &[("1", 10), ("9", 90)]] {
+        for is_published in [true, false] {
+            let cooperative = Cooperative::start(Limits::default()).await;
+            let firms = two_ledgers(&cooperative).await;
+            cooperative.close();
+            if is_published {
+                assert_eq!(cooperative.publish(100), 100);
+            }
+            for _ in 0..2 {
+                for firm in &firms {
+                    send_ledger(firm, bills(firm, debts), Basis::AsIssued).await;
+                    assert!(reasons(firm).contains(&Reason::MayBillAnew));
+                }
+            }
+            if !is_published {
+                assert_eq!(cooperative.publish(100), 100);
+            }
+            assert_eq!(cooperative.night(1000), 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn new_trade_goes_ahead_once_the_setoff_is_booked_or_a_person_confirms() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, b] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(100), 100);
+    let mut booked = bills(&a, &[("8", 70)]);
+    booked[1].amount_cents = 900;
+    send_ledger(&a, booked, BOOKED).await;
+    send_ledger(&b, bills(&b, &[("8", 70)]), Basis::AsIssued).await;
+    b.confirm_invoices(|_| true).unwrap();
+    b.send(|_| {}).await.unwrap();
+    assert_eq!(cooperative.night(30), 30);
+    // Both answers last, though a later list does not repeat them.
+    send_ledger(&a, bills(&a, &[("8", 70), ("9", 5)])[..2].into(), Basis::AsIssued).await;
+    send_ledger(&b, bills(&b, &[("8", 70)]), Basis::AsIssued).await;
+    assert!(![reasons(&a), reasons(&b)].concat().contains(&Reason::MayBillAnew));
+}
+
+/// Every night an invoice is paid and another comes, and the firm sends while the run is being cleared.
+#[tokio::test]
+async fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    let debts = [("1", 100), ("3", 30), ("4", 40), ("5", 50), ("6", 60), ("7", 70)];
+    send_ledger(&a, bills(&a, &debts[..3]), Basis::AsIssued).await;
+    for debts in debts.windows(3).skip(1) {
+        cooperative.close();
+        send_ledger(&a, bills(&a, debts), Basis::AsIssued).await;
+        let held_back = a.doubts().unwrap().into_iter().map(|doubt| doubt.invoice.number);
+        assert!(!Vec::from_iter(held_back).contains(&debts[0].0.to_owned()));
+        cooperative.publish(0);
+    }
+    a.send(|_| {}).await.unwrap();
+    assert_eq!(reasons(&a), []);
+}
+
+/// Both firms hear that run 1 is open, and it closes before their books are admitted.
+#[tokio::test]
+#[should_panic(expected = "known bug: a debt that is billed anew at the cutoff is set off twice")]
+async fn a_debt_that_is_billed_anew_at_the_very_cutoff_keeps_its_setoff() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = two_ledgers(&cooperative).await;
+    cooperative.close();
+    cooperative.model().conduct.fill(Liar(|mut response| {
+        if let Response::Account(account) = &mut response {
+            account.open_run = RunId(1);
+        }
+        response
+    }));
+    for firm in &firms {
+        send_ledger(firm, bills(firm, &[("9", 100)]), Basis::AsIssued).await;
+    }
+    let cents = cooperative.publish(100) + cooperative.night(100);
+    assert_eq!(cents, 100, "known bug: a debt that is billed anew at the cutoff is set off twice");
+}
+
+/// Invoice 1 is set off in full. The supplier then issues it anew under another number, and no e-invoice says so.
+/// Both firms' documents are just those of firms that have traded again.
 #[tokio::test]
 #[should_panic(expected = "known bug: a debt that is billed anew without a word is set off twice")]
 async fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {

@@ -1,0 +1,117 @@
+//! Finds the rows of a ledger that may bill a debt again under another number.
+//!
+//! If an invoice is cancelled and entered anew before its setoff is booked, that setoff is left without an invoice to
+//! be taken from. Both firms' ledgers then look just as if the one had been paid and the other were new trade. So
+//! while a setoff is stranded, what has come or grown since with that firm, on that side, waits for a person.
+
+use std::collections::HashMap;
+
+use gridlock_book::{Entry, Line};
+use gridlock_protocol::RunId;
+
+use super::{Basis, History, Key, Listed, key};
+use crate::backup::OpenBook;
+
+/// What the books have listed. A book is named by its place among them, from 1.
+#[derive(Default)]
+pub(super) struct Listings {
+    books: usize,
+    invoices: HashMap<Key, Trace>,
+    /// The latest basis in any of them.
+    booked: Option<RunId>,
+    /// The most that a run after the last statement can set off against each invoice.
+    in_play_cents: HashMap<Key, u64>,
+}
+
+/// How one invoice was listed.
+#[derive(Default)]
+struct Trace {
+    /// Each amount in turn, with the last book that had it.
+    amounts: Vec<(u64, usize)>,
+    /// The largest with which it was not held back.
+    offered_cents: u64,
+    /// The book in which it last came or grew.
+    since: usize,
+}
+
+impl Trace {
+    fn is_grown(&self, cents: u64) -> bool {
+        self.amounts.last().is_none_or(|&(last_cents, _)| cents > last_cents)
+    }
+
+    /// The last book in which it had at least this amount, or 0.
+    fn last_with(&self, least_cents: u64) -> usize {
+        self.amounts.iter().rfind(|&&(cents, _)| cents >= least_cents).map_or(0, |&(_, book)| book)
+    }
+}
+
+impl Listings {
+    pub(super) fn add_book(&mut self, book: &OpenBook) {
+        self.books += 1;
+        for row in &book.rows {
+            let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
+            let trace = self.invoices.entry(key(slot)).or_default();
+            if trace.is_grown(cents) {
+                trace.since = self.books;
+            }
+            trace.amounts.pop_if(|last| last.0 == cents);
+            trace.amounts.push((cents, self.books));
+            if !row.is_held_back {
+                trace.offered_cents = cents.max(trace.offered_cents);
+            }
+            self.booked = row.listed.basis.last_run().max(self.booked);
+            let in_play_cents = self.in_play_cents.entry(key(slot)).or_default();
+            *in_play_cents = slot.amount_cents.max(*in_play_cents);
+        }
+    }
+
+    pub(super) fn add_statement(&mut self, book: &OpenBook, lines: &[Line]) {
+        let remainders = lines.iter().map(|line| line.open_cents - line.setoff_cents);
+        self.in_play_cents = book.slots.iter().map(key).zip(remainders).collect();
+    }
+}
+
+impl History {
+    /// For each invoice of a whole list, its [`Listed::may_bill_anew`]. `running` is the last run that is closed and
+    /// not published.
+    pub fn billed_anew(&self, list: &[Listed], running: Option<RunId>) -> Vec<Option<RunId>> {
+        let Listings { books, invoices: traces, booked, in_play_cents } = &self.listings;
+        let booked = list.iter().map(|listed| listed.basis).fold(Basis::from(*booked), Basis::max);
+        let entries = Vec::from_iter(list.iter().map(|listed| listed.invoice.entry()));
+        let amounts: HashMap<_, _> = entries.iter().map(|entry| (key(entry), entry.amount_cents)).collect();
+
+        // What has been or may be set off against each invoice and is not booked, and the last run of that.
+        let mut at_stake = HashMap::new();
+        for (key, past) in &self.invoices {
+            if let Some(last) = self.last_setoff(key) {
+                let shown = booked.max(past.reused_after.into());
+                at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
+            }
+        }
+        for (key, &more_cents) in in_play_cents.iter().filter(|&(_, &cents)| cents > 0) {
+            if let Some(run) = running {
+                let unbooked_cents = at_stake.get(key).map_or(0, |&(cents, _)| cents);
+                at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), run));
+            }
+        }
+        // For each side and firm, the first book after which a setoff was stranded, and the last run of such a setoff.
+        let mut stranded = HashMap::new();
+        for (key, (cents, run)) in at_stake {
+            if cents > amounts.get(key).copied().unwrap_or(0) {
+                let book = traces.get(key).map_or(0, |trace| trace.last_with(cents));
+                let (first_book, last_run) = stranded.entry((key.0, key.1)).or_insert((book, run));
+                (*first_book, *last_run) = (book.min(*first_book), run.max(*last_run));
+            }
+        }
+
+        let unknown = Trace::default();
+        let judge = |(listed, entry): (&Listed, &Entry)| {
+            let &(book, run) = stranded.get(&(entry.side, entry.counterparty))?;
+            let trace = traces.get(&key(entry)).unwrap_or(&unknown);
+            let since = if trace.is_grown(entry.amount_cents) { books + 1 } else { trace.since };
+            let is_new = since > book && entry.amount_cents > trace.offered_cents;
+            (is_new && listed.is_from_ledger && !listed.is_confirmed).then_some(run)
+        };
+        list.iter().zip(&entries).map(judge).collect()
+    }
+}
