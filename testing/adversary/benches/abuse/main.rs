@@ -24,7 +24,7 @@ use gridlock_cluster::{Arrivals, FirmOutcome, SimulatedFirms, Watch};
 use gridlock_cluster::{Cluster, Founding, Lifetime, read_operators};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
-use gridlock_protocol::{Health, Limits, Member, RunId, SERVERS, ScheduleMode, ServerId};
+use gridlock_protocol::{Charter, Health, Limits, Member, RunId, SERVERS, ScheduleMode, ServerId};
 use gridlock_server::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::process::{Child, Command};
@@ -159,7 +159,10 @@ async fn test(load: &Load) -> anyhow::Result<()> {
     };
     let simulated = SimulatedFirms { arrivals, ..SimulatedFirms::everyone(&books) };
 
-    let members = simulated.members(client.charter())?;
+    // The honest firms share what the hostile ones' quotas leave.
+    let mut terms = client.charter().terms().clone();
+    terms.limits.max_run_slots = RUN_SLOTS_A_FIRM * load.firms;
+    let members = simulated.members(&Charter::new(terms)?)?;
     let prepared = timeout(5 * OPERATOR_PATIENCE, prepare(load, &cluster, &client, &members)).await;
     prepared.context("the preparation took too long")?.with_context(|| cluster.last_words(8))?;
     let attackers = (0..HOSTILE_PROCESSES).map(|process| start_attacker(dir.path(), process));
