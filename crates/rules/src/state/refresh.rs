@@ -14,6 +14,9 @@ use crate::run::KeptBook;
 pub(super) struct Refreshes {
     /// The earliest run whose refresh would cover what the operators' request, or a replacement, is about.
     wanted_from: Option<RunId>,
+    /// The same for the books that were saved while that one was awaited, and for later runs. A further request in that
+    /// time cannot be told from a repeat of the first, and may have been about them.
+    follows_from: Option<RunId>,
     /// Whether the run in progress ends with one.
     is_under_way: bool,
 }
@@ -27,7 +30,7 @@ impl State {
     /// Whether a refresh is under way, asked for, or on the schedule for the open run.
     pub fn is_refresh_due(&self, charter: &Charter) -> bool {
         self.refreshes.is_under_way
-            || self.refreshes.wanted_from.is_some()
+            || self.refreshes.wanted_from.or(self.refreshes.follows_from).is_some()
             || self.is_scheduled(charter, self.open)
     }
 
@@ -44,14 +47,22 @@ impl State {
 
     /// Has a refresh cover every book admitted so far, even one that came too late for the open run.
     pub(super) fn want_refresh(&mut self) {
-        let newest = self.firms.values().filter_map(|firm| Some(firm.books.last()?.first_run));
-        self.refreshes.wanted_from = Some(newest.fold(self.open, RunId::max));
+        self.refreshes.wanted_from = self.run_of_the_newest_book().max(Some(self.open));
+    }
+
+    fn run_of_the_newest_book(&self) -> Option<RunId> {
+        self.firms.values().filter_map(|firm| Some(firm.books.last()?.first_run)).max()
     }
 
     /// Once no run is in progress: notes what the last has achieved, and decides for the `next`, if that has closed.
     pub(super) fn plan_refresh(&mut self, charter: &Charter, next: RunId) {
-        self.refreshes.wanted_from.take_if(|&mut from| Some(from) <= self.runs.refreshed());
-        let is_wanted = self.refreshes.wanted_from.is_some_and(|from| from <= next);
+        let is_covered = |from: &mut RunId| Some(*from) <= self.runs.refreshed();
+        if self.refreshes.wanted_from.take_if(is_covered).is_some() {
+            self.refreshes.follows_from = self.run_of_the_newest_book();
+        }
+        self.refreshes.follows_from.take_if(is_covered);
+        let Refreshes { wanted_from, follows_from, .. } = self.refreshes;
+        let is_wanted = wanted_from.or(follows_from).is_some_and(|from| from <= next);
         let needs_an_earlier_run = || {
             self.firms.values().any(|firm| {
                 let mut waiting = firm.books.iter().filter(|book| book.first_run > next);
