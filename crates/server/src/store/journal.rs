@@ -102,12 +102,20 @@ fn mend_one(path: &Path, is_newest: bool, mark: Option<Mark>, on_damage: OnDamag
         }
         (rest, is_altered) = (next.unwrap_or_default(), true);
     }
+    // The checksum leaves out the sequence number, and with a wrong one an older value may hide a newer.
+    let sequence = |batch: &&[u8]| number(&batch[5..START_BYTES]);
+    if on_damage == OnDamage::Refuse && !whole.iter().map(sequence).is_sorted_by(|a, b| a < b) {
+        return Err(StoreError::Damaged(format!("{} has writes out of order", path.display())));
+    }
     if is_altered { replace(path, whole).map_err(failed) } else { Ok(()) }
+}
+
+fn number(bytes: &[u8]) -> usize {
+    bytes.iter().rfold(0, |high, &low| high << 8 | usize::from(low))
 }
 
 /// The length of the batch with which `journal` begins, if that is whole.
 fn batch_bytes(journal: &[u8]) -> Option<usize> {
-    let number = |bytes: &[u8]| bytes.iter().rfold(0, |high, &low| high << 8 | usize::from(low));
     let start = journal.get(..START_BYTES).filter(|start| start[0] == START)?;
     let mut end = START_BYTES;
     for _ in 0..number(&start[1..5]) {
