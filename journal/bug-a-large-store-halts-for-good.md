@@ -3,7 +3,7 @@
 This came with the fix for [power cuts after a flush](bug-power-cut-after-a-flush.md), and was found in its review.
 
 **How it showed.** A store with tables of 1/256 of the real size was written to slowly. Its levels grew further and further beyond their sizes, and at what stands for 226 GB a write never returned.
-A full-size server keeps about 140 GB, and writes as much again every month. All seven servers store the same books, so all would have come to that at about the
+By calculation a full-size server keeps about 140 GB, and writes as much again every month. All seven servers store the same books, so all would have come to that at about the
 same time, while they said `serving`.
 
 **The cause.** fjall takes two steps of compaction after each flush, and no others. That was enough while its tables held only keys. With the books in them there are more levels, and each needs steps of its own.
