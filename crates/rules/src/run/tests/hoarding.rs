@@ -190,3 +190,94 @@ fn a_run_ends_although_old_evidence_is_against_the_only_five_who_can_finish() {
         log.cast(Servers::of([liar]), Vote::Complain(RunFault::Disconnected.by_someone()));
     }
 }
+
+/// Servers 1 and 2 send only heartbeats in their committees. Server 7 may go silent at the end of every hour.
+struct Scene {
+    away_s: u64,
+    /// How long the honest five take for an interval that is scheduled to take 20 s.
+    interval_s: u32,
+    /// With a shorter timeout they fail.
+    needed_timeout: Duration,
+}
+
+impl Scene {
+    fn checkpoints_in(&self, hours: u64) -> u32 {
+        let (mut log, liars, absentee) = (Log::new(), servers(&[1, 2]), ServerId::ALL[6]);
+        let (honest, mut stage, mut since) = (liars.others(), (0, 0, false), 0);
+        let one_of = |some: Servers| some.iter().take(1).collect();
+        let overdue = || Vote::Complain(RunFault::Overdue.by_someone());
+        for now in 0..hours * HOUR_S {
+            let is_back_in = Some(HOUR_S - now % HOUR_S).filter(|&left| left <= self.away_s);
+            let up = is_back_in.map_or(Servers::ALL, |_| Servers::ALL.without(absentee));
+            let (active, committee) = (log.active(), log.committee());
+            let stage_now = (active.attempt_number, active.next_checkpoint(), committee.is_some());
+            if std::mem::replace(&mut stage, stage_now) != stage_now {
+                since = now;
+            }
+            let lasted = Duration::from_secs(now - since);
+            let Some(committee) = committee else {
+                // The liars hide from the honest five, so that they can stand by later.
+                let hide = active.committees.best_among(up) == Some(honest);
+                log.answer_selection(if hide { honest } else { up }, lasted);
+                continue;
+            };
+            let witness = one_of(committee.among(honest));
+            if !committee.is_within(up) {
+                log.cast(witness, Vote::Complain(RunFault::Silent.by(absentee)));
+            } else if committee == honest {
+                let is_too_short = |stand_bys: &Servers| {
+                    FIRST_TIMEOUT * (1 << active.committees.doublings.of(honest, *stand_bys))
+                        < self.needed_timeout
+                };
+                if let Some(stand_bys) =
+                    [&[][..], &[1], &[2], &[1, 2]].map(servers).into_iter().find(is_too_short)
+                {
+                    log.stand_by(stand_bys);
+                    log.cast(witness, overdue());
+                } else if lasted.as_secs() >= self.interval_s.into() {
+                    log.interval(self.interval_s, 20, Servers::default(), Servers::default());
+                }
+            } else if is_back_in > Some(active.wait_before_refill(up).as_secs() + 3) {
+                log.cast(one_of(committee.among(liars)), overdue());
+            } else if lasted > credit(active) {
+                log.cast(witness, overdue());
+            }
+            log.stand_by(up.among(honest));
+        }
+        log.active().next_checkpoint() - 1
+    }
+}
+
+#[test]
+fn liars_who_hide_from_slow_honest_servers_gain_no_more_than_one_round_for_each_doubling() {
+    let scene = Scene { away_s: 0, interval_s: 100, needed_timeout: 4 * FIRST_TIMEOUT };
+    assert!(scene.checkpoints_in(2) > 20);
+}
+
+/// Each outage doubles the timeout of the honest five, who never give that back.
+#[test]
+fn a_run_ends_although_the_honest_five_are_a_little_late_and_one_goes_silent_every_hour() {
+    let scene = Scene { away_s: 11 * 60, interval_s: 21, needed_timeout: FIRST_TIMEOUT };
+    let checkpoints = scene.checkpoints_in(12);
+    assert!(checkpoints > 1200, "{checkpoints}");
+}
+
+/// Server 7 restarts whenever the honest five sit, seven times over, and is healthy from then on.
+#[test]
+#[should_panic(expected = "known bug: liars may sit still")]
+fn restarts_before_any_checkpoint_do_not_give_two_liars_hours() {
+    let (mut log, liars, restarter) = (Log::new(), servers(&[1, 2]), ServerId::ALL[6]);
+    let (mut restarts, mut standstill) = (0, Duration::ZERO);
+    loop {
+        let liar = log.selection(Servers::ALL).unwrap().among(liars).iter().next();
+        if restarts == MAX_DOUBLINGS && liar.is_none() {
+            break;
+        } else if restarts == MAX_DOUBLINGS {
+            standstill += credit(log.active());
+        }
+        restarts += u32::from(liar.is_none());
+        let complaint = liar.map_or(RunFault::Restarted.by(restarter), |_| RunFault::Overdue.by_someone());
+        log.cast(Servers::of([liar.unwrap_or(restarter)]), Vote::Complain(complaint));
+    }
+    assert!(standstill.as_secs() < HOUR_S, "known bug: liars may sit still for {standstill:?}");
+}
