@@ -34,6 +34,8 @@ pub struct Status {
     pub calendar_revision: u64,
     /// The servers that have yet to start again since an operator was replaced.
     pub unaware_of_replacement: Vec<ServerId>,
+    /// How many operators may have been replaced by now, counting those who have been.
+    pub replacements_allowed: u32,
     /// The latest run that ended with a refresh of the seeds.
     pub refreshed: Option<RunId>,
     /// Whether this server has erased all seeds that it replaced. Books for later runs keep theirs.

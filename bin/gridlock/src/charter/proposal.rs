@@ -177,7 +177,12 @@ impl Proposal {
     /// Fails if the proposal is about something that is still to come. The servers would refuse it now, and any one of
     /// them could keep it and use it then.
     async fn check_is_due(&self, client: &Client) -> anyhow::Result<()> {
+        let charter = client.charter();
         let (is_due, claim) = match self {
+            Self::Amend(wish) if matches!(charter.check_successor(&wish.message.terms), Ok(Some(_))) => (
+                is_witnessed(client, |status| status.replacements_allowed > charter.epoch()).await,
+                "an operator may be replaced now, which only two may be within a year".into(),
+            ),
             Self::Enrol(_) | Self::Suspension(_) | Self::Amend(_) => return Ok(()),
             Self::Close(Endorsed { message: wish, .. }) => (
                 is_witnessed(client, |status| status.open_run >= Some(wish.run)).await,

@@ -115,7 +115,8 @@ fn five_operators_can_always_give_a_seat_to_a_new_key() {
     fs::write(&path, Charter::new(terms).unwrap().to_toml()).unwrap();
     let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
     if let Err(refusal) = workdir.run(&format!("charter amend --to new.toml {CHARTER}{keys}")) {
-        assert!(refusal.contains("year"), "{refusal}");
+        // One server could keep the signatures, and use them when the year is over.
+        assert!(refusal.contains("year") && refusal.contains("nothing was signed"), "{refusal}");
         panic!("known bug: a third lost key cannot be replaced within a year");
     }
 }

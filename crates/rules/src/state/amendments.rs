@@ -51,6 +51,11 @@ impl State {
         &self.amendments.unaware
     }
 
+    /// The replacements so far, and one more if the log would take it now. It never falls.
+    pub fn replacements_allowed(&self, charter: &Charter) -> u32 {
+        charter.epoch() + u32::from(self.amendments.may_replace(charter))
+    }
+
     /// Whether the log would take this amendment now, or has taken it and is about to enact it.
     pub fn check_amendment(&self, charter: &Charter, request: &Endorsed<Amendment>) -> Result<(), Refusal> {
         let amendment = &request.message;

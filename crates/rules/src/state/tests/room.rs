@@ -76,6 +76,20 @@ fn hostile_firms_neither_overfill_a_run_nor_shut_out_a_book_within_its_quota() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: one server has enacted an amendment that was refused")]
+fn limits_that_were_refused_cannot_be_enacted_weeks_later() {
+    let mut coop = Cooperative::with_quotas(cap(1000), &[900]);
+    let wish = fixtures::amendment(&coop.charter, |terms| terms.limits.max_run_slots = 500);
+    assert_eq!(coop.state.check_amendment(&coop.charter, &wish), Err(Refusal::QuotasDoNotFit));
+    coop.say(&ALL, Command::Amend(wish.clone().into()));
+    (0..40).for_each(|_| _ = coop.night());
+    assert!(coop.set_quota(0, 100));
+    coop.say(&ALL[..1], Command::Amend(wish.into()));
+    let amended = coop.state.enact(&coop.charter, (0, Digest([0; 32])));
+    assert!(amended.is_none(), "known bug: one server has enacted an amendment that was refused");
+}
+
+#[test]
 fn quotas_and_limits_that_do_not_fit_are_refused() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[900, SHARE]);
     assert_eq!([69, 68].map(|quota| coop.set_quota(2, quota)), [false, true]);
