@@ -16,7 +16,19 @@ the rules reached no checkpoint in a week. With one that was merely slow to get 
 We first weighed replacing a committee with a doubled timeout as soon as a stand-by offers. That lets lying stand-bys unseat a healthy committee, and does not help once the honest five have failed too.
 Cutting the time instead disturbs no committee that is working.
 
-**What is left.** The log cannot tell a liar's committee with an honest stand-by from honest but slow servers with a lying stand-by. So if the honest five really need longer timeouts, two liars can make them earn each doubling four times,
-once for each set of stand-bys, and take one back with each checkpoint of a committee that needs less. Every such round costs time and brings the run nearer its end.
+**Two holes in that fix,** found by playing liars against the rules second by second.
+
+- If the honest five really needed longer timeouts, two liars could make them earn each doubling four times, once for each set of stand-bys, while their own twenty committees were doubled in every round.
+  With a need of 20 s the run reached no checkpoint in 48 hours. Now whoever sits or stands by in a round counts as company for all of that round, and the first checkpoint comes within the hour.
+- The others wore off only down to what the working committee had. Honest five who were 5% late never gave back the doubling that each silent outage brought them, so the liars kept theirs too, and the run stood still.
+  Now the others wear off down to what the working committee's lateness needed.
 
 **Tests.** `crates/rules/src/run/tests/hoarding.rs`, and on real processes the two tests `a_hoarder_who_…` in `testing/adversary/tests/liars`.
+
+**Still open.** Each time that the honest five fail before a checkpoint, two liars who have never failed a check get a round, in which they can have all twenty of their committees doubled with everybody present.
+After seven such restarts of one honest server, the rules let them sit still for over ten hours in a small run. A large run is strict by then, which should leave them a sixth of that.
+If that server is also away at times that they know, they can end each round just before it goes, so the run does not end until it stays. They can do that from the start if it never stays for longer than their first round may last.
+`restarts_before_any_checkpoint_do_not_give_two_liars_hours` is expected to fail.
+
+The log cannot tell this from a liar that keeps restarting beside five honest servers that need more time, so timeouts must grow. We weighed capping a committee at the fewest doublings of any other, with which liars could starve slow honest servers for ever,
+and letting a committee sit out rounds in proportion to its timeout, which gives liars those rounds whenever the honest five have a long one. We have not tried putting several rounds with first timeouts between the long ones, which looks best.
