@@ -304,6 +304,32 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
     });
 }
 
+#[test]
+fn a_panic_in_a_handshake_costs_only_that_call() {
+    const PANICS: usize = 16;
+
+    let listeners = ServerId::ALL.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+    let charter = testing::charter(listeners.each_ref().map(|it| it.local_addr().unwrap().to_string()));
+    let [first, second, ..] = listeners;
+    let network =
+        |server, listener| TlsNetwork::new(charter.clone(), &testing::key(server), listener).unwrap();
+    let (calls, is_open) = (std::sync::atomic::AtomicUsize::new(0), AtomicBool::new(true));
+    let (caller, called) = (
+        network(TWO, second),
+        network(ONE, first).with(Box::new(move |tls| {
+            assert!(calls.fetch_add(1, Ordering::Relaxed) >= PANICS, "this panic is part of the test");
+            Box::new(tls)
+        })),
+    );
+    thread::scope(|scope| {
+        scope.spawn(|| called.listen(&|| is_open.load(Ordering::Relaxed), &|_, _, _| Ok(())));
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let answered = (0..=PANICS).filter(|_| caller.dial(ONE, deadline).is_ok()).count();
+        is_open.store(false, Ordering::Relaxed);
+        assert_eq!(answered, 1);
+    });
+}
+
 /// Else each would get a handshake, however fast they come.
 #[test]
 fn calls_that_hang_up_at_once_use_up_the_places_of_their_address() {

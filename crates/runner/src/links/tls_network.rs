@@ -5,6 +5,7 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     net::{IpAddr, SocketAddr, TcpListener, TcpStream},
     os::unix::net::UnixStream,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc, Weak,
         mpsc::{self, Receiver},
@@ -211,7 +212,11 @@ impl TlsNetwork {
                     return;
                 }
                 for (mut greeting, is_ready) in std::mem::take(&mut greetings).into_iter().zip(is_ready) {
-                    let heard = if is_ready { self.listen_to(&mut greeting, &mut scratch) } else { Ok(None) };
+                    let heard = if is_ready {
+                        contained(|| self.listen_to(&mut greeting, &mut scratch))
+                    } else {
+                        Ok(None)
+                    };
                     if matches!(heard, Ok(None)) && greeting.since.elapsed() < GREETING_TIME {
                         greetings.push(greeting);
                     } else if let Some(peer) = greeting.peer {
@@ -228,7 +233,10 @@ impl TlsNetwork {
                     }
                 }
                 greetings.extend(
-                    arrivals.try_iter().take(MAX_ARRIVALS).flat_map(|socket| self.begin_greeting(socket)),
+                    arrivals
+                        .try_iter()
+                        .take(MAX_ARRIVALS)
+                        .flat_map(|socket| contained(|| self.begin_greeting(socket))),
                 );
             }
         });
@@ -259,6 +267,11 @@ impl TlsNetwork {
         }
         wire.take_message()
     }
+}
+
+/// A panic must cost one call, and not the thread that greets them all.
+fn contained<T>(step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    catch_unwind(AssertUnwindSafe(step)).unwrap_or_else(|_| Err(io::Error::other("a greeting has panicked")))
 }
 
 /// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
