@@ -216,8 +216,9 @@ impl Scene {
             }
             let lasted = Duration::from_secs(now - since);
             let Some(committee) = committee else {
-                // The liars hide from the honest five, so that they can stand by later.
-                let hide = active.committees.best_among(up) == Some(honest);
+                // The liars hide from five who need more time, so that they can stand by later.
+                let hide =
+                    self.needed_timeout > FIRST_TIMEOUT && active.committees.best_among(up) == Some(honest);
                 log.answer_selection(if hide { honest } else { up }, lasted);
                 continue;
             };
