@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use gridlock_bookkeeping::{Firm, MAX_FILE_BYTES, Settings, Source, import};
 use peak_alloc::PeakAlloc;
 
-use self::writers::{UBL, factur_x, pdf, stream, workbook_of};
+use self::writers::{UBL, factur_x, pdf, stream, with_packed, workbook_of};
 
 #[global_allocator]
 static MEMORY: PeakAlloc = PeakAlloc;
@@ -73,12 +73,29 @@ fn a_pdf_unpacks_only_so_far() {
 fn an_attachment_is_found_in_any_layout_unless_there_are_two() {
     check(8, READ, || {
         let content = b"7 0 8 30 <</UF 8 0 R/EF<</UF 2 0 R>>>> (factur-x.xml)";
-        pdf(&[stream("/Type/ObjStm/N 2/First 9", content), stream("", UBL.as_bytes())])
+        let catalogue = b"<</Type/Catalog/AF[7 0 R]>>".into();
+        let objects = [stream("/Type/ObjStm/N 2/First 9", content), stream("", UBL.as_bytes()), catalogue];
+        with_packed(pdf(&objects), &[7, 8], 3)
     });
     for (amount, code) in [("647.9", READ), ("9999", "unsupported_file")] {
         let update = stream("", UBL.replace("647.9", amount).as_bytes());
         check(8, code, || [pdf(&factur_x(UBL.as_bytes())), b"\n4 0 obj".into(), update].concat());
     }
+}
+
+#[test]
+fn a_pdfs_tables_and_attachments_are_not_followed_in_circles() {
+    check(8, "too_big", || {
+        let file = pdf(&factur_x(UBL.as_bytes()));
+        let at = file.len() + 1;
+        [file, format!("\nxref\ntrailer<</Root 1 0 R/Prev {at}>>\nstartxref\n{at}\n%%EOF").into()].concat()
+    });
+    check(8, "too_big", || {
+        let mut objects = factur_x(UBL.as_bytes());
+        objects[0] = b"<</Names<</EmbeddedFiles 2 0 R>>>>".into();
+        objects[1] = b"<</Kids[2 0 R 2 0 R]/Names[(a) 3 0 R]>>".into();
+        pdf(&objects)
+    });
 }
 
 #[test]

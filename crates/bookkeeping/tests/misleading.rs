@@ -5,7 +5,7 @@ mod writers;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_bookkeeping::{DateOrder, Field, Firm, Mapping, Settings, Severity, Source, import};
 
-use self::writers::{UBL, workbook};
+use self::writers::{UBL, factur_x, pdf, stream, updated, workbook};
 
 const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
 
@@ -200,6 +200,34 @@ fn a_suppliers_pdf_is_never_read_as_a_table() {
     let rows = "side,counterparty,number,amount\npayable,DE1,1,1.00\n";
     assert_eq!(read(format!("{rows}\"\n%PDF-1.7")), "unsupported_file");
     assert!(import(&[Source::new("invoice.PDF", rows.into())], FIRM, &settings()).items.is_empty());
+}
+
+#[test]
+fn a_pdf_is_read_as_a_viewer_shows_it_or_not_at_all() {
+    let (objects, other) = (factur_x(UBL.as_bytes()), stream("", UBL.replace("647.9", "1").as_bytes()));
+    let (file, empty) = (pdf(&objects), b"<</Type/Catalog/Pages 2 0 R>>");
+    let mut with_two_keys = objects.clone();
+    with_two_keys[2] = b"<</F(factur-x.xml)/EF<</F 4 0 R/F 5 0 R>>>>".into();
+    with_two_keys.push(other.clone());
+    let attached = [format!("<</Length {}>>stream\n", file.len()).as_bytes(), &file, b"\nendstream"].concat();
+    let refused = [
+        // An update takes the invoice away, or replaces it where no scan looks.
+        updated(file.clone(), 1, " 0 obj", empty),
+        updated(file.clone(), 4, " 0 %\nobj %\n", &other),
+        updated(file.clone(), 4, "\x000\x00obj\x00", &other),
+        pdf(&with_two_keys),
+        // A reminder, with a copy of the invoice.
+        pdf(&[empty.into(), objects[1].clone(), attached.clone()]),
+    ];
+    assert_eq!(refused.map(read), ["unsupported_file"; 5]);
+
+    let bare = pdf(&[&[empty.into()], &objects[1..]].concat());
+    let good = [
+        updated(bare, 1, " 0 obj", &objects[0]),
+        [b"junk\n", &file[..]].concat(),
+        pdf(&[factur_x(UBL.replace("PO-1", "PO-2").as_bytes()), vec![attached]].concat()),
+    ];
+    assert_eq!(good.map(read), ["Payable P-2026-118 64790"; 3]);
 }
 
 #[test]

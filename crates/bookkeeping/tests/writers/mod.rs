@@ -73,6 +73,34 @@ pub fn pdf(objects: &[Vec<u8>]) -> Vec<u8> {
     file
 }
 
+/// The file with an update that has one object. `header` stands between its number and its content.
+pub fn updated(mut file: Vec<u8>, number: usize, header: &str, object: &[u8]) -> Vec<u8> {
+    let previous = table_of(&file);
+    file.push(b'\n');
+    let offset = file.len();
+    file.extend([format!("{number}{header}").as_bytes(), object, b"\nendobj\n"].concat());
+    let at = file.len();
+    write!(file, "xref\n{number} 1\n{offset:010} 00000 n \n").unwrap();
+    write!(file, "trailer<</Size 99/Root 1 0 R/Prev {previous}>>\nstartxref\n{at}\n%%EOF").unwrap();
+    file
+}
+
+/// The file with a table in a stream, which puts these objects into its first, in this order.
+pub fn with_packed(mut file: Vec<u8>, numbers: &[usize], root: usize) -> Vec<u8> {
+    let (previous, at) = (table_of(&file), file.len() + 1);
+    let index = String::from_iter(numbers.iter().map(|number| format!("{number} 1 ")));
+    // Each row is given by how it differs from the one above.
+    let rows = [vec![2, 2, 1, 0], [2, 0, 0, 1].repeat(numbers.len() - 1)].concat();
+    let entries = format!("/Type/XRef/Size 99/W[1 1 1]/Index[{index}]/Root {root} 0 R/Prev {previous}");
+    let table = stream(&format!("{entries}/DecodeParms<</Predictor 12/Columns 3>>"), &rows);
+    file.extend([b"\n98 0 obj", &table[..], format!("\nendobj\nstartxref\n{at}\n%%EOF").as_bytes()].concat());
+    file
+}
+
+fn table_of(file: &[u8]) -> String {
+    String::from_utf8_lossy(file).lines().nth_back(1).unwrap().to_owned()
+}
+
 /// A compressed stream.
 pub fn stream(entries: &str, content: &[u8]) -> Vec<u8> {
     let data = miniz_oxide::deflate::compress_to_vec_zlib(content, 6);

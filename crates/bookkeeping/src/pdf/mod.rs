@@ -2,7 +2,10 @@
 //!
 //! The library is used only for its syntax. To open a document it would follow tables, trees and lengths without a
 //! bound. So this finds objects by their `obj`, as a viewer does in a damaged file. That also finds those which an
-//! update has replaced, and a file is refused unless they all lead to the same invoice.
+//! update has replaced, and a file is refused unless they all lead to the same invoice. But a scan can be shown a decoy,
+//! so the file's own tables must lead to that invoice too.
+
+mod shown;
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
@@ -34,12 +37,27 @@ pub(crate) fn is_one(bytes: &[u8]) -> bool {
 /// The XML, if the PDF has exactly one such attachment.
 pub(crate) fn einvoice(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
     let room = Room::to_unpack(bytes).0;
-    let mut budget = Budget { unpacked: Room(room.min(MAX_UNPACKED_BYTES)), work: Room(2 * room) };
-    let plain = plain_objects(bytes)?;
-    let mut streams = Vec::new();
-    for &(_, text) in &plain {
-        if let (Object::Dict(dictionary), after) = budget.object(text)?
-            && dictionary.contains_key("First")
+    let budget = || Budget { unpacked: Room(room.min(MAX_UNPACKED_BYTES)), work: Room(2 * room) };
+    let found = scan(bytes, budget())?;
+    if found == shown::invoice(bytes, budget())? { Ok(found) } else { Err(Problem::TwoInvoices) }
+}
+
+fn scan(bytes: &[u8], mut budget: Budget) -> Result<Vec<u8>, Problem> {
+    let (mut plain, mut streams) = (Vec::new(), Vec::new());
+    // What follows the last stream. The objects of a PDF that is attached inside one are not this file's.
+    let mut rest = bytes.len();
+    for (object, text) in plain_objects(bytes)? {
+        if text.len() > rest {
+            continue;
+        }
+        plain.push((object, text));
+        let (Object::Dict(dictionary), after) = budget.object(text)? else { continue };
+        if let Some(data) = data_in(after)
+            && let Some(length) = stated_length(&dictionary, data)
+        {
+            rest = data.len() - length;
+        }
+        if dictionary.contains_key("First")
             && dictionary.contains_key("N")
             && let Some(data) = budget.stream(&dictionary, after)?
         {
@@ -74,17 +92,9 @@ fn plain_objects(bytes: &[u8]) -> Result<Vec<(u32, &[u8])>, Problem> {
         // It may follow `endobj` without a space.
         let digits =
             words.find(|word| !word.is_empty()).and_then(|it| it.rsplit(|c| !c.is_ascii_digit()).next());
-        let text = &bytes[at + b"obj".len()..];
-        match digits.and_then(integer).filter(|_| has_generation) {
-            Some(number) => {
-                room.take(1)?;
-                objects.push((number, text));
-            }
-            // Another program might find a second invoice there.
-            None if !bytes[..at].ends_with(b"end") && text.trim_ascii_start().starts_with(b"<<") => {
-                return Err(Problem::Pdf);
-            }
-            None => {}
+        if let Some(number) = digits.and_then(integer).filter(|_| has_generation) {
+            room.take(1)?;
+            objects.push((number, &bytes[at + b"obj".len()..]));
         }
     }
     Ok(objects)
@@ -116,13 +126,8 @@ impl Budget {
 
     /// The content of the stream, if one follows the dictionary. PDF/A leaves deflate as the one compression for text.
     fn stream<'a>(&mut self, dictionary: &Dict, after: &'a [u8]) -> Result<Option<Cow<'a, [u8]>>, Problem> {
-        let Some(data) = after.strip_prefix(b"stream") else { return Ok(None) };
-        let data = data.strip_prefix(b"\r").unwrap_or(data);
-        let data = data.strip_prefix(b"\n").unwrap_or(data);
-        let ends_at = |&length: &usize| {
-            data.get(length..).is_some_and(|it| find(&it[..it.len().min(16)], b"endstream").is_some())
-        };
-        let length = number(dictionary, "Length").filter(ends_at).or_else(|| find(data, b"endstream"));
+        let Some(data) = data_in(after) else { return Ok(None) };
+        let length = stated_length(dictionary, data).or_else(|| find(data, b"endstream"));
         let data = &data[..length.ok_or(Problem::Pdf)?];
         self.work.take(data.len())?;
 
@@ -145,6 +150,21 @@ impl Budget {
         self.unpacked.take(content.len())?;
         Ok(Some(content))
     }
+}
+
+/// Whatever follows the word `stream`, if this begins with it.
+fn data_in(after: &[u8]) -> Option<&[u8]> {
+    let data = after.strip_prefix(b"stream")?;
+    let data = data.strip_prefix(b"\r").unwrap_or(data);
+    Some(data.strip_prefix(b"\n").unwrap_or(data))
+}
+
+/// If the stream does end there.
+fn stated_length(dictionary: &Dict, data: &[u8]) -> Option<usize> {
+    let ends_at = |&length: &usize| {
+        data.get(length..).is_some_and(|it| find(&it[..it.len().min(16)], b"endstream").is_some())
+    };
+    number(dictionary, "Length").filter(ends_at)
 }
 
 struct Search<'a> {
@@ -174,14 +194,8 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    /// A name is in ASCII, or in UTF-16 with a byte order mark.
     fn note_if_invoice(&mut self, file: &Dict<'a>) -> Result<(), Problem> {
-        let is_known = |name: &Object| {
-            let Object::String(name) = name else { return false };
-            let ascii: Vec<u8> = name.as_bytes().iter().copied().filter(u8::is_ascii_graphic).collect();
-            NAMES.iter().any(|known| ascii.eq_ignore_ascii_case(known.as_bytes()))
-        };
-        if self.versions(file, "F")?.iter().chain(&self.versions(file, "UF")?).any(is_known) {
+        if self.versions(file, "F")?.iter().chain(&self.versions(file, "UF")?).any(is_known_name) {
             for streams in self.versions(file, "EF")?.into_iter().filter_map(|it| it.into_dict()) {
                 let references = ["F", "UF"].into_iter().filter_map(|key| streams.get_ref(key));
                 self.attachments.extend(references.map(|it| it.obj_number));
@@ -216,9 +230,20 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        let invoice = found.pop_first().ok_or(Problem::Pdf)?;
-        if found.is_empty() { Ok(invoice.into_owned()) } else { Err(Problem::TwoInvoices) }
+        the_only(found)
     }
+}
+
+/// A name is in ASCII, or in UTF-16 with a byte order mark.
+fn is_known_name(name: &Object) -> bool {
+    let Object::String(name) = name else { return false };
+    let ascii: Vec<u8> = name.as_bytes().iter().copied().filter(u8::is_ascii_graphic).collect();
+    NAMES.iter().any(|known| ascii.eq_ignore_ascii_case(known.as_bytes()))
+}
+
+fn the_only(mut invoices: BTreeSet<Cow<[u8]>>) -> Result<Vec<u8>, Problem> {
+    let invoice = invoices.pop_first().ok_or(Problem::Pdf)?;
+    if invoices.is_empty() { Ok(invoice.into_owned()) } else { Err(Problem::TwoInvoices) }
 }
 
 /// Unless it is given by a reference.
