@@ -13,7 +13,8 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
 - A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
 - Rows, cells, styles, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
 - If only e-invoices have errors, `watch` still withdraws what has left the files. It adds nothing, since the bad file may be a credit note. An error in a CSV file or a workbook stops the sending as before,
-  and is told: that may be the firm's own export.
+  and is told: that may be the firm's own export. At first `watch` did not note such a sending. So in every round it undid what a person had sent since, and an invoice that a bad file had hidden
+  did not come back when that file was removed, or came back without its pay day. It now notes both (`watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad`, `an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day`).
 - `watch` waits 20 s for files to stop changing, and then tells of that as a problem. It had waited for good.
 
 Four real Factur-X and ZUGFeRD files read as before, also when qpdf and MuPDF had rewritten them with object streams, linearised them or updated them. Encrypted copies, which PDF/A forbids, are now refused.

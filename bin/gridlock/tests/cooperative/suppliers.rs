@@ -134,3 +134,40 @@ fn a_suppliers_bad_file_does_not_keep_a_paid_invoice_in_a_watched_book() {
     let changes = workdir.run("firm check in/2.xml --dir A").unwrap()["changes"].take();
     assert_eq!(changes, json!({"agreed": 1, "added": [], "changed": [], "dropped": []}));
 }
+
+#[test]
+fn watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let watch = || workdir.run("firm watch export.csv bad.pdf --dir A --once").unwrap_err();
+    workdir.send("A", "payable,B,1,100.00", "").unwrap();
+    fs::copy(dir.path().join("open.csv"), dir.path().join("export.csv")).unwrap();
+    fs::write(dir.path().join("bad.pdf"), "%PDF").unwrap();
+    watch();
+
+    // Most of the bill is paid, and there is another.
+    workdir.send("A", "payable,B,1,10.00\npayable,B,2,5.00", " --add").unwrap();
+    assert!(watch().contains("bad.pdf"));
+    assert_eq!(workdir.run("firm check open.csv --dir A").unwrap()["changes"]["agreed"], 2);
+}
+
+#[test]
+fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
+    let dir = tempfile::tempdir().unwrap();
+    let (workdir, inbox) = (Workdir(dir.path()), dir.path().join("in"));
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let watch = || workdir.run("firm watch in --dir A --once");
+    fs::create_dir(&inbox).unwrap();
+    fs::write(inbox.join("1.xml"), bill("B", "B", "1")).unwrap();
+    watch().unwrap();
+    workdir.run("firm pay-day --dir A --counterparty B 2099-01-01").unwrap();
+
+    fs::write(inbox.join("twin.xml"), bill("B", "B", "1").replace("100.00", "200.00")).unwrap();
+    assert!(watch().unwrap_err().contains("twin.xml"));
+    fs::remove_file(inbox.join("twin.xml")).unwrap();
+    watch().unwrap();
+    assert_eq!(workdir.run("firm check in --dir A").unwrap()["changes"]["agreed"], 1);
+    let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
+    assert!(list[0].pay_day.is_some());
+}
