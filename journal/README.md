@@ -68,6 +68,7 @@ Firms:
 - [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
 - [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
 - [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
+- [A PDF was read otherwise than a viewer shows it](bug-a-pdf-is-read-otherwise-than-it-is-shown.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)

@@ -9,7 +9,7 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
 **Fix.** `bookkeeping/src/bounds.rs` has the bounds, and [the guide](../docs/bookkeeper.md#what-it-reads) states them. A file beyond one gets the error `too_big`.
 
 - A PDF is no longer opened as a document. Its objects are found by a scan, and only streams of objects and the attachment are unpacked, with a limit. Every byte that is read counts against a budget. The scan also sees
-  objects that an update replaced, so a file with two different invoices is refused.
+  objects that an update replaced, so a file with two different invoices is refused. The file's own tables [must agree](bug-a-pdf-is-read-otherwise-than-it-is-shown.md).
 - A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
 - Rows, cells, styles, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
 - If only e-invoices have errors, `watch` still withdraws what has left the files. It adds nothing, since the bad file may be a credit note. An error in a CSV file or a workbook stops the sending as before,
