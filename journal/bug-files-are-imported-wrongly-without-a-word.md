@@ -16,5 +16,10 @@
 | Of two columns with one header, or two amounts in an e-invoice, the first was taken | The error `ambiguous` |
 | Invoice SUMMER-12 was a row of sums. A wrong "Summe" was not checked | Sums are known by whole words in more languages, and checked |
 | A PDF with rows in front of it was read as CSV | It is a PDF |
+| A column "Customer/Vendor", or the title "Aged receivables and payables", made every row a receivable | Asked |
+| Dollars were euros if only a second column of currencies, a heading or a sheet's name said so, or a column that also held a rare code | Left out as another currency |
+| What a cell's format adds was passed over: `5.00 Dr` and `5.00 lei` were 5.00, and invoice `RE-0042` was 42 | Errors |
+
+The first fix read columns that nobody had chosen, and so left good invoices out: for a date under "Valuta", for "Euro", for the type `FT`, and for "Credit" under "Debit/Credit". The first three are now read, and the last is asked about.
 
 **Tests.** `bookkeeping/tests/misleading.rs`. One older test had read rows of type Bill as receivables, and now gives them the type Invoice.

@@ -102,7 +102,9 @@ pub enum Problem {
     AmbiguousAmount(String),
     #[error("{0} is more than one invoice may be")]
     TooLarge(Money),
-    #[error("the invoice number \"{0}\" was damaged by a spreadsheet. Export the file again")]
+    #[error(
+        "the invoice number \"{0}\" was changed by a spreadsheet. Export the file again, or enter the number as text"
+    )]
     DamagedNumber(String),
     #[error("the {0} is too long to be one")]
     TooLong(&'static str),

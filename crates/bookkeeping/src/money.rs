@@ -5,8 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Signs that stand for a currency, with the currencies that use each.
-const SYMBOLS: [(&str, &[&str]); 9] = [
+const SYMBOLS: [(&str, &[&str]); 10] = [
     ("€", &["EUR"]),
+    ("EURO", &["EUR"]),
     ("£", &["GBP"]),
     ("$", &["USD", "CAD", "AUD", "NZD", "SGD", "HKD", "MXN"]),
     ("¥", &["JPY", "CNY"]),
@@ -88,7 +89,8 @@ pub(crate) fn denotes(written: &str, code: &str) -> bool {
 /// The currency that a header, a title or a cell's format names, such as `Outstanding (HUF)`.
 pub(crate) fn currency_named_in(text: &str) -> Option<&'static str> {
     let text = text.to_uppercase();
-    let is_word = |code: &&str| text.split(|c: char| !c.is_alphabetic()).any(|word| word == *code);
+    let words = Vec::from_iter(text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()));
+    let is_word = |code: &&str| words.contains(code);
     let mut signs = SYMBOLS.iter().map(|(sign, _)| *sign).filter(|sign| !sign.contains(char::is_alphabetic));
     CURRENCY_WORDS.into_iter().find(is_word).or_else(|| signs.find(|sign| text.contains(sign)))
 }

@@ -39,24 +39,28 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0 / 8)));
     // A real cell takes about five bytes of the file.
     let mut filled_room = Room(200_000 + bytes.len() / 2);
-    let (mut sheets, mut currencies) = (Vec::new(), None);
+    let (mut sheets, mut formats) = (Vec::new(), None);
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
             continue;
         }
         let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(unreadable)?;
-        let currencies: &Vec<_> = currencies.get_or_insert_with(|| {
+        let formats: &Vec<_> = formats.get_or_insert_with(|| {
             let formats = reader.styles().iter().map(|style| style.number_format.as_ref());
-            formats.map(|format| format.map_or("", |it| currency_of(&it.format_code))).collect()
+            formats.map(|format| Format::of(format.map_or("", |it| &it.format_code))).collect()
         });
         let mut cells = Vec::new();
         while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(unreadable)? {
             let ((row, column), content) = (cell.get_position(), cell.get_value());
-            let whole = text_of(content);
+            let (mut whole, format) = (text_of(content), formats.get(style));
+            // That is then no amount and no invoice's number.
+            if let (DataRef::Int(_) | DataRef::Float(_), Some(Format::Adding(code))) = (content, format) {
+                whole = format!("{whole} shown as {code}").into();
+            }
             text_room.take(whole.len())?;
             let text = value(&whole).into_owned();
             let is_number = matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
-            let number_in = is_number.then(|| currencies.get(style).copied().unwrap_or_default());
+            let number_in = is_number.then_some(if let Some(Format::Plain(it)) = format { *it } else { "" });
             if !text.is_empty() {
                 filled_room.take(1)?;
                 cells.push(Cell { row, column, text, number_in });
@@ -168,9 +172,43 @@ fn as_row(cells: &[Cell], width: usize) -> Row {
     }
 }
 
-/// Of a format such as `#,##0.00 "zł"` or `[$£-809]0.00`. The `$` in the second marks a sign, and is none itself.
-fn currency_of(format: &str) -> &'static str {
-    currency_named_in(&format.replace("[$", " ").replace('\\', "")).unwrap_or_default()
+/// How a cell shows its number.
+enum Format {
+    /// With this currency or with none, as `#,##0.00 "zł"` and `[$£-809]0.00` do.
+    Plain(&'static str),
+    /// With more that may matter, as `0.00 "Cr"`, `0.00 [$lei-418]`, `"RE-"0000` and `0000\/000` do.
+    Adding(String),
+}
+
+impl Format {
+    fn of(code: &str) -> Self {
+        // The `$` after a bracket marks a sign, and is none itself.
+        if let Some(currency) = currency_named_in(&code.replace("[$", " ").replace('\\', "")) {
+            return Self::Plain(currency);
+        }
+        // What is shown of a positive number, with `#` for each of its digits.
+        let (mut shown, mut letters) = (String::new(), code.chars());
+        while let Some(letter) = letters.next() {
+            match letter {
+                ';' => break,
+                '"' => shown.extend(letters.by_ref().take_while(|&it| it != '"')),
+                '\\' => shown.extend(letters.next()),
+                '_' | '*' => drop(letters.next()),
+                '[' => {
+                    let inside = String::from_iter(letters.by_ref().take_while(|&it| it != ']'));
+                    shown.extend(inside.strip_prefix('$').and_then(|it| it.split('-').next()));
+                }
+                '0' | '?' => shown.push('#'),
+                _ => shown.push(letter),
+            }
+        }
+        let added = shown.replace(|it: char| it.is_whitespace() || "#.,'\u{2019}+@".contains(it), "");
+        match added.to_uppercase().as_str() {
+            "" | "GENERAL" => Self::Plain(""),
+            "EURO" => Self::Plain("EUR"),
+            _ => Self::Adding(value(code).into_owned()),
+        }
+    }
 }
 
 fn text_of<'a>(cell: &'a DataRef) -> std::borrow::Cow<'a, str> {

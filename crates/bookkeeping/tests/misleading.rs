@@ -133,6 +133,59 @@ fn another_currency_is_seen_wherever_it_is_named() {
 }
 
 #[test]
+fn a_header_or_a_title_that_names_both_sides_names_neither() {
+    let mut settings = settings();
+    let columns = [(Field::Name, "Customer/Vendor"), (Field::Number, "Ref"), (Field::Amount, "Open")];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    for top in ["Customer/Vendor", "Aged receivables and payables\nFirm"] {
+        assert_eq!(read_with(&settings, None, format!("{top},Ref,Open\nMill,1,1.00")), "unknown_side");
+    }
+}
+
+#[test]
+fn a_currency_is_seen_in_a_second_column_a_heading_and_a_sheets_name() {
+    let files = [
+        "Firm,Ref,Open,Home,Unit\nMill,1,1.00,EUR,EUR\nMill,2,2.00,EUR,USD",
+        "Firm,Ref,Open,Unit\nMill,1,1.00,EUR\nMill,2,2.00,TRY",
+        "Firm,Ref,Open\nEUR,,\nMill,1,1.00\nUSD,,\nMill,2,2.00",
+        "Firm,Ref,Open\nCurrency: USD,,\nMill,2,2.00\nCurrency: EUR,,\nMill,1,1.00",
+    ];
+    assert_eq!(files.map(read), ["Payable 1 100, other_currency"; 4]);
+    let cells = |row: [&str; 3]| String::from_iter(row.map(|it| format!("<c t='str'><v>{it}</v></c>")));
+    let rows =
+        format!("<row>{}</row><row>{}</row>", cells(["Firm", "Ref", "Open"]), cells(["Mill", "1", "1"]));
+    assert_eq!(read(writers::with_sheets(&["Open USD"], &rows, "", "")), "other_currency");
+}
+
+#[test]
+fn a_column_that_nobody_chose_does_not_leave_good_invoices_out() {
+    let files = [
+        "Firm;Ref;Open;Valuta\nMill;1;1,00;04.01.2027",
+        "Firm;Ref;Open;Währung\nMill;1;1,00;Euro",
+        "Firm;Ref;Open;Tipo\nMill;1;1,00;FT",
+    ];
+    assert_eq!(files.map(read), ["Payable 1 100"; 3]);
+    assert_eq!(read("Firm,Ref,Open,Debit/Credit\nMill,1,1.00,Credit"), "unknown_meaning");
+}
+
+#[test]
+fn what_a_cells_format_adds_to_its_number_is_not_passed_over() {
+    let read = |row: &str| read(workbook(&["Firm|Ref|Open", &format!("Mill|{row}")]));
+    let amounts = [r#"1|=5:0.00" Dr""#, "1|=5:0.00 [$lei-418]", "1|=5:[$₺-41F]0.00", "1|=5:\\-0.00"];
+    assert_eq!(amounts.map(read), ["bad_amount"; 4]);
+    let numbers = [r#"=42:"RE"0000|=5"#, r"=20260905:0000\/0000|=5", r#"=42:"2026"0000|=5"#];
+    assert_eq!(numbers.map(read), ["damaged_number"; 3]);
+    let plain = [
+        "=1:0000|=5:General",
+        r#"=1:@|=5:_(* #,##0.00_);_(* \(#,##0.00\);_(* "-"??_);_(@_)"#,
+        r"1|=5:[$-407][Blue]#\ ##0.00_ ;[Red]\-0.00",
+        r#"1|=5:0.00 "Euro""#,
+    ];
+    assert_eq!(plain.map(read), ["Payable 1 500"; 4]);
+}
+
+#[test]
 fn a_workbooks_numbers_are_not_read_as_its_texts_are() {
     let rows = ["Firm|Ref|Open", "Mill|1|=119.595", "Mill|2|1.890,40", "Mill|3|=12.5", "Mill|=2026.10|=1"];
     assert_eq!(read(workbook(&rows)), "Payable 2 189040, Payable 3 1250, bad_amount, damaged_number");

@@ -150,6 +150,8 @@ pub(super) struct Layout {
     pub side: Option<Side>,
     /// What the amount's header or a title says that amounts are in, or nothing.
     pub currency: &'static str,
+    /// Columns that hold currencies, though nobody has said that they are the amount's.
+    pub more_currencies: Vec<usize>,
 }
 
 impl Layout {
@@ -163,22 +165,30 @@ impl Layout {
             let mut layout = (mappings.iter().find_map(|mapping| Self::of_mapping(mapping, header)))
                 .or_else(|| presets.find_map(|preset| Self::of_preset(preset, header)))?;
             layout.title_rows = at;
+            let (below, is_currency_chosen) = (&rows[at + 1..], layout.columns.contains_key(&Currency));
             for (field, names) in ALWAYS_READ {
                 let is_free = |found: &usize| !layout.columns.values().any(|used| used == found);
-                if let Some(found) = names.iter().filter_map(|name| column(header, name)).find(is_free) {
+                // In German books, `Valuta` is a date.
+                let fits = |found: &usize| field != Currency || !cells(below, *found).any(is_date_or_amount);
+                let mut found = names.iter().filter_map(|name| column(header, name));
+                if let Some(found) = found.find(|it| is_free(it) && fits(it)) {
                     layout.columns.entry(field).or_insert(found);
                 }
             }
-            if let Some(found) = (0..header.len()).find(|&column| holds_currencies(&rows[at + 1..], column))
-                && !layout.columns.values().any(|&used| used == found)
-            {
-                layout.columns.entry(Currency).or_insert(found);
+            if !is_currency_chosen {
+                let is_free = |found: &usize| !layout.columns.values().any(|used| used == found);
+                layout.more_currencies =
+                    (0..header.len()).filter(|it| is_free(it) && holds_currencies(below, *it)).collect();
             }
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
             let is_preset = layout.is_sign_known;
+            let names_one_side =
+                |key: &&String| !SIDE_WORDS.iter().all(|words| words.iter().any(|it| key.contains(it)));
+            let (name_header, titles) =
+                (name_header.filter(names_one_side), titles.iter().filter(names_one_side));
             layout.side = side_named_in(name_header.into_iter(), [&["VENDOR", "SUPPLIER"], &["CUSTOMER"]])
-                .or_else(|| side_named_in(titles.iter(), TITLES))
-                .or_else(|| side_named_in(titles.iter(), QUICKBOOKS_TITLES).filter(|_| is_preset));
+                .or_else(|| side_named_in(titles.clone(), TITLES))
+                .or_else(|| side_named_in(titles, QUICKBOOKS_TITLES).filter(|_| is_preset));
             layout.currency = currency_named_in(layout.cell(&rows[at], Amount))
                 .or_else(|| rows[..at].iter().find_map(currency_of_title))
                 .unwrap_or_default();
@@ -196,6 +206,7 @@ impl Layout {
             columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
             decimal_mark: mapping.decimal_mark,
             date_order: mapping.date_order,
+            more_currencies: Vec::new(),
             side: None,
             currency: "",
         })
@@ -215,6 +226,7 @@ impl Layout {
             columns,
             decimal_mark: None,
             date_order: None,
+            more_currencies: Vec::new(),
             side: None,
             currency: "",
         })
@@ -225,6 +237,18 @@ impl Layout {
         let is_doubled = |name: &&str| header.cells.iter().filter(|cell| key(cell) == key(name)).count() > 1;
         let fields = [Number, Amount, Currency, Due].into_iter().filter(|it| self.columns.contains_key(it));
         fields.map(|field| self.cell(header, field)).find(is_doubled)
+    }
+
+    /// Whether a column says who the other firm is. Otherwise the headings do.
+    pub fn names_contacts(&self) -> bool {
+        [Name, Counterparty].iter().any(|field| self.columns.contains_key(field))
+    }
+
+    /// Of a heading such as `Currency: USD`, or `USD` where that cannot be a firm's name.
+    pub fn currency_of_heading(&self, heading: &str) -> Option<&'static str> {
+        let (label, code) = heading.rsplit_once([' ', ':']).unwrap_or(("", heading));
+        let is_labelled = ["CURRENCY", "WAHRUNG", "VALUTA"].contains(&key(label).as_str());
+        as_currency(code).filter(|_| is_labelled || (label.is_empty() && self.names_contacts()))
     }
 
     /// If a workbook's cell is not text: the currency that its format shows, or nothing.
@@ -244,11 +268,27 @@ fn column(header: &[String], name: &str) -> Option<usize> {
     header.iter().position(|cell| *cell == name)
 }
 
+fn cells(rows: &[Row], column: usize) -> impl Iterator<Item = &str> {
+    rows.iter().filter_map(move |row| row.cells.get(column)).filter(|it| !it.is_empty())
+}
+
+/// And not a currency's number, such as 978.
+fn is_date_or_amount(cell: &str) -> bool {
+    cell.len() > 3 && cell.starts_with(|c: char| c.is_ascii_digit())
+}
+
 /// Whatever its header is.
 fn holds_currencies(rows: &[Row], column: usize) -> bool {
-    let mut cells =
-        rows.iter().filter_map(|row| row.cells.get(column)).filter(|it| !it.is_empty()).peekable();
-    cells.peek().is_some() && cells.all(|cell| currency_named_in(cell) == Some(cell))
+    let is_code = |cell: &str| cell.len() == 3 && cell.bytes().all(|byte| byte.is_ascii_uppercase());
+    let known = || cells(rows, column).filter_map(as_currency).count();
+    cells(rows, column).all(|cell| is_code(cell) || as_currency(cell).is_some())
+        && 2 * known() >= cells(rows, column).count().max(1)
+}
+
+/// If that is the whole text. On their own, `FT` and `KR` are types of invoices.
+pub(super) fn as_currency(text: &str) -> Option<&'static str> {
+    let is_known = |known: &&str| *known == text && !["FT", "KR"].contains(known);
+    (text.len() <= 3).then(|| currency_named_in(text).filter(is_known))?
 }
 
 /// As in `Amounts in USD` or `Currency: USD`.
@@ -266,6 +306,8 @@ const TITLES: [&[&str]; 2] = [
     &["AGEDPAYABLES", "APAGING", "APAGEING", "VENDORBALANCE", "SUPPLIERBALANCE"],
     &["AGEDRECEIVABLES", "ARAGING", "ARAGEING", "CUSTOMERBALANCE"],
 ];
+/// A header or a title with a word for each side, such as `Customer/Vendor`, names neither.
+const SIDE_WORDS: [&[&str]; 2] = [&["VENDOR", "SUPPLIER", "PAYABLE"], &["CUSTOMER", "RECEIVABLE"]];
 /// Elsewhere, open invoices may be on either side.
 const QUICKBOOKS_TITLES: [&[&str]; 2] = [&["UNPAIDBILLS"], &["OPENINVOICES"]];
 

@@ -11,7 +11,7 @@ use jiff::civil::Date;
 use serde::Serialize;
 
 pub use self::contacts::read_contacts;
-use self::layout::{Layout, Style};
+use self::layout::{Layout, Style, as_currency};
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::Row;
 use crate::date::{is_ambiguous, may_have_year_first, parse_date};
@@ -93,7 +93,9 @@ pub(crate) fn read_sheet(name: &str, rows: &[Row], side: Option<Side>, settings:
     let top = &rows[..rows.len().min(TOP_ROWS)];
     match Layout::find(top, &settings.mappings) {
         Some(layout) => {
-            let layout = Layout { side: layout.side.or(side_of_label(name)), ..layout };
+            let named = name.split(|c: char| !c.is_alphabetic()).find_map(as_currency);
+            let currency = named.filter(|_| layout.currency.is_empty()).unwrap_or(layout.currency);
+            let layout = Layout { side: layout.side.or(side_of_label(name)), currency, ..layout };
             read(rows, &layout, false, side, settings)
         }
         None => unknown_columns([top].into_iter()),
@@ -192,6 +194,8 @@ impl Table<'_> {
         let (mut all_cents, mut recent_cents) = (Some(0i128), Some(0i128));
         // The last heading that names a side.
         let mut part = "";
+        // What the last heading that names a currency says, or else the title.
+        let mut currency = self.layout.currency;
         let mut is_side_reported = false;
         for (row, role) in body.iter().zip(self.roles(body)) {
             let amount_cents = self.amount(row).ok().map(|amount| i128::from(amount.cents));
@@ -200,7 +204,7 @@ impl Table<'_> {
                     for sum in [&mut all_cents, &mut recent_cents] {
                         *sum = sum.zip(amount_cents).map(|(sum, cents)| sum + cents);
                     }
-                    match self.record(row, headings.last().copied(), part, &mut reading.problems) {
+                    match self.record(row, headings.last().copied(), part, currency, &mut reading.problems) {
                         Ok(record) => reading.records.push(record),
                         Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
                         Err(problem) => reading.problems.push((row.line, problem)),
@@ -211,6 +215,7 @@ impl Table<'_> {
                 Role::Heading(heading) => {
                     headings.push(heading);
                     part = side_of_label(heading).map_or(part, |_| heading);
+                    currency = self.layout.currency_of_heading(heading).unwrap_or(currency);
                 }
                 Role::Total => {
                     headings.pop();
@@ -318,16 +323,17 @@ impl Table<'_> {
         if may_be_split && is_split && amount != "0" { Err(Problem::SplitAmount(joined)) } else { Ok(()) }
     }
 
-    /// If the amount and the column name different ones, the result is no currency, and the row is left out.
-    fn currency(&self, row: &Row, of_amount: String) -> String {
-        let of_amount = if of_amount.is_empty() { self.layout.currency.to_owned() } else { of_amount };
-        match self.layout.cell(row, Field::Currency) {
-            "" => of_amount,
-            code if of_amount.is_empty() || denotes(&of_amount, code) || denotes(code, &of_amount) => {
-                code.to_owned()
+    /// If the amount and the columns name different ones, the result is no currency, and the row is left out.
+    fn currency(&self, row: &Row, of_amount: &str) -> String {
+        let more = self.layout.more_currencies.iter().filter_map(|&column| row.cells.get(column));
+        let mut named = of_amount;
+        for code in more.chain([self.layout.cell(row, Field::Currency)]).filter(|it| !it.is_empty()) {
+            if !(named.is_empty() || denotes(named, code) || denotes(code, named)) {
+                return format!("{code} or {named}");
             }
-            code => format!("{code} or {of_amount}"),
+            named = code;
         }
+        named.to_owned()
     }
 
     /// Text without a digit, such as `On receipt`, is no date and gets a note.
@@ -368,22 +374,22 @@ impl Table<'_> {
         row: &Row,
         heading: Option<&str>,
         part: &str,
+        currency: &str,
         notes: &mut Vec<(usize, Problem)>,
     ) -> Result<Record, Problem> {
         let cell = |field| self.layout.cell(row, field);
         self.check_width(row)?;
         let amount = self.amount(row)?;
         let number = cell(Field::Number).to_owned();
-        // A spreadsheet makes 2026.10 into 2026.1, and 2026-11 into a date.
-        let is_converted = self.layout.number_in(row, Field::Number).is_some() && number.contains(['.', '-']);
+        // A spreadsheet makes 2026.10 into 2026.1, 2026-11 into a date, and may show 42 as RE-42.
+        let is_converted =
+            self.layout.number_in(row, Field::Number).is_some() && number.contains(['.', '-', ' ']);
         let is_scientific =
             number.to_uppercase().contains("E+") && number.starts_with(|c: char| c.is_ascii_digit());
         if is_converted || is_scientific {
             return Err(Problem::DamagedNumber(number));
         }
-        let names_contacts =
-            [Field::Name, Field::Counterparty].iter().any(|field| self.layout.columns.contains_key(field));
-        let name = if names_contacts { cell(Field::Name) } else { heading.unwrap_or_default() };
+        let name = if self.layout.names_contacts() { cell(Field::Name) } else { heading.unwrap_or_default() };
         let other = Party { name: name.to_owned(), id: cell(Field::Counterparty).to_owned() };
         let side = self.side_of(row)?;
 
@@ -400,7 +406,8 @@ impl Table<'_> {
             parties: Parties::Ledger { side, other },
             number,
             amount_cents: amount.cents,
-            currency: self.currency(row, amount.currency),
+            currency: self
+                .currency(row, if amount.currency.is_empty() { currency } else { &amount.currency }),
             issued: date(Field::Issued)?,
             due: date(Field::Due)?,
             amends: Vec::new(),
@@ -447,7 +454,10 @@ impl Table<'_> {
             }
             let question =
                 Question::new(side, self.layout.cell(self.header, field), self.layout.cell(row, field));
-            self.settings.meaning(&question).or_else(|| known(&question.value)).ok_or(question)
+            // Among payables, a credit in such a column is a debt.
+            let is_side_of_account = ["DEBITCREDIT", "DRCR", "DC"].contains(&key(&question.column).as_str());
+            let known = known(&question.value).filter(|_| !is_side_of_account);
+            self.settings.meaning(&question).or(known).ok_or(question)
         };
         match (meaning(Field::Type, Meaning::of_type), meaning(Field::Status, Meaning::of_status)) {
             (Ok(Meaning::Debt), Ok(Meaning::Debt)) => Kind::Invoice,
