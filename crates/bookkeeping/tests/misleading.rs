@@ -263,7 +263,10 @@ fn a_pdf_is_read_as_a_viewer_shows_it_or_not_at_all() {
     with_two_keys[2] = b"<</F(factur-x.xml)/EF<</F 4 0 R/F 5 0 R>>>>".into();
     with_two_keys.push(other.clone());
     let attached = [format!("<</Length {}>>stream\n", file.len()).as_bytes(), &file, b"\nendstream"].concat();
+    let mut packed_twice = factur_x(&miniz_oxide::deflate::compress_to_vec_zlib(UBL.as_bytes(), 6));
+    packed_twice[3].splice(.."<</Filter/FlateDecode".len(), *b"<</Filter[/Fl/Fl]");
     let refused = [
+        pdf(&packed_twice),
         // An update takes the invoice away, or replaces it where no scan looks.
         updated(file.clone(), 1, " 0 obj", empty),
         updated(file.clone(), 4, " 0 %\nobj %\n", &other),
@@ -272,7 +275,7 @@ fn a_pdf_is_read_as_a_viewer_shows_it_or_not_at_all() {
         // A reminder, with a copy of the invoice.
         pdf(&[empty.into(), objects[1].clone(), attached.clone()]),
     ];
-    assert_eq!(refused.map(read), ["unsupported_file"; 5]);
+    assert_eq!(refused.map(read), ["unsupported_file"; 6]);
 
     let bare = pdf(&[&[empty.into()], &objects[1..]].concat());
     let good = [
