@@ -23,6 +23,8 @@ use crate::taking_part::Sent;
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
 const CHANGES_SHOWN: usize = 50;
+/// A row may have four, and each takes kilobytes as JSON.
+const FINDINGS_IN_JSON: usize = 10_000;
 
 #[derive(clap::Args)]
 pub struct Files {
@@ -276,7 +278,8 @@ pub fn summary(import: &Import, changes: Option<&Differences>) -> Value {
         "payables": import.total(Side::Payable),
         "receivables": import.total(Side::Receivable),
         "files": import.files,
-        "findings": import.findings,
+        "findings": import.findings[..import.findings.len().min(FINDINGS_IN_JSON)],
+        "more_findings": import.findings.len().saturating_sub(FINDINGS_IN_JSON),
         "unknown_contacts": import.unknown_contacts,
     })
 }

@@ -171,3 +171,15 @@ fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
     let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
     assert!(list[0].pay_day.is_some());
 }
+
+#[test]
+fn a_report_holds_only_so_many_findings() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let rows = format!("payable,A2,1,1.00\n{}", "payable,B,2,0\n".repeat(15_000));
+    let report = workdir.send("A", &rows, "").unwrap();
+    let findings = report["findings"].as_array().unwrap();
+    assert_eq!((findings.len(), &findings[0]["severity"]), (10_000, &json!("warning")));
+    assert_eq!(report["more_findings"], 5001);
+}
