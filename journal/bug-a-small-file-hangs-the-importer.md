@@ -11,7 +11,8 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
 - A PDF is no longer opened as a document. Its objects are found by a scan, and only streams of objects and the attachment are unpacked, with a limit. Every byte that is read counts against a budget. The scan also sees
   objects that an update replaced, so a file with two different invoices is refused. The file's own tables [must agree](bug-a-pdf-is-read-otherwise-than-it-is-shown.md).
 - A workbook is first unpacked within a limit, and checked for what the library copies. The library then reads it through a meter.
-- Rows, cells, styles, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
+- Rows, cells, shared strings, styles, tags, namespaces and the length of a value are bounded. A library's panic is an error of that file, except in the browser.
+- A report in JSON holds 10,000 findings at most (`a_report_holds_only_so_many_findings`). With four for each row, a CSV file of 7 MB had taken 3.5 GB.
 - If only e-invoices have errors, `watch` still withdraws what has left the files. It adds nothing, since the bad file may be a credit note. An error in a CSV file or a workbook stops the sending as before,
   and is told: that may be the firm's own export. At first `watch` did not note such a sending. So in every round it undid what a person had sent since, and an invoice that a bad file had hidden
   did not come back when that file was removed, or came back without its pay day. It now notes both (`watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad`, `an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day`).

@@ -37,8 +37,7 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     // A shared string may be named by any number of cells.
     let mut text_room = Room::to_unpack(bytes);
     let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0 / 8)));
-    // A real cell takes about five bytes of the file.
-    let mut filled_room = Room(200_000 + bytes.len() / 2);
+    let mut filled_room = room_for_values(bytes.len());
     let (mut sheets, mut formats) = (Vec::new(), None);
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
@@ -83,6 +82,11 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     if sheets.is_empty() { Err(Problem::Spreadsheet) } else { Ok(sheets) }
 }
 
+/// For the cells that are not empty, or for the shared strings. A real one takes about five bytes of the file.
+fn room_for_values(file_bytes: usize) -> Room {
+    Room(200_000 + file_bytes / 2)
+}
+
 fn unreadable(_: impl std::error::Error) -> Problem {
     Problem::Spreadsheet
 }
@@ -111,7 +115,7 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
     let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(part), Vec::new());
     reader.config_mut().check_end_names = false;
     // A style takes as much memory as a row.
-    let mut styles = Room::for_rows(file_bytes);
+    let (mut styles, mut strings) = (Room::for_rows(file_bytes), room_for_values(file_bytes));
     let (mut sheets, mut depth) = (Room(MAX_SHEETS), Room(MAX_PARTS));
     loop {
         buffer.clear();
@@ -127,6 +131,7 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
         };
         match tag.local_name().as_ref() {
             "sheet" => sheets.take(1)?,
+            "si" => strings.take(1)?,
             "Relationship" => Room(MAX_RELATIONSHIP_BYTES).take(tag.len())?,
             "xf" | "font" | "fill" | "border" => styles.take(1)?,
             "name" | "numFmt" => Room(MAX_STYLE_BYTES).take(tag.len())?,

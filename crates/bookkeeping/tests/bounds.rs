@@ -110,6 +110,7 @@ fn a_workbook_unpacks_and_is_copied_only_so_far() {
     let padding = String::from_iter((0..20_000_u64).map(|i| format!("<!--{:x}-->", i.wrapping_pow(13))));
     let numbers = format!("<row>{}</row>", "<c><v>1</v></c>".repeat(200)).repeat(4000);
     check(64, "too_big", || workbook_of(1, &numbers, &padding, ""));
+    check(64, "too_big", || workbook_of(1, row, &(padding + &"<si/>".repeat(2_500_000)), ""));
     check(32, "unsupported_file", || workbook_of(256, &cells, "", ""));
     check(32, "too_big", || {
         let font = format!("<fonts><font><name val='{}'/></font></fonts>", "a".repeat(500_000));
