@@ -246,9 +246,13 @@ fn the_only(mut invoices: BTreeSet<Cow<[u8]>>) -> Result<Vec<u8>, Problem> {
     if invoices.is_empty() { Ok(invoice.into_owned()) } else { Err(Problem::TwoInvoices) }
 }
 
-/// Unless it is given by a reference.
 fn number(dictionary: &Dict, key: &str) -> Option<usize> {
-    match dictionary.get_raw(key)? {
+    as_number(dictionary.get_raw(key)?)
+}
+
+/// Unless it is given by a reference.
+fn as_number(value: MaybeRef<Object>) -> Option<usize> {
+    match value {
         MaybeRef::NotRef(Object::Number(number)) => number.as_i64().try_into().ok(),
         _ => None,
     }

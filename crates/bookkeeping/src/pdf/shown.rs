@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use hayro_syntax::object::{Dict, MaybeRef, Name, Object, ObjectIdentifier};
 use hayro_syntax::reader::{Reader, ReaderExt};
 
-use super::{Budget, MAX_OBJECTS, find, is_known_name, number, packed_objects, the_only};
+use super::{Budget, MAX_OBJECTS, as_number, find, is_known_name, number, packed_objects, the_only};
 use crate::Problem;
 use crate::bounds::Room;
 
@@ -162,7 +162,7 @@ fn next_number(reader: &mut Reader) -> Result<usize, Problem> {
 
 fn numbers(dictionary: &Dict, key: &str) -> Vec<usize> {
     match dictionary.get_raw(key) {
-        Some(MaybeRef::NotRef(Object::Array(array))) => array.iter().collect(),
+        Some(MaybeRef::NotRef(Object::Array(array))) => array.raw_iter().map_while(as_number).collect(),
         _ => Vec::new(),
     }
 }
