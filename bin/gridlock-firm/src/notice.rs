@@ -65,6 +65,9 @@ impl VerifiedNotice {
             let verified =
                 Self::new(charter, &notice).context(match notice.former_signers(charter).len() {
                     0 => "its proof does not hold under this charter",
+                    _ if notice.attested.epoch > charter.epoch() => {
+                        "it claims operators whom this copy of the charter does not know. Try a current one"
+                    }
                     _ => "some of its signers have been replaced, and it is not proved without them",
                 })?;
             ensure!(

@@ -99,8 +99,12 @@ fn notice_after_a_signer_is_replaced() -> Value {
     let newcomer = workdir.run(&format!("server init --dir newcomer --port {port}")).unwrap();
     workdir.amend(|terms| terms.operators[seat.index()] = serde_json::from_value(newcomer).unwrap());
     workdir.clear("A", 2);
+    std::fs::copy(dir.path().join("coop/charter.toml"), dir.path().join("old.toml")).unwrap();
     workdir.run(&format!("charter update {CHARTER}")).unwrap();
-    workdir.notice("A", "b", 1)
+    let notice = workdir.notice("A", "b", 1);
+    let by_the_old = workdir.run("firm verify-notice --charter old.toml notice.txt");
+    assert!(by_the_old.unwrap_err().contains("Try a current one"));
+    notice
 }
 
 #[test]
