@@ -13,7 +13,11 @@ An invoice that was corrected and then credited was sent if the credit note's fi
   all invoices of that firm and side after a credit note, and a ledger's row with its number after a correction. That ends when the amount shows the run as booked, or when a person confirms after having been asked.
 - A number that comes back with another date is held back unless its setoffs are booked, or a person confirms that it is a new debt.
 
+**Found by review.**
+
+- `send --add` left a credited or corrected invoice in the book, and did not hold back a replacement that had been added before its credit note. It now withdraws the one and marks the whole list.
+
 What is billed anew without such an e-invoice has [a page of its own](bug-debt-billed-anew.md).
 
-**Tests.** `twice::a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date` and `twice::an_einvoice_that_follows_a_credit_note_waits_for_a_person` in `bin/gridlock/tests/cooperative`,
+**Tests.** Those in `bin/gridlock/tests/cooperative/twice.rs`,
 and `an_invoice_that_was_corrected_and_then_credited_is_left_out_in_any_order` in `crates/bookkeeping`.

@@ -33,6 +33,18 @@ fn scope(amendment: &Amendment) -> Scope {
     (amendment.side, FirmTag::of(&amendment.counterparty), number)
 }
 
+/// The invoices that it names, each with an amount of 0.
+pub fn named(amendment: &Amendment) -> impl Iterator<Item = Entry> {
+    let (side, counterparty, _) = scope(amendment);
+    let invoice = move |number: &String| Entry {
+        side,
+        counterparty,
+        reference: ReferenceTag::of(number),
+        amount_cents: 0,
+    };
+    amendment.amends.iter().map(invoice)
+}
+
 fn scopes(listed: &Listed) -> [Scope; 2] {
     let Entry { side, counterparty, reference, .. } = listed.invoice.entry();
     [None, Some(reference)].map(|number| (side, counterparty, number))
@@ -81,11 +93,8 @@ impl Amendments {
             let scope @ (side, counterparty, _) = scope(&amendment);
             // A number that was never sent may be a correction's, so like no number at all it may stand for any.
             let of_any = by_firm.get(&(side, counterparty)).copied().flatten().max(unknown);
-            let of_named = amendment.amends.iter().map(|number| {
-                let invoice =
-                    Entry { side, counterparty, reference: ReferenceTag::of(number), amount_cents: 0 };
-                by_invoice.get(&invoice).copied().unwrap_or(of_any)
-            });
+            let of_named =
+                named(&amendment).map(|invoice| by_invoice.get(&invoice).copied().unwrap_or(of_any));
             let run = of_named.max().unwrap_or(of_any);
             let last = at_stake.entry(scope).or_default();
             *last = run.max(*last);

@@ -85,7 +85,8 @@ pub async fn check(session: &Session, files: &Files, out: Output) -> Result<()> 
 pub struct Send {
     #[command(flatten)]
     files: Files,
-    /// Add to the last list instead. An invoice with the same firm and number is corrected.
+    /// Add to the last list instead. An invoice with the same firm and number is corrected, and one that a
+    /// credit note or a correction names is withdrawn.
     #[arg(long)]
     add: bool,
     /// The last run whose setoffs are booked in these files, or 0 for none. Later ones are
@@ -127,7 +128,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         let message = "nothing was sent. Put the errors right, or give --despite-errors";
         bail!(Failure::new("findings", message).with_report(report));
     }
-    if import.items.is_empty() {
+    if import.items.is_empty() && (!args.add || import.amendments.is_empty()) {
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
         bail!(Failure::new("no_invoices", message).with_report(report));
@@ -136,6 +137,9 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     fetched.context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier).context("nothing was sent")?;
+    if args.add {
+        session.amend_list(&import.amendments)?;
+    }
     save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
 }
 

@@ -50,6 +50,12 @@ impl Workdir<'_> {
     }
 }
 
+/// The number and the code of each invoice that a sending held back.
+fn held_back(sent: &Value) -> Vec<(&str, &str)> {
+    let all = sent["held_back"].as_array().unwrap().iter();
+    all.map(|it| (it["invoice"]["number"].as_str().unwrap(), it["code"].as_str().unwrap())).collect()
+}
+
 const TO_A: [&str; 2] = ["B", "A"];
 const TO_B: [&str; 2] = ["A", "B"];
 
@@ -116,6 +122,22 @@ fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     workdir.issue(TO_A, "45", 380, 1, None);
     assert!(workdir.watch_the_inbox().is_empty());
     assert_eq!(workdir.clear("A", 3)["setoff_cents"], 90_100);
+}
+
+/// The new invoice comes before the credit note, and each file is added on its own.
+#[test]
+fn an_added_credit_note_withdraws_its_invoice_and_holds_back_one_that_was_added_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(TO_A, "44", 380, 900, None);
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    let add = |number| workdir.run(&format!("firm send --dir A --add inbox/{number}.xml")).unwrap();
+    let [.., credited] = ["41", "44", "C1"].map(add);
+    assert_eq!(held_back(&credited), [("44", "may_replace")]);
+    workdir.run("firm send --dir A --as-stated").unwrap();
+    assert_eq!(workdir.clear("A", 1)["open_cents"], 90_000);
 }
 
 /// 500.00 is set off each way. Nobody books that, and A pays the rest of its bill while B pays all of its own. The

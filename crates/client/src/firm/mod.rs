@@ -230,6 +230,16 @@ impl Firm {
         self.directory.write_invoices(&list)
     }
 
+    /// Holds back the listed invoices for which this gives a [`Listed::may_replace`].
+    pub fn hold_back(&self, mut may_replace: impl FnMut(&Listed) -> Option<RunId>) -> Result<(), Error> {
+        let _lock = self.directory.lock()?;
+        let mut list = self.invoices()?;
+        for listed in &mut list {
+            listed.may_replace = may_replace(listed).max(listed.may_replace);
+        }
+        self.directory.write_invoices(&list)
+    }
+
     /// The runs that set something off against any of these invoices, oldest first.
     pub fn runs_with_setoffs<'a>(
         &self,
