@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use gridlock_book::{Entry, FirmTag, ReferenceTag, Side};
+use gridlock_book::{Entry, FirmTag, Invoice, ReferenceTag, Side};
 use gridlock_bookkeeping::Amendment;
 use gridlock_client::{Basis, Firm, Listed};
 use gridlock_protocol::RunId;
@@ -66,6 +66,24 @@ impl Amendments {
         let before = all.open.len();
         all.open.extend(seen.iter().filter(|it| !all.settled.contains(it)).cloned());
         if all.open.len() > before { all.store(firm) } else { Ok(()) }
+    }
+
+    /// For a list from elsewhere, whose marks are all that tells of the credit notes there.
+    pub fn remember_marks(firm: &Firm) -> Result<()> {
+        let mut all = Self::of(firm)?;
+        let known: HashSet<_> = all.open.iter().map(scope).collect();
+        let is_unexplained =
+            |it: &Listed| it.may_replace.is_some() && !scopes(it).iter().any(|scope| known.contains(scope));
+        let credit_note = |Listed { invoice: Invoice { side, counterparty, .. }, .. }| Amendment {
+            side,
+            counterparty,
+            number: String::new(),
+            amount_cents: 0,
+            amends: Vec::new(),
+            is_correction: false,
+        };
+        all.open.extend(firm.invoices()?.into_iter().filter(is_unexplained).map(credit_note));
+        all.store(firm)
     }
 
     /// Takes a person's word for those that hold back something on the firm's list. Of others nobody has been asked.

@@ -6,7 +6,7 @@ use gridlock_book::Side;
 use gridlock_protocol::Limits;
 use serde_json::{Value, json};
 
-use crate::firm::Workdir;
+use crate::firm::{CHARTER, Workdir};
 
 impl Workdir<'_> {
     /// The events of one round of `watch`.
@@ -115,6 +115,13 @@ fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     assert_eq!(workdir.watch_the_inbox(), ["44"]);
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 0);
     assert_eq!(workdir.to_book("A"), [100_000, 0]);
+
+    // A new computer has not seen the credit note, but its book says what was held back.
+    fs::rename(dir.path().join("A"), dir.path().join("lost")).unwrap();
+    workdir.run(&format!("firm init --dir A --id A --key lost/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir A").unwrap();
+    workdir.issue(TO_A, "44", 380, 900, None);
+    assert_eq!(workdir.watch_the_inbox(), ["44"]);
 
     for firm in ["A", "B"] {
         workdir.run(&format!("firm send --dir {firm} --as-stated")).unwrap();
