@@ -109,7 +109,9 @@ fn an_unbooked_setoff_is_not_made_again() {
     let asked = workdir.send("A", second, " --booked-through 0").unwrap();
     assert_eq!(asked["held_back"][0]["code"], "unconfirmed");
     workdir.send("A", second, " --booked-through 0 --as-stated").unwrap();
-    workdir.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", " --booked-through 0 --as-stated").unwrap();
+    for flags in [" --booked-through 0", " --booked-through 0 --as-stated"] {
+        workdir.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", flags).unwrap();
+    }
     assert_eq!(workdir.clear("A", 2), json!({"open_cents": 0, "setoff_cents": 0, "remainder_cents": 0}));
 }
 

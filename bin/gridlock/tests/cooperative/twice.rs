@@ -175,4 +175,10 @@ fn watch_does_not_take_a_payment_for_a_booked_setoff() {
     assert_eq!(saved.each_ref().map(|it| code(it, "3")), ["may_bill_anew"; 2]);
     let sent = workdir.run("firm send --dir B open.csv --booked-through 1").unwrap();
     assert_eq!(sent["held_back"], json!([]));
+
+    // Confirming the amounts answers for no new number of which nobody has been asked.
+    for unasked in [&[("4", "may_bill_anew")][..], &[]] {
+        let rows = "payable,b,1,500.00\nreceivable,b,3,800.00\nreceivable,b,4,500.00";
+        assert_eq!(held_back(&workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap()), unasked);
+    }
 }
