@@ -6,7 +6,7 @@ The same happened if only a part was moved to the new number, or if the run was 
 **Cause.** Setoffs are remembered by number. When the number went, its setoff had nothing to be taken from, and nobody was asked.
 
 **Fix.** A setoff is *stranded* if it is not said to be booked, and its invoice has gone or shrunk below it. All that a closed and unpublished run may set off counts too.
-Each sending holds back the rows of a ledger with that firm and side that have come or grown since, until a person says that the run is booked or confirms the rows. This is worked out from the books and statements alone, so it also holds after `recover`.
+Each sending holds back the rows of a ledger with that firm and side that have come or grown since, until a person says that the run is booked or confirms the rows. This is worked out from the books and statements alone, so it also holds after `recover`, and a book that may be a thief's gives no such answer.
 A row does not wait for invoices that leave after it has come, or a firm that always sends during the run would never offer a new one.
 
 **Still open.** A sending learns which runs are closed before it makes its book. If the cutoff passes before that book is admitted, the old invoice is in a run that it did not reckon with. That must happen to both firms.
@@ -15,4 +15,4 @@ Sending once more would mend it. But if that were done only when something is to
 **No fix for e-invoices.** If a supplier issues a debt anew, the new e-invoice names no other, and neither firm shows its program a credit note, the files are just those of new trade. The old file may stay or go either way.
 An e-invoice says nothing of what is booked, so the only check would be to ask about every new one. A caller of the library is in the same place unless it marks its rows as a ledger's.
 
-**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and the two after it. Those `…_at_the_very_cutoff_…` and `…_without_a_credit_note_…` are expected to fail.
+**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and the three after it. Those `…_at_the_very_cutoff_…` and `…_without_a_credit_note_…` are expected to fail.

@@ -56,10 +56,11 @@ impl Listings {
             }
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
-            if !row.is_held_back {
-                trace.offered_cents = cents.max(trace.offered_cents);
+            if !book.may_be_a_thiefs {
+                let offered_cents = if row.is_held_back { 0 } else { cents };
+                trace.offered_cents = offered_cents.max(trace.offered_cents);
+                self.booked = row.listed.basis.last_run().max(self.booked);
             }
-            self.booked = row.listed.basis.last_run().max(self.booked);
             let in_play_cents = self.in_play_cents.entry(key(slot)).or_default();
             *in_play_cents = slot.amount_cents.max(*in_play_cents);
         }

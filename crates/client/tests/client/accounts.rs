@@ -259,6 +259,18 @@ async fn new_trade_goes_ahead_once_the_setoff_is_booked_or_a_person_confirms() {
     assert!(![reasons(&a), reasons(&b)].concat().contains(&Reason::MayBillAnew));
 }
 
+#[tokio::test]
+async fn a_thiefs_book_answers_for_no_debt_that_may_be_billed_anew() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [thief, _] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(100), 100);
+    send_ledger(&thief, bills(&thief, &[("9", 100)]), BOOKED).await;
+    let heir = cooperative.enrol("A", &SecretKey::generate());
+    heir.recover().await.unwrap();
+    send_ledger(&heir, bills(&heir, &[("9", 100)]), Basis::AsIssued).await;
+    assert!(reasons(&heir).contains(&Reason::MayBillAnew));
+}
+
 /// Every night an invoice is paid and another comes, and the firm sends while the run is being cleared.
 #[tokio::test]
 async fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
