@@ -19,6 +19,11 @@ _WARNINGS = {
     "has_newer_book": "the servers hold a newer book than this folder",
     "replaced_newer_book": "a newer book than this folder's was replaced",
     "unreadable_runs": "a thief's book has made some statements unreadable",
+    "held_back": "some invoices were held back",
+    "is_suspended": "the operators have suspended this firm",
+    "has_expired": "the book has expired",
+    "abandoned": "the operators have abandoned a run",
+    "incomplete": "this sum of erased statements may lack some setoffs",
 }
 
 
@@ -48,8 +53,9 @@ def _run(command, paths, options):
     report = json.loads(done.stdout)
     if done.returncode:
         raise Error(**report.pop("error"), report=report)
+    fields = {**report.get("standing", {}), **report} if isinstance(report, dict) else {}
     for field, text in _WARNINGS.items():
-        if isinstance(report, dict) and report.get(field):
+        if fields.get(field):
             warnings.warn(f"{text}: see `{field}` in the result of `{command}`", stacklevel=2)
     return report
 
@@ -94,8 +100,19 @@ class Firm:
         return self.run("status")
 
     def statements(self, after=0):
-        """Fetches and verifies the statements of the runs after this one. The oldest is first."""
-        return [self.run("statement", run=run) for run in self.status()["statements"] if run > after]
+        """Fetches and verifies the statements of the runs after this one. The oldest is first.
+
+        It raises `partly_booked`, with the statement as its report, rather than give a sum that covers that run too.
+        """
+        status = self.status()
+        if (lost := status["standing"]["incomplete_through"] or 0) > after:
+            warnings.warn(f"setoffs up to run {lost} may be missing: agree the open amounts with your partners", stacklevel=2)
+        statements = [self.run("statement", run=run) for run in status["statements"] if run > after]
+        for statement in statements:
+            if 0 < (statement.get("summed_from") or 0) <= after:
+                message = f"runs {statement['summed_from']} to {statement['run']} come as one sum, and you have booked some of them"
+                raise Error("partly_booked", f"{message}. Book what brings each invoice to its remainder, and go on from there", statement)
+        return statements
 
     def choose(self, book_stands_days=None, drop_out_days=None, tell_partners=None):
         """For how long invoices take part, and whether partners are told of them. None keeps a choice, and "off" ends a limit."""

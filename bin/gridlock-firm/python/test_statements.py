@@ -1,0 +1,26 @@
+"""What the module makes of the program's reports. Usage: python -m unittest, in this folder. It needs no servers."""
+import json, unittest
+from types import SimpleNamespace
+from unittest.mock import patch
+import gridlock
+
+
+def statements(after, standing={}):
+    """A recovered firm, which has runs 1 to 5 as one sum."""
+    status = {"statements": [5], "standing": {"incomplete_through": None, **standing}}
+    printed = [SimpleNamespace(stdout=json.dumps(it), returncode=0) for it in (status, {"run": 5, "summed_from": 1})]
+    with patch("gridlock._program"), patch("subprocess.run", side_effect=printed):
+        return gridlock.Firm("firm").statements(after)
+
+
+class Statements(unittest.TestCase):
+    def test_a_sum_is_not_given_to_a_script_that_has_booked_part_of_it(self):
+        self.assertEqual([len(statements(after)) for after in (0, 5)], [1, 0])
+        with self.assertRaises(gridlock.Error) as raised:
+            statements(after=2)
+        self.assertEqual(raised.exception.code, "partly_booked")
+
+    def test_a_script_that_only_reads_statements_is_told_why_some_are_missing(self):
+        for standing in {"has_expired": True}, {"is_suspended": True}, {"abandoned": [6]}, {"incomplete_through": 5}:
+            with self.subTest(standing), self.assertWarns(UserWarning):
+                statements(0, standing)
