@@ -23,6 +23,7 @@ Servers:
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
 - [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
 - [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
+- [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 
 - [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)

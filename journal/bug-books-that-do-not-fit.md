@@ -12,7 +12,7 @@
 **The fix** is in `crates/rules/src/state/room.rs`.
 
 - Every quota is reserved, in memory and on the disk. Enrolments and amendments are refused for want of room, and books within their quotas are not.
-- A firm without a quota of its own gets an equal share of the rest. One fixed default would have been 180 slots, which is absurd among ten firms. Shares shrink only by the operators' acts, and never below a standing book, since that is saved.
+- A firm without a quota of its own gets an equal share of a part of the rest, and [more while room is spare](bug-default-quotas-refused-honest-firms.md). Shares shrink only by the operators' acts, and never below a standing book, since that is saved.
 - A book counts as `SLOTS_AN_ACCOUNT` slots for each account of its larger side, if that is more than its slots. The weight is the ratio of the two figures above, rounded up.
 - One missed run adds nothing unless the old book is larger, and each further one adds the mean of the two books. [A second night](a-second-night.md) measured the first, and calculated half of the second.
 - A quota or `max_book_slots` that is cut below a book ends it from the open run on. The firm's account lists such books, so that its client does not miss their statements. A suspension still ends no book.
@@ -21,6 +21,8 @@ The 28 GiB of the default cap are the forecast's formula, which was fitted to a 
 By calculation from generated economies of 400,000 firms and 12 million invoices, a `market` counts for 27 million slots, and a `spot`, with one invoice a pair, for 54 million. In the first, 19,000 firms need more than 180.
 
 **What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book may need more than its quota for its catch-up: behind two, if it fills over half. It then needs spare room, and is refused if there is none.
-Equal shares leave none, unless `max_book_slots` bounds them. `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` is expected to fail. A catch-up that read one old book at a time would fix it.
+Room runs out if books with their catch-up fill the run, or if the operators have promised it all as quotas. `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` is expected to fail. 
+A firm may have had another book in each waiting run, and each holds setoffs that the new book needs, so no rule of admission can bound that. A catch-up that read one old book at a time from the disk would.
+That changes how a run takes and checks its input, and has not been built.
 
 **The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, which asserted that books within their quotas are refused.

@@ -316,9 +316,11 @@ pub enum Refusal {
     Unauthorised,
     /// The book has more slots than the firm may use.
     #[error(
-        "the book is over the firm's quota of {max_slots} slots, in which each partner counts as several: ask the operators to raise it"
+        "the book counts as {slots} slots, and the firm's quota is {max_slots}: ask the operators to raise it (`gridlock charter replace-key --max-slots`)"
     )]
     OverQuota {
+        /// What it counts for, with its partners and its backup.
+        slots: u64,
         /// The quota.
         max_slots: u32,
     },

@@ -126,13 +126,20 @@ impl Limits {
     /// The circuit numbers the words of its input in 32 bits, and a counted slot brings ten at most.
     const MOST_RUN_SLOTS: u32 = 400_000_000;
 
-    /// What the quotas of so many firms may add up to. The disk must hold a full book of each for every kept run,
-    /// the one in progress and the open one.
+    /// What the quotas of so many firms may add up to, in memory and on the disk.
     pub fn run_slots(&self, firms: usize) -> u64 {
-        let runs = u64::from(self.statement_retention_runs) + 2;
-        let bytes_a_run = u64::from(self.max_kept_megabytes) * 1_000_000 / runs;
-        let bytes_for_slots = bytes_a_run.saturating_sub(firms as u64 * Self::KEPT_BYTES_A_BOOK);
-        (bytes_for_slots / Self::KEPT_BYTES_A_SLOT).min(self.max_run_slots.min(Self::MOST_RUN_SLOTS).into())
+        self.kept_slots(firms).min(self.max_run_slots.min(Self::MOST_RUN_SLOTS).into())
+    }
+
+    /// The slots that the disk holds for each of [`Self::kept_runs`], in books of so many firms.
+    pub fn kept_slots(&self, firms: usize) -> u64 {
+        let bytes_a_run = u64::from(self.max_kept_megabytes) * 1_000_000 / self.kept_runs();
+        bytes_a_run.saturating_sub(firms as u64 * Self::KEPT_BYTES_A_BOOK) / Self::KEPT_BYTES_A_SLOT
+    }
+
+    /// The runs whose books are on the disk: the retained ones, the one in progress and the open one.
+    pub fn kept_runs(&self) -> u64 {
+        u64::from(self.statement_retention_runs) + 2
     }
 
     /// See [`Charter::expiry`], of which this is the case without amendments.

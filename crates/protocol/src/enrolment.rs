@@ -64,7 +64,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// In place of a quota: an equal share of the room that other firms' quotas leave.
+    /// In place of a quota: an equal share of the room that other firms' quotas leave, and more while room is spare.
     pub const EQUAL_SHARE: u32 = u32::MAX;
 
     /// The most slots that its book may count for, where an equal share is so many.

@@ -140,8 +140,10 @@ impl App {
 /// Errors are worded to follow `error: `, and for the command line. On the page they stand alone.
 pub fn sentence(error: &anyhow::Error) -> String {
     let text = match error.downcast_ref() {
-        Some(Error::Refused(Refusal::OverQuota { .. })) => {
-            "you have more invoices than the operators allow you: ask them to raise your limit".into()
+        Some(Error::Refused(Refusal::OverQuota { slots, .. })) => {
+            format!(
+                "you have more invoices than the operators allow you: ask them to raise your limit to {slots} slots or more"
+            )
         }
         Some(Error::CharterTooOld) => {
             "the servers have not confirmed your charter for 300 days. Get a fresh copy from the \

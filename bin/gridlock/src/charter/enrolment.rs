@@ -58,8 +58,8 @@ pub struct ReplaceKey {
 #[derive(clap::Args)]
 struct Quota {
     /// The most invoices, padding included, in a firm's book. They are reserved for it in every run, and a standing
-    /// book with more is ended. By default a new firm gets an equal share of the room that is not reserved, and an
-    /// enrolled one keeps what it has.
+    /// book with more is ended. By default a new firm gets an equal share, and more while room is spare. An enrolled
+    /// one keeps what it has.
     #[arg(long, value_name = "N")]
     max_slots: Option<u32>,
 }
@@ -185,7 +185,7 @@ pub fn describe(verb: &str, record: &Member) -> String {
 
 fn quota(record: &Member) -> String {
     match record.max_slots {
-        Member::EQUAL_SHARE => "an equal share of the slots".into(),
+        Member::EQUAL_SHARE => "an equal share of the slots and what is spare".into(),
         slots => format!("{slots} slots"),
     }
 }

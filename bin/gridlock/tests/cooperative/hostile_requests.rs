@@ -139,7 +139,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
     it.all_refuse_book(Refusal::NotPublished, &it.book(&victim, 3, Some(RunId::FIRST), 4)).await;
 
     // Oversized.
-    it.all_refuse_book(Refusal::OverQuota { max_slots: 64 }, &it.book(&victim, 3, None, 36)).await;
+    it.all_refuse_book(Refusal::OverQuota { slots: 72, max_slots: 64 }, &it.book(&victim, 3, None, 36)).await;
     for sequence in 1..=3 {
         it.client.save(&it.book(&other, sequence, None, 4)).await.unwrap();
     }

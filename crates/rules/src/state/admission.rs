@@ -131,7 +131,6 @@ impl State {
             return Ok(Some(Admission { firm, book: id, sequence, run: admitted.first_run }));
         }
         let limits = charter.limits();
-        let max_slots = self.quota(limits, firm);
         let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(MAX_BRIDGED_RUNS.into()));
         let first_bridged = first_bridged.max(charter.oldest_retained(self.published().unwrap_or(RunId(0))));
         let first_bridged = first_bridged.max(self.first_run_under_kept_seeds(charter));
@@ -144,8 +143,8 @@ impl State {
             Err(Refusal::Superseded { newest: firm.sequence })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
             Err(Invalid::Shape.into())
-        } else if book.counted_slots() > u64::from(max_slots) {
-            Err(Refusal::OverQuota { max_slots })
+        } else if !self.allows_book(limits, firm, book.counted_slots()) {
+            Err(Refusal::OverQuota { slots: book.counted_slots(), max_slots: self.quota(limits, firm) })
         } else if firm.books_sent_for(run) >= limits.max_books_a_run {
             Err(Refusal::TooManyBooks)
         } else if book.accounts_for > self.published() {
@@ -164,7 +163,7 @@ impl State {
     fn check_catch_up(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> Result<(), Refusal> {
         let slots = firm.slots_of_new(book, run, &self.abandoned);
         match self.published().filter(|&latest| book.accounts_for < Some(latest)) {
-            _ if slots <= self.quota(limits, firm).into() => Ok(()),
+            _ if slots <= book.counted_slots().max(self.quota(limits, firm).into()) => Ok(()),
             Some(run) => Err(Refusal::TooFarBehind { run }),
             None if self.has_room_for_book(limits, firm, slots) => Ok(()),
             None => Err(Refusal::RunFull),

@@ -2,13 +2,22 @@
 //!
 //! A run that is too large could never be published, and a server whose disk is full stops. So the quotas together
 //! never exceed [`Limits::run_slots`]. The operators' enrolments and amendments are refused for want of room, and a
-//! book within its quota never is. Firms that have no quota of their own get equal shares of what the others leave.
+//! book within its quota never is. Firms that have no quota of their own get equal shares of a part of what the others
+//! leave. The rest is spare: it goes to their larger books, and to the catch-up of any book, while it lasts.
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Limits, Member};
 use serde::{Deserialize, Serialize};
 
 use super::{Firm, State};
+
+/// Shares take one part in so many. Firms differ so much in size that a month end would not fit beside larger ones.
+const PARTS_FOR_SHARES: u64 = 3;
+/// A book over its share leaves spare what one firm in so many would need for the same, so that a few large books do
+/// not shut out many middling ones.
+const FIRMS_A_LIKE_BOOK: u64 = 64;
+/// But no more than one part in so many of all the room.
+const PARTS_LEFT_SPARE: u64 = 16;
 
 /// How the room is divided. All is in [counted slots](super::Summary::counted_slots).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,12 +37,15 @@ struct Claim {
     reserved: u64,
     /// The same, if shares were as small as they may be.
     least: u64,
+    /// What is reserved, or more if its kept books take more than that of the disk's room for each kept run.
+    kept: u64,
 }
 
 impl Claim {
     fn new(member: &Member, limits: &Limits, share: u32, used: u64) -> Self {
         let with_share = |share| used.max(member.quota(limits, share).into());
-        Self { used, reserved: with_share(share), least: with_share(Limits::LEAST_SHARE) }
+        let reserved = with_share(share);
+        Self { used, reserved, least: with_share(Limits::LEAST_SHARE), kept: reserved }
     }
 
     fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
@@ -41,13 +53,14 @@ impl Claim {
             used: by(self.used, other.used),
             reserved: by(self.reserved, other.reserved),
             least: by(self.least, other.least),
+            kept: by(self.kept, other.kept),
         }
     }
 }
 
 impl State {
-    /// The most slots that a new book of `firm` may count for. A share that has shrunk leaves it the room that
-    /// its standing book has.
+    /// The slots that are reserved for a new book of `firm`. If it has only a share, it keeps the room that its
+    /// standing book has.
     pub fn quota(&self, limits: &Limits, firm: &Firm) -> u32 {
         let standing = firm.book_up_to(self.open.next(), limits, self.horizon());
         let standing_slots = standing.map_or(0, |book| book.summary.counted_slots() as u32);
@@ -57,6 +70,19 @@ impl State {
     /// The most that the books of the open run count for, with the runs that they missed.
     pub(super) fn counted_slots_in_open_run(&self) -> u64 {
         self.room.claimed.used
+    }
+
+    /// Whether a book of `firm` may count for so many slots by itself.
+    pub(super) fn allows_book(&self, limits: &Limits, firm: &Firm, slots: u64) -> bool {
+        if slots <= self.quota(limits, firm).into() {
+            return true;
+        }
+        let (firms, own, all) = (self.firms.len(), self.claim(limits, firm), self.room.claimed);
+        let room = limits.run_slots(firms);
+        let left_spare = (room / PARTS_LEFT_SPARE).min(slots * firms as u64 / FIRMS_A_LIKE_BOOK);
+        slots <= firm.member.quota(limits, u32::MAX).into()
+            && all.reserved + slots.saturating_sub(own.reserved) + left_spare <= room
+            && all.kept + slots.saturating_sub(own.kept) <= limits.kept_slots(firms)
     }
 
     /// Whether `firm` may bring so many slots into a run. Beyond its quota, it gets only what nobody has reserved.
@@ -94,17 +120,21 @@ impl State {
         self.outline_of_open = self.outline_of_open - old_outline + new_outline;
     }
 
-    /// Makes the shares as large as they can be (max-min fairness), where no firm loses the room that its book has.
+    /// Works out the shares. They are smaller if that is all that fits beside the books that firms have.
     pub(super) fn divide_room(&mut self, limits: &Limits) {
         let mut left = limits.run_slots(self.firms.len());
-        let mut used_by_sharers = Vec::new();
+        let (mut unpromised, mut used_by_sharers) = (left, Vec::new());
         for firm in self.firms.values() {
             let claim = self.claim(limits, firm);
             match firm.member.max_slots {
                 Member::EQUAL_SHARE => used_by_sharers.push(claim.used),
-                _ => left = left.saturating_sub(claim.reserved),
+                _ => {
+                    left = left.saturating_sub(claim.reserved);
+                    unpromised = unpromised.saturating_sub(firm.member.quota(limits, 0).into());
+                }
             }
         }
+        let share = unpromised / PARTS_FOR_SHARES / used_by_sharers.len().max(1) as u64;
         used_by_sharers.sort_unstable();
         while let Some(&largest) = used_by_sharers.last()
             && largest > left / used_by_sharers.len() as u64
@@ -112,13 +142,21 @@ impl State {
             left = left.saturating_sub(largest);
             used_by_sharers.pop();
         }
-        self.room.share = (left / used_by_sharers.len().max(1) as u64) as u32;
+        let most = left / used_by_sharers.len().max(1) as u64;
+        self.room.share = share.max(Limits::LEAST_SHARE.into()).min(most) as u32;
         let claims = self.firms.values().map(|firm| self.claim(limits, firm));
         self.room.claimed = claims.fold(Claim::default(), |sum, claim| sum.combine(claim, |a, b| a + b));
     }
 
     fn claim(&self, limits: &Limits, firm: &Firm) -> Claim {
         let used = firm.slots_at_most(limits, self.horizon(), &self.abandoned);
-        Claim::new(&firm.member, limits, self.room.share, used)
+        let mut claim = Claim::new(&firm.member, limits, self.room.share, used);
+        // A firm's last books are kept for as long as it stays away, and may have been over its share.
+        if firm.member.max_slots == Member::EQUAL_SHARE {
+            let share = u64::from(firm.member.quota(limits, self.room.share));
+            let over = firm.books.iter().map(|book| book.summary.counted_slots().saturating_sub(share));
+            claim.kept = claim.kept.max(share + over.sum::<u64>().div_ceil(limits.kept_runs()));
+        }
+        claim
     }
 }

@@ -64,15 +64,15 @@ const SHARE: u32 = Member::EQUAL_SHARE;
 
 #[test]
 fn hostile_firms_neither_overfill_a_run_nor_shut_out_a_book_within_its_quota() {
-    let mut coop = Cooperative::with_quotas(cap(30_000), &[[10_000].as_slice(), &[SHARE; 200]].concat());
+    let mut coop = Cooperative::with_quotas(cap(70_000), &[[10_000].as_slice(), &[SHARE; 200]].concat());
     for hostile in 2..=200 {
-        let mut sizes = std::iter::successors(Some(30_000), |slots| Some(slots * 15 / 16));
+        let mut sizes = std::iter::successors(Some(70_000), |slots| Some(slots * 15 / 16));
         sizes.find(|&slots| coop.send(hostile, slots).is_ok());
     }
     assert_eq!([0, 1].map(|firm| coop.quota(firm)), [10_000, 100]);
     assert_eq!([coop.send(0, 10_000), coop.send(1, 100)], [Ok(Some(1)), Ok(Some(1))]);
     coop.close();
-    assert!(coop.slots_in_progress() <= 30_000);
+    assert!(coop.slots_in_progress() <= 70_000);
 }
 
 #[test]
@@ -116,7 +116,9 @@ fn a_newcomer_takes_no_room_from_a_saved_book() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[SHARE; 2]);
     assert_eq!(coop.send(0, 500), Ok(Some(1)));
     assert!(coop.set_quota(2, SHARE) && !coop.set_quota(3, 437));
-    assert_eq!([0, 1, 2].map(|firm| coop.quota(firm)), [500, 250, 250]);
+    assert_eq!([0, 1, 2].map(|firm| coop.quota(firm)), [500, 111, 111]);
+    assert!(coop.set_quota(3, 436));
+    assert_eq!([0, 1, 2].map(|firm| coop.quota(firm)), [500, 32, 32]);
     assert_eq!(coop.send(0, 500), Ok(Some(1)));
 }
 
@@ -124,7 +126,10 @@ fn a_newcomer_takes_no_room_from_a_saved_book() {
 fn accounts_count_in_the_quota_and_the_forecast() {
     let quota = 1000 * SLOTS_AN_ACCOUNT as u32;
     let mut coop = Cooperative::with_quotas(Limits::default(), &[quota]);
-    for (accounts, run) in [(1001, Err(Refusal::OverQuota { max_slots: quota })), (1000, Ok(Some(1)))] {
+    for (accounts, run) in [
+        (1001, Err(Refusal::OverQuota { slots: 1001 * SLOTS_AN_ACCOUNT, max_slots: quota })),
+        (1000, Ok(Some(1))),
+    ] {
         let book = Summary { shape: shape([accounts, 4], [accounts, 4]), ..coop.padded(0, 8) };
         assert_eq!(coop.store(&ALL, book), run);
     }
@@ -158,9 +163,60 @@ fn behind_several_closed_runs_a_book_gets_spare_room_and_none_that_is_reserved()
 }
 
 #[test]
+fn shares_leave_room_to_catch_up_on_a_month_of_closed_runs() {
+    let mut coop = Cooperative::with_quotas(Limits::default(), &[&[100], &[SHARE; 9][..]].concat());
+    for run in 1..=30 {
+        assert_eq!([coop.send(0, 100), coop.send(1, 1_000_000)], [Ok(Some(run)), Ok(Some(run))]);
+        coop.close();
+    }
+}
+
+/// As at a month end of 30 million invoices, there is room for 180 slots a firm, and the books take 160.
+#[test]
+fn firms_of_very_different_sizes_need_no_quotas_of_their_own() {
+    let sizes = [(80, 40), (80, 100), (30, 200), (9, 600), (1, 9400)];
+    let sizes: Vec<u32> = sizes.into_iter().flat_map(|(firms, slots)| vec![slots; firms]).collect();
+    let mut coop = Cooperative::with_quotas(cap(200 * 180), &[SHARE; 200]);
+    for run in 1..=3 {
+        (0..).zip(&sizes).for_each(|(firm, &slots)| assert_eq!(coop.send(firm, slots), Ok(Some(run))));
+        coop.night();
+    }
+}
+
+#[test]
+fn large_hostile_books_shrink_no_share_and_leave_room_for_middling_ones() {
+    let mut coop = Cooperative::with_quotas(cap(200 * 180), &[SHARE; 200]);
+    for run in 1..=3 {
+        for hostile in 10..200 {
+            let sizes = std::iter::successors(Some(36_000), |slots| Some(slots * 15 / 16));
+            _ = sizes.take_while(|&slots| slots > 400).find(|&slots| coop.send(hostile, slots).is_ok());
+        }
+        assert_eq!((coop.quota(0), coop.send(run, 212)), (60, Ok(Some(run.into()))));
+        coop.night();
+    }
+}
+
+/// Each firm's last book is kept with its last statement.
+#[test]
+fn firms_that_take_the_spare_room_in_turn_and_then_stay_away_do_not_fill_the_disk() {
+    let limits =
+        Limits { max_kept_megabytes: 10, statement_retention_runs: 2, book_expiry_runs: 1, ..cap(99_999) };
+    let mut coop = Cooperative::with_quotas(limits, &[SHARE; 30]);
+    for firm in 0..30 {
+        let longest =
+            |coop: &Cooperative, slots| Summary { backup_bytes: 128 * slots, ..coop.padded(firm, slots) };
+        let mut sizes = std::iter::successors(Some(99_999), |slots| Some(slots * 15 / 16));
+        sizes.find(|&slots| coop.store(&ALL, longest(&coop, slots)).is_ok());
+        let kept = coop.state.firms().values().flat_map(|firm| &firm.books);
+        assert!(kept.map(|book| book.summary.bytes()).sum::<u64>() <= 10_000_000);
+        coop.night();
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug: a book within its quota is refused")]
 fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
-    let mut coop = Cooperative::with_quotas(Limits::default(), &[&[100], &[SHARE; 9][..]].concat());
+    let mut coop = Cooperative::with_quotas(cap(100), &[100]);
     coop.send(0, 100).unwrap();
     (0..2).for_each(|_| coop.close());
     assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: a book within its quota is refused");
@@ -270,9 +326,10 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
                 (5, _) => _ = coop.amend(|it| it.limits.book_expiry_runs = 1 + u32::from(size % 3)),
                 _ => {
                     let is_behind = coop.state.open_run().0 > coop.state.first_undecided().0 + 1;
-                    let slots = coop.quota(firm % enrolled).max(8) >> (size % 2);
+                    let quota = coop.quota(firm % enrolled).max(8);
+                    let slots = [quota, quota / 2, 3 * quota][usize::from(size % 3)];
                     let sent = coop.send(firm % enrolled, slots);
-                    assert!(sent.is_ok() || is_behind, "{seed}, {step}: {sent:?}");
+                    assert!(sent.is_ok() || is_behind || slots > quota, "{seed}, {step}: {sent:?}");
                 }
             }
             let mut recounted = coop.state.clone();

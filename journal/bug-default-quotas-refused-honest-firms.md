@@ -1,0 +1,25 @@
+# Reserved quotas refused honest firms while the run had room
+
+**How it showed.** In the review of [reserved quotas](bug-books-that-do-not-fit.md), which brought it. Firms that were enrolled without a quota shared all the room equally, 180 slots each among 400,000.
+
+- Every larger firm was refused, although `07b5525` served it. The refusal did not say what quota it needed.
+- Nothing was spare. So behind two unpublished runs, a firm that filled over half of its quota could not even withdraw a paid invoice, however empty the run was.
+
+These figures are calculated from generated economies of a tenth the size. The cap is 72 million slots.
+
+| 400,000 firms | Firms over 180 slots | Millions of slots in books | With 60 reserved for each firm | 90 | 180 |
+|---|---|---|---|---|---|
+| `market`, 12 million invoices | 5% | 26 | 35 | 45 | 78 |
+| `spot`, 12 million | 14% | 53 | 57 | 63 | 90 |
+| `market`, 30 million | 19% | 64 | 66 | 71 | 96 |
+
+**The cause.** Firms differ in size by orders of magnitude, and equal shares reserved most of the room for those who would never use it.
+
+**The fix** is in `crates/rules/src/state/room.rs`. Shares take a third of the room, and the rest is spare. A firm without a quota of its own may use spare room, and so may any book's catch-up.
+
+- Shares follow only from the operators' acts, so firms that take spare room cannot shrink them.
+- A book over its share must leave spare what one firm in 64 would need for the same, up to a sixteenth of the room. So it takes thousands of 400,000 firms to shut out a middling book. Six can shut out a new large one, whose firm then needs a quota.
+- A firm's last books are kept while it stays away. What they take beyond its share is no longer spare on the disk, or firms could fill that in turn.
+- The refusal says what the book counts for.
+
+**The tests,** in `crates/rules/src/state/tests/room.rs`: `firms_of_very_different_sizes_need_no_quotas_of_their_own`, `shares_leave_room_to_catch_up_…`, `large_hostile_books_shrink_no_share_…` and `firms_that_take_the_spare_room_in_turn_…`.
