@@ -11,3 +11,6 @@ And each server logs a hash of its state as a run closes (`crates/server/src/fin
 So a difference shows at the next close that four servers agree on, and not sooner.
 
 **The tests.** `no_cutoff_depends_on_what_a_release_knows_of_a_zones_name` in `crates/protocol/src/schedule.rs`, and the simulator's `a_server_whose_state_differs_from_its_peers_stops`.
+
+**Found in review.** A false hash counted until its seat logged another, at the next close. So two liars who had been put right or replaced, and two later ones, could stop every honest server.
+A readmission now takes it back: `the_lies_of_servers_that_have_started_again_since_stop_nobody`.

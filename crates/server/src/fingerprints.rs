@@ -30,6 +30,11 @@ impl Fingerprints {
         self.logged.insert(author, (run, hash));
     }
 
+    /// Takes back what a server has logged. Liars who have been put right since must not add up to a majority.
+    pub fn withdraw(&mut self, server: ServerId) {
+        self.logged.remove(&server);
+    }
+
     /// This server's own, unless the log has it.
     pub fn unlogged(&self, me: ServerId) -> Option<(RunId, Digest)> {
         self.own.filter(|own| self.logged.get(&me) != Some(own))
@@ -46,7 +51,13 @@ impl Fingerprints {
 
 #[cfg(test)]
 mod tests {
+    use gridlock_consensus::log::Machine;
+    use gridlock_consensus::log::blocks::BlockId;
+    use gridlock_protocol::{Limits, Schedule, encode};
+    use gridlock_rules::state::Command;
+
     use super::*;
+    use crate::replica::Replica;
 
     #[test]
     fn it_takes_four_servers_with_another_hash_or_a_later_close_to_stop_one() {
@@ -63,5 +74,20 @@ mod tests {
             ServerId::ALL[..servers].iter().for_each(|&it| fingerprints.note_logged(it, RunId(run), hash));
             assert_eq!(fingerprints.is_outvoted(RunId(3)), stops);
         }
+    }
+
+    /// Two servers lie, are cleaned or get new operators, and start again. Then two others lie, before the next close.
+    #[test]
+    fn the_lies_of_servers_that_have_started_again_since_stop_nobody() {
+        let charter = gridlock_fixtures::charter(Schedule::on_request(), Limits::default());
+        let (replica, hash) = (Replica::new(&charter), Digest([0; 32]));
+        let lie = |&liar| replica.apply(liar, &encode(&Command::Fingerprint(RunId(u64::MAX), hash)));
+        let stops = || replica.end_block(BlockId { view: 1, digest: hash }).is_err();
+        ServerId::ALL[..2].iter().for_each(lie);
+        ServerId::ALL[..2].iter().for_each(|&server| replica.readmit(server));
+        ServerId::ALL[2..4].iter().for_each(lie);
+        assert!(!stops());
+        ServerId::ALL[..2].iter().for_each(lie);
+        assert!(stops());
     }
 }

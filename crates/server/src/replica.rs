@@ -97,6 +97,7 @@ impl Machine for Replica {
     }
 
     fn readmit(&self, server: ServerId) {
+        self.fingerprints.lock().withdraw(server);
         self.state.update(|state| state.readmit(server));
     }
 
