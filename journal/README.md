@@ -29,7 +29,6 @@ Servers:
 - [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
 - [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
 
- [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 - [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)
 - [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)

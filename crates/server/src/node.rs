@@ -93,6 +93,20 @@ impl Core {
         }
     }
 
+    /// Tells the log by when this server had seen books get their fifth attestations.
+    async fn log_sightings(self: Arc<Self>) {
+        loop {
+            // The clock is read after the state.
+            let due =
+                self.replica.state.read().sighting_due(&self.enacted(), self.me, self.platform.unix_ms());
+            let ticket = due.and_then(|sighting| self.submit(&Command::Sighted(sighting)));
+            self.log.next_block().await;
+            if let Some(ticket) = ticket {
+                self.log.applied(ticket).await;
+            }
+        }
+    }
+
     /// Tells the log when the cutoff has passed by this machine's clock, and takes that back if the clock does.
     /// The clock is read only as a block is applied, so no reading waits out a stall of the log.
     async fn keep_time(self: Arc<Self>) {
@@ -178,6 +192,7 @@ impl Node {
         let mut tasks = self.core.log.tasks(engine);
         tasks.extend(self.books.tasks());
         tasks.push(("clock", self.core.clone().keep_time().boxed()));
+        tasks.push(("sightings", self.core.clone().log_sightings().boxed()));
         tasks.push(("fingerprints", self.core.clone().log_fingerprints().boxed()));
         tasks.push(("amendments", self.amendments.clone().keep_up().boxed()));
         tasks

@@ -4,7 +4,7 @@ use gridlock_consensus::log::{Machine, blocks::BlockId};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::*;
 use gridlock_rules::run::*;
-use gridlock_rules::state::{Command, State, Summary};
+use gridlock_rules::state::{Command, Sighting, State, Summary};
 use gridlock_server::replica::Replica;
 
 use crate::messages::{COOPERATIVE, round_trip};
@@ -44,7 +44,7 @@ fn histories() -> Vec<Vec<u8>> {
     let outcome = fixtures::outcome(RunId::FIRST, Digest([0; 32]));
     let book = Summary::of(crate::messages::book().header(), 0);
     let commands = [
-        Command::Stored(vec![book], 0),
+        Command::Stored(vec![book]),
         Command::Clock(1 << 40),
         Command::Close(fixtures::early_close(charter, RunId::FIRST)),
     ];
@@ -128,7 +128,9 @@ impl History {
             RESTART => replica.readmit(ServerId::ALL[usize::from(choice) % SERVERS]),
             STORE => {
                 let book = next_book(&charter, &state, choice);
-                all().for_each(|server| say(server, Command::Stored(vec![book], self.now_ms)));
+                all().for_each(|server| say(server, Command::Stored(vec![book])));
+                let sighting = Sighting { completed: u64::MAX, at_ms: self.now_ms };
+                all().for_each(|server| say(server, Command::Sighted(sighting)));
             }
             PASS_TIME => {
                 self.now_ms += HOUR_MS * i64::from(choice);

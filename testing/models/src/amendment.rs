@@ -143,7 +143,7 @@ impl Model for Amend {
                 world.at_the_close = Some((before.replica.enactments().len(), self.is_audited(&world)?));
             }
             Action::Attest { is_the_seat, epoch } => {
-                let stored = Command::Stored(vec![self.books[epoch]], 0);
+                let stored = Command::Stored(vec![self.books[epoch]]);
                 speakers(is_the_seat).for_each(|id| world.replica.apply(charter, id, stored.clone()));
                 world.admitted_in = world.admitted_in.or(self.admitted(&world).map(|_| enacted.epoch()));
             }

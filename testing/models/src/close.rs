@@ -1,11 +1,13 @@
 //! Promise 2: the cutoff, and no server's word, decides which run a book is in. And a run has one input.
 //!
-//! A firm sends one book before the cutoff, and another after it. An honest server reads its clock as it attests, and
-//! the entry reaches the log at any later time. A liar gives a time too early or too late, and may change its mind.
+//! A firm sends one book before the cutoff, and another after it. An honest server reads its clock once it has seen
+//! five attestations, and the entry reaches the log at any later time. A liar gives a time too early or too late, and may change its mind.
 
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{BookId, Charter, CutoffRule, Limits, RunId, Schedule, ScheduleMode, ServerId};
-use gridlock_rules::state::{Command, Summary};
+use gridlock_protocol::{
+    BookId, Charter, CutoffRule, Limits, QUORUM, RunId, Schedule, ScheduleMode, ServerId,
+};
+use gridlock_rules::state::{Command, Sighting, Summary};
 use jiff::civil::Time;
 use stateright::{Model, Property};
 
@@ -17,7 +19,7 @@ const LIARS: usize = 2;
 const HOUR_MS: i64 = 3_600_000;
 const LATE_BOOK_IS_OUT: &str = "a book that was sent after the cutoff is not in the run";
 const LATE_COMPLETION_IS_OUT: &str =
-    "a book that is completed once the cutoff is known to have passed is not in the run";
+    "a book that gets its fifth attestation after the cutoff is not in the run";
 const NOT_EARLY: &str = "no run closes before its cutoff";
 
 /// Cutoffs are at midnight.
@@ -38,7 +40,7 @@ impl Day {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
-    /// An honest server dates its attestation by the last reading that it logged, and not by its clock.
+    /// An honest server dates its sighting by the last reading that it logged, and not by its clock.
     StaleDates,
     /// The log does not check who signed an entry, so liars can tell the time for anybody.
     ForgedReadings,
@@ -58,17 +60,19 @@ struct Server {
     is_liar: bool,
     /// Its last, until the run closes.
     reading: Option<Day>,
-    attestations: [Option<i64>; 2],
+    sighting: Option<Sighting>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct World {
     state: Anonymous,
     servers: Unordered<Server>,
+    /// How many servers hold each book while it is pending. Which they are plays no part in its date.
+    holders: [usize; 2],
     today: Day,
     was_saved_in_time: bool,
-    /// Whether the early book was still unsaved when four honest servers had told the log that the cutoff has passed.
-    was_left_too_late: bool,
+    /// Whether the early book had five attestations before the cutoff.
+    was_complete_in_time: bool,
     /// The first run's books, as they were when it closed.
     input: Option<Vec<BookId>>,
 }
@@ -81,7 +85,13 @@ impl World {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Attest { server: ServerId, sent: Day, dated: Day },
+    /// One more server stores the book that was sent on this day.
+    Attest(Day),
+    Sight {
+        server: ServerId,
+        completed: u64,
+        dated: Day,
+    },
     TellTime(ServerId, Day),
     Midnight,
 }
@@ -120,13 +130,21 @@ impl Model for Close {
         ServerId::ALL
             .into_iter()
             .for_each(|id| state.apply(&self.charter, id, Command::Clock(today.noon_ms())));
-        let server = |index| Server { is_liar: index < LIARS, reading: Some(today), attestations: [None; 2] };
+        let server = |index| Server { is_liar: index < LIARS, reading: Some(today), sighting: None };
         let servers = Unordered(std::array::from_fn(server));
-        let empty =
-            World { state, servers, today, was_saved_in_time: false, was_left_too_late: false, input: None };
-        let attest =
-            |world, server| self.next_state(&world, Action::Attest { server, sent: today, dated: today });
-        let saved = ServerId::ALL.into_iter().try_fold(empty.clone(), attest);
+        let empty = World {
+            state,
+            servers,
+            today,
+            holders: [0; 2],
+            was_saved_in_time: false,
+            was_complete_in_time: false,
+            input: None,
+        };
+        let attestations = [Action::Attest(today); QUORUM];
+        let sightings = ServerId::ALL.map(|server| Action::Sight { server, completed: 1, dated: today });
+        let mut saving = attestations.into_iter().chain(sightings);
+        let saved = saving.try_fold(empty.clone(), |world, action| self.next_state(&world, action));
         [empty].into_iter().chain(saved.filter(|_| !self.sent.contains(&today))).collect()
     }
 
@@ -136,23 +154,32 @@ impl Model for Close {
                 Server { is_liar: server.is_liar || self.flaw == Some(Flaw::ForgedReadings), ..*server };
             let readings = Self::dates(&speaker, world.today, world.today).into_iter();
             actions.extend(readings.filter(|_| world.input.is_none()).map(|day| Action::TellTime(id, day)));
-            for &sent in self.sent.iter().filter(|&&sent| sent <= world.today) {
+            for completed in 1..=world.state.replica.undated().completed().unwrap_or(0) {
+                let is_early = completed == 1 && world.was_complete_in_time;
+                let since = if is_early { BeforeTheCutoff } else { AfterTheCutoff };
                 let dates = match self.flaw {
                     Some(Flaw::StaleDates) => Vec::from_iter(server.reading),
-                    _ => Self::dates(server, sent, world.today),
+                    _ => Self::dates(server, since, world.today),
                 };
-                actions.extend(dates.into_iter().map(|dated| Action::Attest { server: id, sent, dated }));
+                actions.extend(dates.into_iter().map(|dated| Action::Sight { server: id, completed, dated }));
             }
         }
+        let sent =
+            self.sent.iter().filter(|&&sent| sent <= world.today && world.holders[sent as usize] < QUORUM);
+        actions.extend(sent.map(|&sent| Action::Attest(sent)));
         actions.extend((world.today == BeforeTheCutoff).then_some(Action::Midnight));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         let mut world = before.clone();
         match action {
-            Action::Attest { server, sent, dated } => {
-                let stored = Command::Stored(vec![self.books[sent as usize]], dated.noon_ms());
-                world.state.apply(&self.charter, server, stored);
+            Action::Attest(sent) => {
+                let server = ServerId::ALL[world.holders[sent as usize]];
+                world.state.apply(&self.charter, server, Command::Stored(vec![self.books[sent as usize]]));
+            }
+            Action::Sight { server, completed, dated } => {
+                let sighting = Sighting { completed, at_ms: dated.noon_ms() };
+                world.state.apply(&self.charter, server, Command::Sighted(sighting));
             }
             Action::TellTime(server, day) => {
                 world.state.apply(&self.charter, server, Command::Clock(day.noon_ms()));
@@ -162,12 +189,13 @@ impl Model for Close {
         }
         world.was_saved_in_time |=
             world.today == BeforeTheCutoff && self.has_receipts(&world, BeforeTheCutoff);
-        let know =
-            world.servers.iter().filter(|server| !server.is_liar && server.reading == Some(AfterTheCutoff));
-        world.was_left_too_late |= know.count() >= 4 && !self.has_receipts(&world, BeforeTheCutoff);
+        let holders =
+            |book: usize| ServerId::ALL.iter().filter(|&&id| world.state.attestations(id)[book]).count();
+        world.holders = [0, 1].map(holders);
+        world.was_complete_in_time |= world.today == BeforeTheCutoff && world.holders[0] >= QUORUM;
         world.input = before.input.clone().or_else(|| self.input(&world));
         for (id, server) in ServerId::ALL.into_iter().zip(world.servers.iter_mut()) {
-            server.attestations = world.state.attestations(id);
+            server.sighting = world.state.replica.undated().sighting_by(id);
             server.reading = server.reading.filter(|_| world.input.is_none());
         }
         Some(world)
@@ -182,7 +210,7 @@ impl Model for Close {
                 world.book_in_first_run() != Some(model.books[1])
             }),
             Property::always(LATE_COMPLETION_IS_OUT, |model: &Self, world: &World| {
-                !world.was_left_too_late || world.book_in_first_run() != Some(model.books[0])
+                world.was_complete_in_time || world.book_in_first_run() != Some(model.books[0])
             }),
             Property::always(
                 "a book that was saved before the cutoff is in the run",

@@ -88,7 +88,7 @@ impl Intake {
         let admitted = self.admitted(world);
         for id in ServerId::ALL {
             let server = &mut world.servers[id.index()];
-            server.has_attested = world.state.attestations(id).map(|time| time.is_some());
+            server.has_attested = world.state.attestations(id);
             for (book, holds) in server.holds.iter_mut().enumerate() {
                 let is_pending = server.has_attested[book] && self.flaw != Some(Flaw::ErasesPendingBooks);
                 *holds &= admitted[book] || is_pending;
@@ -143,7 +143,7 @@ impl Model for Intake {
             Action::Attest(id, book) => {
                 let server = &mut world.servers[id.index()];
                 server.holds[book] = server.health != Health::Lying;
-                world.state.apply(charter, id, Command::Stored(vec![self.books[book]], 0));
+                world.state.apply(charter, id, Command::Stored(vec![self.books[book]]));
             }
             Action::Wipe(id) => {
                 let server = &mut world.servers[id.index()];

@@ -12,7 +12,7 @@ use gridlock_protocol::{
     SecretKey, ServerId,
 };
 use gridlock_rules::run::{Outcome, Roster, RunStage, Vote};
-use gridlock_rules::state::{Command, Summary};
+use gridlock_rules::state::{Command, Sighting, Summary};
 use jiff::civil::Time;
 use stateright::{Model, Property};
 
@@ -137,7 +137,8 @@ impl Refreshes {
         let accounts_for = if leaves_out_a_run { earlier()? } else { published };
         let (id, epoch, now_ms) = (BookId([sequence as u8; 32]), charter.epoch(), world.noon_ms(is_late));
         let book = Summary { id, sequence, accounts_for, epoch, ..self.book };
-        world.say(&charter, |_| Command::Stored(vec![book], now_ms));
+        world.say(&charter, |_| Command::Stored(vec![book]));
+        world.say(&charter, |_| Command::Sighted(Sighting { completed: u64::MAX, at_ms: now_ms }));
         world.books.insert(id, Sealed { seeds: Seeds { refresh: None, epoch }, has_slots: true });
         (sequence <= self.books && world.kept().any(|kept| kept == id)).then_some(())
     }

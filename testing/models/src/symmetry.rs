@@ -39,9 +39,9 @@ impl Anonymous {
         self.replica.firm(self.books[0].firm).unwrap()
     }
 
-    /// For each book, the time of the server's attestation, if that is waiting for others.
-    pub fn attestations(&self, server: ServerId) -> [Option<i64>; 2] {
-        self.books.map(|book| self.firm().stored_at_ms(server, book.id))
+    /// For each book, whether the server's attestation is waiting for others.
+    pub fn attestations(&self, server: ServerId) -> [bool; 2] {
+        self.books.map(|book| self.firm().is_pending_at(server, book.id))
     }
 
     fn note_order(&mut self) {

@@ -124,7 +124,7 @@ fn two_liars_and_a_fast_clock_cannot_make_a_book_late() {
     });
 }
 
-/// Two servers are down, and the other five are split. They are asked again, and by then four agree.
+/// Two servers are down, and the other five are split. Then a third and a fourth clock pass the cutoff.
 #[test]
 fn a_book_on_which_the_clocks_disagree_is_saved_once_they_agree() {
     simulate(26, 0, async |world| {
@@ -138,9 +138,9 @@ fn a_book_on_which_the_clocks_disagree_is_saved_once_they_agree() {
 }
 
 /// One server is down, and the others' clocks pass the cutoff at these seconds. While three have passed it and
-/// three have not, no four agree on a book's run. The book then waits for the close, which takes the fifth clock.
+/// three have not, no four agree on a book's run. The book then waits for the fourth clock.
 #[test]
-fn a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fifth() {
+fn a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fourth() {
     for (seed, passes_at) in (40..).zip([[4, 4, 4, 4, 4, 4], [2, 3, 9, 9, 9, 30], [2, 3, 4, 8, 12, 30]]) {
         simulate(seed, 0, async |world| {
             let honest = start(world).await;
@@ -157,8 +157,8 @@ fn a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fifth() {
                 }
             }
             waits.sort_unstable();
-            let (longest, split_s) = (waits.pop().unwrap(), (passes_at[4] - passes_at[2]) as u64);
-            // Besides the split, it waits for an idle log's next block, at which the fifth server reads its clock.
+            let (longest, split_s) = (waits.pop().unwrap(), (passes_at[3] - passes_at[2]) as u64);
+            // Besides the split, it waits for an idle log's next block, at which the fourth server reads its clock.
             assert!((split_s.saturating_sub(1)..split_s + 3).contains(&longest), "{longest} s");
             assert!(waits.iter().all(|&seconds| seconds < 2), "{waits:?}");
         });

@@ -39,7 +39,7 @@ pub async fn make_false_commands(world: Arc<World>, node: Node) {
         let command = match rng.below(4) {
             0 => {
                 let phantom = fixtures::book(charter, &fixtures::firm(0, 0).1, 1000, None, 4);
-                Command::Stored(vec![Summary::of(phantom.header(), 0)], 0)
+                Command::Stored(vec![Summary::of(phantom.header(), 0)])
             }
             1 => Command::Enrol(fixtures::endorsed(
                 charter,

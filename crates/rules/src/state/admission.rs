@@ -7,7 +7,7 @@ use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal
 use serde::{Deserialize, Serialize};
 
 use super::calendar::Period;
-use super::{BookKey, Changed, Firm, SMALL_BOOK_BYTES, State, Summary};
+use super::{BookKey, Changed, Firm, SMALL_BOOK_BYTES, Sighting, State, Summary};
 
 /// How many of the latest runs a new book may leave out. Each adds an old book and a statement to the run.
 const MAX_BRIDGED_RUNS: u32 = 10;
@@ -46,49 +46,57 @@ impl State {
         charter: &Charter,
         author: ServerId,
         book: Summary,
-        now_ms: i64,
     ) -> Vec<FirmTag> {
         if self.verdict(charter, &book) != Ok(None) {
             return Vec::new();
         }
         let mut changed = self.make_room_for_word(author, &book);
-        self.firms.entry(book.firm).and_modify(|firm| {
-            firm.count_holder(author, book, now_ms);
-            firm.redate_pending(self.calendar.earliest_dates_ms());
-        });
-        changed.extend(self.try_to_admit(charter, book.firm));
+        if self.firms.get_mut(&book.firm).is_some_and(|firm| firm.count_holder(author, book)) {
+            self.undated.push(book.key());
+            changed.extend(self.admit_dated(charter));
+        }
         changed
     }
 
-    /// After the cutoff has changed, admits the books on whose run their holders' clocks did not agree.
-    pub(super) fn admit_undecided(&mut self, charter: &Charter) -> Changed {
-        let undecided = self.firms.iter().filter(|(_, firm)| !firm.held_by_five().is_empty());
-        let undecided: Vec<_> = undecided.map(|(&tag, _)| tag).collect();
-        undecided.iter().for_each(|&tag| _ = self.try_to_admit(charter, tag));
-        if undecided.is_empty() { Changed::Runs } else { Changed::Everything }
+    /// What `server` should tell the log at this time of the books that wait for their date, unless it has.
+    pub fn sighting_due(&self, charter: &Charter, server: ServerId, now_ms: i64) -> Option<Sighting> {
+        let sighting = Sighting { completed: self.undated.completed()?, at_ms: now_ms };
+        let gist =
+            |it: Sighting| (it.completed, self.calendar.period_of(&charter.terms().schedule, it.at_ms));
+        (self.undated.sighting_by(server).map(gist) != Some(gist(sighting))).then_some(sighting)
     }
 
-    /// Five attestations to one book are its availability certificate. It admits the book, for the run
-    /// that their clocks show it to be in time for. Gives the firm if it has such a book.
-    fn try_to_admit(&mut self, charter: &Charter, tag: FirmTag) -> Option<FirmTag> {
-        let firm = self.firms.get(&tag)?;
-        let (book, period, run) = firm.held_by_five().into_iter().find_map(|(book, readings_ms)| {
-            let period = self.calendar.period_of_book(&charter.terms().schedule, readings_ms)?;
-            let run = match period {
-                Period::OpenRun => self.open,
-                Period::NextRun => self.open.next(),
-                Period::Later => return None,
-            };
-            (self.verdict_for(charter, &book, run) == Ok(None)).then_some((book, period, run))
-        })?;
-        if period == Period::NextRun {
+    /// Five attestations to one book are its availability certificate. It admits the book, for the run that it
+    /// was in time for by the clocks of those who have seen it. Gives the firms whose books are so decided on.
+    pub(super) fn admit_dated(&mut self, charter: &Charter) -> Vec<FirmTag> {
+        let (schedule, mut decided) = (&charter.terms().schedule, Vec::new());
+        while let Some(((tag, id), period)) = self
+            .undated
+            .pop(|times_ms| self.calendar.period_of_book(schedule, times_ms).filter(|&it| it < Period::Later))
+        {
+            let run = if period == Period::OpenRun { self.open } else { self.open.next() };
+            if let Some(book) = self.firms.get_mut(&tag).and_then(|firm| firm.take_complete(id))
+                && self.verdict_for(charter, &book, run) == Ok(None)
+            {
+                self.admit(charter.limits(), book, run);
+            }
+            decided.push(tag);
+        }
+        decided
+    }
+
+    /// The same, after the cutoff has changed.
+    pub(super) fn admit_undecided(&mut self, charter: &Charter) -> Changed {
+        if self.admit_dated(charter).is_empty() { Changed::Runs } else { Changed::Everything }
+    }
+
+    fn admit(&mut self, limits: &Limits, book: Summary, run: RunId) {
+        if run > self.open {
             self.calendar.note_late_book();
         }
-        let limits = charter.limits();
-        self.change_firm(limits, tag, |state| {
-            state.firms.entry(tag).and_modify(|firm| firm.admit(book, run, limits.book_expiry_runs));
+        self.change_firm(limits, book.firm, |state| {
+            state.firms.entry(book.firm).and_modify(|firm| firm.admit(book, run, limits.book_expiry_runs));
         });
-        Some(tag)
     }
 
     /// The oldest give way, and not the newest, so that books which never reach five cannot shut others out.
@@ -103,13 +111,10 @@ impl State {
         displaced.into_iter().map(|(tag, _)| tag).collect()
     }
 
-    /// Voids all books that are not admitted, except those that wait only for further overdue closes. True if
-    /// there were any.
-    pub(super) fn void_pending(&mut self, charter: &Charter) -> bool {
-        let (calendar, schedule) = (&self.calendar, &charter.terms().schedule);
-        let waits = |readings_ms| calendar.period_of_book(schedule, readings_ms) == Some(Period::Later);
+    /// Voids all books that are not admitted, except those that wait only for their date. True if there were any.
+    pub(super) fn void_pending(&mut self) -> bool {
         self.attested = Default::default();
-        self.firms.values_mut().fold(false, |any, firm| firm.void_pending(waits) | any)
+        self.firms.values_mut().fold(false, |any, firm| firm.void_pending(true) | any)
     }
 
     /// Where a book stands: admitted, `None` if five attestations would admit it now, or refused.

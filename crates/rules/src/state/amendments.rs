@@ -95,7 +95,8 @@ impl State {
         if let Ok(Some(seat)) = charter.check_successor(terms) {
             // Nothing that the former operator has said may count toward anything further.
             self.calendar.withdraw(seat);
-            self.firms.values_mut().for_each(|firm| _ = firm.void_pending(|_| false));
+            self.undated.withdraw(seat);
+            self.firms.values_mut().for_each(|firm| _ = firm.void_pending(false));
             self.runs.replace_operator(seat);
             self.want_refresh();
             self.amendments.unaware = ServerId::ALL.into_iter().filter(|&other| other != seat).collect();
@@ -109,6 +110,8 @@ impl State {
         self.firms.values_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));
         self.set_last_runs(&amended, open_run);
         self.count_open_run(&amended);
+        // There may be no cutoff any more.
+        self.admit_dated(&amended);
         Some(amended)
     }
 }

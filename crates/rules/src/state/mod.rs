@@ -6,6 +6,7 @@
 mod admission;
 mod amendments;
 mod calendar;
+mod dating;
 mod firm;
 mod night;
 mod refresh;
@@ -26,6 +27,7 @@ use gridlock_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
+pub use self::dating::{Sighting, Undated};
 use self::firm::Horizon;
 pub use self::firm::{
     Admitted, BookKey, Firm, PENDING_A_SERVER, SLOTS_AN_ACCOUNT, SMALL_BOOK_BYTES, Summary, counted_slots,
@@ -38,8 +40,8 @@ pub const BOOKS_AN_ENTRY: usize = 4096;
 /// What a server can say in the log. Variants are only ever added at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// These books, and my seeds of them, are on my disk at this time, which is given as for `Clock`.
-    Stored(Vec<Summary>, i64),
+    /// These books, and my seeds of them, are on my disk.
+    Stored(Vec<Summary>),
     /// The operators have signed this.
     Enrol(Endorsed<Enrolment>),
     /// Five operators have signed this.
@@ -58,6 +60,8 @@ pub enum Command {
     Refresh(Endorsed<Refresh>),
     /// My state had this hash when this run had just closed. That changes no state, and is for peers to compare.
     Fingerprint(RunId, Digest),
+    /// I have seen books that five servers hold, by this time.
+    Sighted(Sighting),
 }
 
 /// What an entry may have changed.
@@ -86,6 +90,7 @@ pub struct State {
     room: room::Room,
     /// For each server, the large books that it may be holding for want of five attestations.
     attested: [admission::Attested; ServerId::COUNT],
+    undated: Undated,
     /// The runs that are closed, and waiting, in progress or still kept.
     closed: BTreeMap<RunId, ClosedRun>,
     /// The runs that the operators gave up. They set nothing off, so no book has missed them.
@@ -112,6 +117,7 @@ impl Default for State {
             outline_of_open: Outline::default(),
             room: Default::default(),
             attested: Default::default(),
+            undated: Undated::default(),
             closed: BTreeMap::new(),
             abandoned: BTreeSet::new(),
             refreshes: Default::default(),
@@ -125,16 +131,20 @@ impl State {
     pub fn apply(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
         let open = self.open;
         let changed = self.apply_command(charter, author, command);
-        let has_voided = self.open != open && self.void_pending(charter);
+        let has_voided = self.open != open && self.void_pending();
         if has_voided { Changed::Everything } else { changed }
     }
 
     fn apply_command(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
         match command {
-            Command::Stored(books, _) if books.len() > BOOKS_AN_ENTRY => Changed::Firms(Vec::new()),
-            Command::Stored(books, now_ms) => Changed::Firms(
-                books.iter().flat_map(|&book| self.count_stored(charter, author, book, now_ms)).collect(),
+            Command::Stored(books) if books.len() > BOOKS_AN_ENTRY => Changed::Firms(Vec::new()),
+            Command::Stored(books) => Changed::Firms(
+                books.iter().flat_map(|&book| self.count_stored(charter, author, book)).collect(),
             ),
+            Command::Sighted(sighting) => {
+                self.undated.count(author, sighting);
+                Changed::Firms(self.admit_dated(charter))
+            }
             Command::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
                 self.enrol_all(charter, members)
@@ -199,10 +209,11 @@ impl State {
     }
 
     /// A server that has restarted may have lost its disk, so its attestation to a pending book no longer
-    /// counts. Nor does its reading of the clock.
+    /// counts. Nor do its readings of the clock.
     pub fn readmit(&mut self, server: ServerId) {
         self.amendments.unaware.remove(&server);
         self.calendar.withdraw(server);
+        self.undated.withdraw(server);
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
     }
 
@@ -274,6 +285,11 @@ impl State {
     /// When the open run closes.
     pub fn calendar(&self) -> &Calendar {
         &self.calendar
+    }
+
+    /// The books that wait for their date.
+    pub fn undated(&self) -> &Undated {
+        &self.undated
     }
 
     fn enrol_all(&mut self, charter: &Charter, members: &[Member]) -> Changed {

@@ -96,14 +96,11 @@ impl Books {
         Ok(summary)
     }
 
-    /// If we told the log before the last cutoff, we tell it again, since the book may be waiting for that.
     fn is_known_to_the_log(&self, summary: &Summary) -> bool {
-        let (core, state) = (&self.core, self.core.replica.state.read());
-        let period = |ms| state.calendar().period_of(&core.enacted().terms().schedule, ms);
-        let is_current = |then_ms| period(then_ms) == period(core.platform.unix_ms());
-        state.firm(summary.firm).is_ok_and(|firm| {
-            firm.book(summary.id).is_some() || firm.stored_at_ms(core.me, summary.id).is_some_and(is_current)
-        })
+        let state = self.core.replica.state.read();
+        state
+            .firm(summary.firm)
+            .is_ok_and(|firm| firm.book(summary.id).is_some() || firm.is_pending_at(self.core.me, summary.id))
     }
 
     /// Tells the log of the stored books, thousands under one signature.
@@ -119,8 +116,7 @@ impl Books {
                 .unlogged
                 .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
             if !batch.is_empty()
-                && let Some(ticket) =
-                    self.core.submit(&Command::Stored(batch.clone(), self.core.platform.unix_ms()))
+                && let Some(ticket) = self.core.submit(&Command::Stored(batch.clone()))
             {
                 self.core.log.applied(ticket).await;
             }

@@ -92,7 +92,7 @@ fn costly_payloads(node: &Node) -> impl Iterator<Item = Bytes> + use<> {
         }
         let id = BookId(std::array::from_fn(|_| fastrand::u8(..)));
         let phantom = |&book: &Summary| Summary { id, sequence: book.sequence + 1, ..book };
-        Some(encode(&Command::Stored(books.iter().map(phantom).collect(), i64::MIN)).into())
+        Some(encode(&Command::Stored(books.iter().map(phantom).collect())).into())
     })
 }
 
