@@ -25,4 +25,4 @@ Room runs out if books with their catch-up fill the run, or if the operators hav
 A firm may have had another book in each waiting run, and each holds setoffs that the new book needs, so no rule of admission can bound that. A catch-up that read one old book at a time from the disk would.
 That changes how a run takes and checks its input, and has not been built.
 
-**The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, which asserted that books within their quotas are refused.
+**The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, most of which asserted that books within their quotas are refused.

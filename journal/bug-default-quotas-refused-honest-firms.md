@@ -18,8 +18,8 @@ These figures are calculated from generated economies of a tenth the size. The c
 **The fix** is in `crates/rules/src/state/room.rs`. Shares take a third of the room, and the rest is spare. A firm without a quota of its own may use spare room, and so may any book's catch-up.
 
 - Shares follow only from the operators' acts, so firms that take spare room cannot shrink them.
-- A book over its share must leave spare what one firm in 64 would need for the same, up to a sixteenth of the room. So it takes thousands of 400,000 firms to shut out a middling book. Six can shut out a new large one, whose firm then needs a quota.
+- The last sixteenth of the room is given out in 256ths of what is left, much as before quotas were reserved. So it takes hundreds of firms to shut out a middling book. Six can shut out a new large one, whose firm then needs a quota.
 - A firm's last books are kept while it stays away. What they take beyond its share is no longer spare on the disk, or firms could fill that in turn.
 - The refusal says what the book counts for.
 
-**The tests,** in `crates/rules/src/state/tests/room.rs`: `firms_of_very_different_sizes_need_no_quotas_of_their_own`, `shares_leave_room_to_catch_up_…`, `large_hostile_books_shrink_no_share_…` and `firms_that_take_the_spare_room_in_turn_…`.
+**The tests,** in `crates/rules/src/state/tests/room.rs`: `firms_of_very_different_sizes_need_no_quotas_of_their_own`, `shares_leave_room_to_catch_up_…`, `a_hundred_firms_shrink_no_share_…` and `firms_that_take_the_spare_room_in_turn_…`.

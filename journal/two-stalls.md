@@ -17,7 +17,7 @@ With one server down, a firm sent book after book across the nightly cutoff. The
 Every slow save began within a second after the third of the six clocks passed the cutoff, and ended within two after the fifth did. The log made blocks throughout.
 Three servers had stored the book before the cutoff by their clocks, and three after it, so no four agreed on its run, and it waited for the close. That is [the rule](../docs/cutoffs.md#while-a-close-is-late),
 and the wait is as long as the clocks disagree. We left it. A server could attest again as soon as its own clock passes the cutoff, which would end the wait at the fourth clock and not the fifth, and gain nothing where clocks are synchronised.
-`a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fifth` now holds the system to this, and to no wait at all when the clocks agree.
+Since [books are dated by sightings](bug-books-in-the-wrong-run.md) it does end at the fourth. `a_save_waits_at_a_cutoff_only_from_the_third_of_six_clocks_to_the_fourth` holds the system to this, and to no wait at all when the clocks agree.
 
 ## Five voters whose bans differ
 

@@ -248,7 +248,7 @@ fn two_liars_move_no_book_across_the_cutoff() {
 }
 
 #[test]
-#[ignore = "150 times the states of the test above"]
+#[ignore = "many times the states of the test above"]
 fn nor_can_they_with_two_books_under_way() {
     assert_holds(Close::new(&[BeforeTheCutoff, AfterTheCutoff], None));
 }

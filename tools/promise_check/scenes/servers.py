@@ -372,9 +372,9 @@ def book_that_does_not_fit_in_memory(c):
     """A server that takes over 550 MiB is killed and started again. The operators then do all that the guides offer."""
     c.open()
     a, _ = save_a_circle(c)
-    [hostile] = c.enrol("H", quota=1 << 20)
+    [hostile] = c.enrol("H", quota=1 << 22)
     c.need(hostile("padding", "--at-least", 500_000, "--hide-partners"))
-    hostile.send(bills(hostile, 1))
+    c.need(hostile.send(bills(hostile, 1)))
     c.supervise()
     kills = []
 

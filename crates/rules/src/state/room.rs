@@ -13,11 +13,11 @@ use super::{Firm, State};
 
 /// Shares take one part in so many. Firms differ so much in size that a month end would not fit beside larger ones.
 const PARTS_FOR_SHARES: u64 = 3;
-/// A book over its share leaves spare what one firm in so many would need for the same, so that a few large books do
-/// not shut out many middling ones.
-const FIRMS_A_LIKE_BOOK: u64 = 64;
-/// But no more than one part in so many of all the room.
-const PARTS_LEFT_SPARE: u64 = 16;
+/// Books over their shares leave one part in so many of the room spare, as a reserve for middling ones.
+const PARTS_FOR_THE_RESERVE: u64 = 16;
+/// A book may take one part in so many of what is left of that (Choudhury and Hahne's dynamic threshold), so that a
+/// hundred firms leave two thirds of it.
+const PARTS_OF_THE_RESERVE: u64 = 256;
 
 /// How the room is divided. All is in [counted slots](super::Summary::counted_slots).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,9 +79,9 @@ impl State {
         }
         let (firms, own, all) = (self.firms.len(), self.claim(limits, firm), self.room.claimed);
         let room = limits.run_slots(firms);
-        let left_spare = (room / PARTS_LEFT_SPARE).min(slots * firms as u64 / FIRMS_A_LIKE_BOOK);
+        let (spare, more) = (room.saturating_sub(all.reserved), slots.saturating_sub(own.reserved));
         slots <= firm.member.quota(limits, u32::MAX).into()
-            && all.reserved + slots.saturating_sub(own.reserved) + left_spare <= room
+            && more <= spare.saturating_sub(room / PARTS_FOR_THE_RESERVE).max(spare / PARTS_OF_THE_RESERVE)
             && all.kept + slots.saturating_sub(own.kept) <= limits.kept_slots(firms)
     }
 

@@ -184,16 +184,17 @@ fn firms_of_very_different_sizes_need_no_quotas_of_their_own() {
 }
 
 #[test]
-fn large_hostile_books_shrink_no_share_and_leave_room_for_middling_ones() {
-    let mut coop = Cooperative::with_quotas(cap(200 * 180), &[SHARE; 200]);
-    for run in 1..=3 {
-        for hostile in 10..200 {
-            let sizes = std::iter::successors(Some(36_000), |slots| Some(slots * 15 / 16));
-            _ = sizes.take_while(|&slots| slots > 400).find(|&slots| coop.send(hostile, slots).is_ok());
-        }
-        assert_eq!((coop.quota(0), coop.send(run, 212)), (60, Ok(Some(run.into()))));
-        coop.night();
+fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it() {
+    let mut coop = Cooperative::with_quotas(Limits::default(), &[SHARE; 101]);
+    let idle = coop.firm(0).clone();
+    coop.state.firms.extend((101..400_000).map(|tag| (gridlock_book::FirmTag(tag), idle.clone())));
+    coop.state.divide_room(coop.charter.limits());
+    for hostile in 1..=100 {
+        let mut sizes = std::iter::successors(Some(1 << 23), |slots| Some(slots / 10 * 9));
+        sizes.find(|&slots| coop.send(hostile, slots).is_ok());
     }
+    coop.close();
+    assert_eq!((coop.quota(0), coop.send(0, 40 * 180)), (60, Ok(Some(2))));
 }
 
 /// Each firm's last book is kept with its last statement.
@@ -306,7 +307,7 @@ fn an_amended_expiry_holds_for_standing_books_and_revives_none() {
     }
 }
 
-/// Random sequences of sendings, closes, abandonments, enrolments and cuts.
+/// Random sequences of sendings, some of them stale, closes, abandonments, enrolments and cuts.
 #[test]
 fn whatever_happens_the_sums_are_right_and_a_run_fits() {
     const CAP: u32 = 600;
@@ -324,6 +325,12 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
                     _ = coop.set_quota(firm % (enrolled + 1), if size < 128 { SHARE } else { size.into() })
                 }
                 (5, _) => _ = coop.amend(|it| it.limits.book_expiry_runs = 1 + u32::from(size % 3)),
+                (6, _) => {
+                    let book = coop.padded(firm % enrolled, u32::from(size).max(8));
+                    let accounts_for =
+                        book.accounts_for.map(|run| RunId(run.0 - u64::from(size % 3).min(run.0 - 1)));
+                    _ = coop.store(&ALL, Summary { accounts_for, ..book });
+                }
                 _ => {
                     let is_behind = coop.state.open_run().0 > coop.state.first_undecided().0 + 1;
                     let quota = coop.quota(firm % enrolled).max(8);
