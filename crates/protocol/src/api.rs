@@ -316,7 +316,7 @@ pub enum Refusal {
     Unauthorised,
     /// The book has more slots than the firm may use.
     #[error(
-        "the book counts as {slots} slots, and the firm's quota is {max_slots}: ask the operators to raise it (`gridlock charter replace-key --max-slots`)"
+        "the book counts as {slots} slots, which is over the firm's quota of {max_slots} slots: ask the operators to raise it (`gridlock charter replace-key --max-slots`)"
     )]
     OverQuota {
         /// What it counts for, with its partners and its backup.
