@@ -70,6 +70,7 @@ Firms:
 - [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
 - [A PDF was read otherwise than a viewer shows it](bug-a-pdf-is-read-otherwise-than-it-is-shown.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
+- [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)

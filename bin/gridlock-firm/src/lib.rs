@@ -24,6 +24,7 @@ mod process;
 mod session;
 mod standing;
 mod taking_part;
+mod withdrawn;
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::commands::{Args, load_charter, run};

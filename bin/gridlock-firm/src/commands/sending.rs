@@ -158,8 +158,10 @@ pub struct Withdraw {
 }
 
 pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<()> {
-    let withdrawn =
-        session.firm.withdraw_invoices(named(args.counterparty.as_deref(), args.number.as_deref()))?;
+    let withdrawn = crate::withdrawn::withdraw(
+        &session.firm,
+        named(args.counterparty.as_deref(), args.number.as_deref()),
+    )?;
     let missing = format!(
         "no such invoice is listed. If withdrawing it failed before, run `{} send`",
         crate::program()

@@ -140,7 +140,7 @@ impl App {
                 self.session.list(items, booked, Earlier::Withdraw)?;
             }
             Edit::Withdraw(which) => {
-                firm.withdraw_invoices(|it| {
+                crate::withdrawn::withdraw(firm, |it| {
                     which.as_ref().is_none_or(|which| identity(which) == identity(it))
                 })?;
             }

@@ -139,3 +139,26 @@ fn watch_does_not_take_a_thiefs_word_for_what_is_booked() {
     assert!(heir.is_under_present_key(heir.saved_book().unwrap().unwrap()).unwrap());
     assert!(heir.open_invoices().unwrap().iter().all(|invoice| invoice.amount_cents <= 7000));
 }
+
+#[test]
+fn watch_does_not_send_again_what_a_person_has_withdrawn_on_either_computer() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let rows = "payable,b,1,500.00\npayable,b,2,70.00\npayable,b,3,9.00";
+    let _cluster = two_computers(&workdir, rows);
+    workdir.run("firm withdraw --dir laptop --counterparty b --number 1").unwrap();
+    workdir.run("firm recover --dir A").unwrap();
+    workdir.run("firm withdraw --dir A --counterparty b --number 2").unwrap();
+
+    // The ledger has not heard of the payments yet.
+    let export_and_watch = || {
+        let export = format!("side,counterparty,number,amount\n{rows}\npayable,b,4,1.00");
+        fs::write(dir.path().join("open.csv"), export).unwrap();
+        workdir.watch("A", "open.csv");
+        let saved = Firm::open(&dir.path().join("A")).unwrap().saved_invoices().unwrap().unwrap();
+        Vec::from_iter(saved.into_iter().map(|invoice| invoice.number))
+    };
+    assert_eq!(export_and_watch(), ["3", "4"]);
+    workdir.send("A", rows, "").unwrap();
+    assert_eq!(export_and_watch(), ["1", "2", "3", "4"]);
+}
