@@ -109,7 +109,7 @@ def measure(options, path, seed):
     counts = marks.honest.to_numpy(bool) if "honest" in marks else slice(None)
     total, best = sum(setoffs[counts].tolist()), best_total(options, path, invoices[counts])
     share = total / best if best else 1
-    notes = ["fell back"] * report["fell_back"] + ["not certified"] * (report["certified"] is False)
+    notes = ["fell back"] * (report["fell_back"] is True) + ["not certified"] * (report["certified"] is False)
     notes += [f"{report['blocks']} more blocks"] * (report["blocks"] > 0)
     if options.audit:
         notes.append(f"bound {report['upper_bound_cents'] / max(report['cleared_cents'], 1) - 1:.1e} above")

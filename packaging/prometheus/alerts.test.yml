@@ -65,18 +65,18 @@ tests:
   - name: a late run, until it is abandoned
     interval: 1m
     input_series:
-      - { series: 'gridlock_open_run', values: '8x60' }
-      - { series: 'gridlock_published_run', values: '6x60' }
-      - { series: 'gridlock_abandoned_run', values: '0x50 7x10' }
-      - { series: 'gridlock_run_strikes', values: '0x20 4x30 0x10' }
+      - { series: 'gridlock_open_run', values: '8x500' }
+      - { series: 'gridlock_published_run', values: '6x500' }
+      - { series: 'gridlock_abandoned_run', values: '0x490 7x10' }
+      - { series: 'gridlock_run_strikes', values: '0x460 4x30 0x10' }
     promql_expr_test:
       - expr: *firing
-        eval_time: 45m
+        eval_time: 485m
         exp_samples:
           - { labels: '{alertname="GridlockRunLate"}', value: 1 }
           - { labels: '{alertname="GridlockStrikes"}', value: 1 }
       - expr: *firing
-        eval_time: 55m
+        eval_time: 495m
         exp_samples: []
   - name: a missed cutoff, and a cooperative without cutoffs
     interval: 1m

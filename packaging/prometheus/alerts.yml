@@ -39,10 +39,10 @@ groups:
           guide: docs/replace-a-dead-disk.md
       - alert: GridlockRunLate
         expr: gridlock_open_run - gridlock_published_run > 1 and gridlock_open_run - gridlock_abandoned_run > 1
-        for: 40m
+        for: 8h
         labels: { severity: page }
         annotations:
-          summary: 'A run closed 40 minutes ago and is not published.'
+          summary: 'A run closed eight hours ago and is not published.'
           guide: docs/a-paused-run.md
       - alert: GridlockCutoffMissed
         expr: (gridlock_next_cutoff_timestamp_seconds > 0) < time()

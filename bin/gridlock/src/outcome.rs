@@ -23,7 +23,7 @@ pub struct Options {
     report: Option<PathBuf>,
     #[command(flatten)]
     pub mode: ModeFlags,
-    /// The cap of either mode, as in a charter. The default costs about four fixed runs.
+    /// The cap of either mode, as in a charter. The default costs at most about four fixed runs.
     #[arg(long, value_name = "N", requires = "mode", default_value_t = Limits::default().max_further_blocks)]
     pub max_blocks: u32,
     /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
@@ -115,7 +115,8 @@ impl Outcome {
             cleared_invoices,
             cleared_cents,
             upper_bound_cents,
-            fell_back: audit.map(|audit| audit.fell_back),
+            // Without a bound, nothing shows that a night was good.
+            fell_back: audit.map(|audit| audit.fell_back).filter(|&it| it || upper_bound_cents.is_some()),
             certified,
             seed: coins.to_string(),
             blocks,
@@ -163,8 +164,8 @@ impl Outcome {
                 ""
             };
             eprintln!(
-                "warning: the solver fell back: some part of the economy did not balance, or has a giant account. \
-                 The result is valid, but may be well short of the optimum.{advice}"
+                "warning: the solver fell back: some part of the economy did not balance or has a giant account, \
+                 or the bound is over 1% above the total. The result is valid, but may be well short of the optimum.{advice}"
             );
         }
     }

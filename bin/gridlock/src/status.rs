@@ -10,7 +10,7 @@ use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// What a run may take at most.
-const NIGHT_MINUTES: f64 = 40.0;
+const NIGHT_MINUTES: f64 = 480.0;
 
 /// Which cooperative to ask.
 #[derive(clap::Args)]
@@ -276,8 +276,8 @@ mod tests {
             });
             describe_forecast(agreed_forecast(&forecasts).unwrap(), &forecasts)[1..].concat()
         };
-        assert_eq!(warnings(39, 16), "");
-        assert!(warnings(41, 16).contains("40 minutes") && warnings(39, 8).contains("server 7's 8.0 GiB"));
+        assert_eq!(warnings(479, 16), "");
+        assert!(warnings(481, 16).contains("480 minutes") && warnings(479, 8).contains("server 7's 8.0 GiB"));
     }
 
     #[test]

@@ -149,8 +149,8 @@ pub struct Audit {
     pub total_cents: u128,
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
-    /// Whether the solver gave something up: some account was never seen in full inside a cell that
-    /// settled.
+    /// Whether the solver may have given much up: some account was never seen in full inside a cell that settled, or
+    /// the total is over a hundredth below the bound. The second is asked only if the job is [audited](Job::audited).
     pub fell_back: bool,
 }
 

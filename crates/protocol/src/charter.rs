@@ -166,7 +166,7 @@ impl Default for Limits {
             max_kept_megabytes: 460_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
-            // About four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
+            // At most about four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
             max_further_blocks: 4,
             refresh_every_runs: 30,
         }

@@ -1,4 +1,4 @@
-//! The step sizes of PDHG, as tables of three lengths.
+//! The step sizes of PDHG, as tables of two lengths.
 
 use std::ops::Range;
 
@@ -75,21 +75,6 @@ const STANDARD: &[StintRow] = &[
     ([-17, 0, 18], &[[5, 3, -1, 7, 4, 6, 1], [4, 4, -1, 7, 4, 6, 1], [3, 4, 0, 7, 4, 6, 1], [2, 5, 0, 7, 5, 6, 1],
         [1, 5, 0, 7, 5, 6, 1], [0, 6, 1, 7, 5, 6, 1], [0, 6, 1, 7, 6, 6, 1]]),
 ];
-
-/// The same search, for cells of up to a few thousand firms.
-#[rustfmt::skip]
-const SHORT: &[StintRow] = &[
-    ([-7, 2, 0], &[[8, 4, 6, 4, 0, 4, 1], [8, 4, 6, 4, 0, 4, 1], [7, 3, 5, 4, 0, 4, 1], [7, 3, 4, 4, 0, 4, 1]]),
-    ([-9, 1, 2], &[[8, 2, 3, 3, 0, 4, 1], [7, 2, 2, 3, 0, 4, 1], [6, 2, 2, 3, 0, 4, 1], [5, 1, 1, 3, 0, 4, 1]]),
-    ([-12, 1, 6], &[[7, 1, 0, 3, 0, 4, 1], [6, 1, 0, 3, 0, 4, 1], [5, 1, 0, 3, 0, 4, 1], [3, 1, 0, 3, 0, 4, 1]]),
-    ([-13, 1, 12], &[[6, 2, -1, 4, 0, 4, 1], [5, 2, -1, 4, 1, 5, 1], [5, 3, -1, 5, 2, 6, 1], [4, 3, 0, 5, 3, 6, 1]]),
-    ([-14, 2, 18], &[[4, 3, 0, 5, 4, 7, 1], [4, 4, 0, 5, 4, 7, 1], [4, 4, 0, 5, 5, 7, 1], [4, 4, 0, 5, 6, 7, 1]]),
-];
-
-/// Five stints of so many periods. With four, they lose about 1e-3.
-pub fn short(periods: usize) -> Vec<Stint> {
-    stints(SHORT, periods, 0)
-}
 
 /// Seven stints of so many periods. With seven, they lose a few millionths on a market.
 pub fn standard(periods: usize) -> Vec<Stint> {

@@ -41,7 +41,7 @@ pub struct Assemble {
     /// When that run stops: `fixed` (the default), or as for --nightly-mode.
     #[arg(long, value_name = "MODE", value_parser = mode)]
     month_end_mode: Option<ScheduleMode>,
-    /// The cap of `until-balanced` and `until-optimal`. The default costs about four fixed runs.
+    /// The cap of `until-balanced` and `until-optimal`. The default costs at most about four fixed runs.
     #[arg(long, value_name = "N", default_value_t = Limits::default().max_further_blocks)]
     max_blocks: u32,
     /// The auditor's public key.

@@ -229,7 +229,7 @@ fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
 fn a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
-    gridlock(dir, "generate --firms 20 --invoices 100 --chain 100 --out chain.csv");
+    gridlock(dir, "generate --firms 20 --invoices 100 --chain 400 --out chain.csv");
     let [fixed, capped, lower] = ["", " --until-optimal", " --until-optimal --max-blocks 1"]
         .map(|flags| answer(dir, &format!("rehearse --invoices chain.csv{flags}")));
     assert_eq!((&capped["certified"], &lower["blocks"]), (&json!(false), &json!(1)));

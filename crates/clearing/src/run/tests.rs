@@ -173,21 +173,54 @@ fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
     assert_eq!(names, ["ends of accounts", "open amounts", "shuffled records"]);
 }
 
+/// The first night of firms that agree on each (debtor, creditor, amount).
+fn first_night(firms: u64, invoices: &[(u64, u64, u64)], mode: Mode) -> (Job, Vec<u8>) {
+    let mut entries = vec![Vec::new(); firms as usize];
+    for (reference, &(debtor, creditor, amount_cents)) in (1..).map(ReferenceTag).zip(invoices) {
+        let entry = |side, other| Entry { side, counterparty: FirmTag(other), reference, amount_cents };
+        entries[debtor as usize].push(entry(Side::Payable, creditor));
+        entries[creditor as usize].push(entry(Side::Receivable, debtor));
+    }
+    let books =
+        Vec::from_iter(entries.iter().map(|entries| Book::lay_out(entries, Padding::default()).unwrap()));
+    let firms = (0..).zip(&books).map(|(tag, book)| Participant::up_to_date(FirmTag(tag), book.shape));
+    let job = Job { firms: firms.collect(), mode, ..night().0 };
+    (job, books.into_iter().flat_map(|book| book.bytes).collect())
+}
+
+fn finished(mut run: Run, clear: &mut Clear) -> (Audit, Output) {
+    while !run.is_done() {
+        run.step(clear).unwrap();
+    }
+    let output = run.finish();
+    (Audit::from_bytes(&output.audit.to_bytes().try_into().unwrap()), output)
+}
+
+/// Each of 100 firms in a circle owes the next two. The solves balance such a night without seeing round it, and here
+/// no pivots make up for that.
+#[test]
+fn a_night_that_balanced_far_below_its_optimum_is_not_settled_and_uses_its_blocks() {
+    let mut random = fastrand::Rng::with_seed(2);
+    let debt = |i: u64| (i / 2, (i / 2 + 1 + i % 2) % 100, (1e4 * 1e3f64.powf(random.f64())) as u64);
+    let invoices = Vec::from_iter((0..200).map(debt));
+    let clear = |mode, has_pivots: bool| {
+        let (job, input) = first_night(100, &invoices, mode);
+        let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+        run.schedule.pivots.retain(|_| has_pivots);
+        finished(run, &mut Clear::new(1))
+    };
+    let attainable = clear(Mode::Fixed, true).0.total_cents;
+    for (mode, blocks) in [(Mode::Fixed, 0), (Mode::UntilBalanced { max_blocks: 1 }, 1)] {
+        let (audit, output) = clear(mode, false);
+        assert!(100 * audit.total_cents < 99 * attainable, "this economy shows nothing");
+        assert_eq!((audit.fell_back, output.blocks), (true, blocks), "{mode:?}");
+    }
+}
+
 /// A run until it is optimal, up to the end of its distribution. Firm 0 owes firm 1 two `debts`, and is owed `back`.
 fn distributed(debts: [u64; 2], back: u64) -> (Job, Run) {
-    let invoices = [(0, 1, debts[0]), (0, 2, debts[1]), (1, 3, back)];
-    let books = [0, 1].map(|firm| {
-        let entries = invoices.map(|(debtor, reference, amount_cents)| Entry {
-            side: if debtor == firm { Side::Payable } else { Side::Receivable },
-            counterparty: FirmTag(1 - firm),
-            reference: ReferenceTag(reference),
-            amount_cents,
-        });
-        Book::lay_out(&entries, Padding::default()).unwrap()
-    });
-    let firms = (0..).zip(&books).map(|(tag, book)| Participant::up_to_date(FirmTag(tag), book.shape));
-    let job = Job { firms: firms.collect(), mode: Mode::UNTIL_OPTIMAL, ..night().0 };
-    let input = books.map(|book| book.bytes).concat();
+    let (job, input) =
+        first_night(2, &[(0, 1, debts[0]), (0, 1, debts[1]), (1, 0, back)], Mode::UNTIL_OPTIMAL);
     let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
     while !run.parts().iter().any(|id| id.name.starts_with("setoffs")) {
         run.step(&mut clear).unwrap();
@@ -199,13 +232,8 @@ fn distributed(debts: [u64; 2], back: u64) -> (Job, Run) {
 fn ending_with_parts_of(other: &Run, name: &str) -> (u128, Option<bool>) {
     let (job, run) = distributed([40, 30], 30);
     let part = |id: PartId| (id.clone(), if id.name == name { other } else { &run }.part(&id));
-    let mut run = Run::resume(&job, &run.cursor(), run.parts().into_iter().map(part).collect()).unwrap();
-    let mut clear = Clear::new(1);
-    while !run.is_done() {
-        run.step(&mut clear).unwrap();
-    }
-    let Output { audit, certified, .. } = run.finish();
-    let audit = Audit::from_bytes(&audit.to_bytes().try_into().unwrap());
+    let run = Run::resume(&job, &run.cursor(), run.parts().into_iter().map(part).collect()).unwrap();
+    let (audit, Output { certified, .. }) = finished(run, &mut Clear::new(1));
     assert!(audit.upper_bound_cents >= 60);
     (audit.total_cents, certified)
 }

@@ -3,7 +3,7 @@
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Int, Key, Leak, Scalar, Vector};
 use gridlock_graph::{Graph, Sides};
-use gridlock_solver::BoundStage;
+use gridlock_solver::{BoundStage, is_near};
 
 use super::joining::{CONFIRMED, IS_TOLD, MATCHED_RANK};
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
@@ -93,12 +93,16 @@ impl StepContext<'_, '_> {
             let holds = !(misses_flow | checked.refused());
             ending.certified = Some(self.open_one_bit(holds, Leak::Optimality)?);
         }
+        let mut fell_back = self.with_solver(&graph, |solver| solver.fell_back());
         let upper_bound = match ending.certified {
             Some(true) => checked.total().clone(),
-            _ if self.job.audited && !was_proved => self.with_solver(&graph, |solver| solver.upper_bound()),
+            _ if self.job.audited && !was_proved => {
+                let bound = self.with_solver(&graph, |solver| solver.upper_bound());
+                fell_back = fell_back | !is_near(checked.total(), &bound);
+                bound
+            }
             _ => self.machine.total(graph.capacity(Payable))?,
         };
-        let fell_back = self.with_solver(&graph, |solver| solver.fell_back());
         self.state.put_rows(AUDIT, result::audit(self.machine, &checked, &upper_bound, fell_back)?);
 
         let [is_told, is_confirmed] =

@@ -1,6 +1,6 @@
 //! Forecasts rest on an estimate of a run's cost, which must follow the circuit as that changes.
 
-use gridlock_clearing::{Mode, rehearse};
+use gridlock_clearing::{Mode, Outline, rehearse};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
 
@@ -18,5 +18,20 @@ fn the_estimate_is_within_a_quarter_of_the_counted_cost() {
                 "{mode:?}: {estimated} for {counted}. Fit `outline.rs` again"
             );
         }
+    }
+}
+
+/// By the formula of `docs/size-a-server.md`, for servers 20 ms apart on 1 Gbit/s.
+#[test]
+fn twelve_million_invoices_are_estimated_to_fit_in_eight_hours_between_far_servers() {
+    for kind in [Kind::Market, Kind::Regions, Kind::Spot] {
+        let economy = Recipe::plain(kind, 10_000, 300_000, 1).generate();
+        let (job, _) = Books::of(&economy).job(Mode::Fixed, false).unwrap();
+        let part: Outline = job.firms.iter().map(|firm| Outline::from(firm.shape)).sum();
+        let estimate = std::iter::repeat_n(part, 40).sum::<Outline>().estimate(Mode::Fixed);
+        let [sending, waiting] =
+            [estimate.and_gates as f64 * 0.18 * 12.25e-9, estimate.layers as f64 * 15.25e-3];
+        let hours = (sending.max(waiting) + sending.min(waiting) / 2.0) / 3600.0;
+        assert!(hours < 8.0, "{kind:?}: {hours} hours");
     }
 }

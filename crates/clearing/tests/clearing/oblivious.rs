@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_book::{AMOUNT_BITS, Book, Padding, read_book};
+use gridlock_book::{AMOUNT_BITS, Book, Padding, Side, read_book};
 use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
@@ -51,8 +51,8 @@ fn is_level_of_a_sort(calls: &[Call]) -> bool {
 
 /// Whether an opened table is one cycle through two stops for each firm, of which one is flagged. Its columns
 /// are the name of each row's predecessor, the flag, and the row's own name.
-fn is_tour(opened: &[u64]) -> bool {
-    let (stops, width) = (2 * FIRMS, (2 * FIRMS - 1).ilog2() as usize + 1);
+fn is_tour(opened: &[u64], firms: usize) -> bool {
+    let (stops, width) = (2 * firms, (2 * firms - 1).ilog2() as usize + 1);
     let bit = |place: usize| opened.get(place / 64).map_or(0, |word| (word >> (place % 64) & 1) as usize);
     let name =
         |row: usize, from: usize| (0..width).map(|i| bit((from + i) * stops + row) << i).sum::<usize>();
@@ -64,13 +64,13 @@ fn is_tour(opened: &[u64]) -> bool {
         && walk.iter().skip(1).position(|&name| name == 0) == Some(stops - 1)
 }
 
-/// Whether the opened outcomes of comparing all pairs of firms put them in an order without ties.
-fn is_total_order(opened: &[u64]) -> bool {
-    let mut ranks = [0; FIRMS];
-    for (place, (row, earlier)) in (0..FIRMS).flat_map(|row| (0..row).map(move |i| (row, i))).enumerate() {
+/// Whether the opened outcomes of comparing all pairs of so many rows put them in an order without ties.
+fn is_total_order(opened: &[u64], rows: usize) -> bool {
+    let mut ranks = vec![0; rows];
+    for (place, (row, earlier)) in (0..rows).flat_map(|row| (0..row).map(move |i| (row, i))).enumerate() {
         ranks[if opened[place / 64] >> (place % 64) & 1 == 1 { row } else { earlier }] += 1;
     }
-    (0..FIRMS).all(|rank| ranks.contains(&rank))
+    (0..rows).all(|rank| ranks.contains(&rank))
 }
 
 impl Tap {
@@ -160,6 +160,9 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
 fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
     let (mut recorder, mut run) = (Recorder::new(0), Run::start(job, Column::from_bytes(input)).unwrap());
     let (mut steps, mut verdicts, mut tours) = (Vec::new(), Vec::new(), 0);
+    let firms = job.firms.len();
+    let payables = job.firms.iter().map(|firm| firm.shape.accounts_on(Side::Payable)).sum::<usize>();
+    let pairs = |rows: usize| rows * (rows - 1) / 2;
     while !run.is_done() {
         let phase = run.phase();
         run.step(&mut recorder).unwrap();
@@ -167,12 +170,15 @@ fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
         if phase == "join" && is_level_of_a_sort(&calls) {
             continue;
         }
-        // Nothing else may be opened but single bits, the tours of the sweeps, and the sorts of the firms.
+        // Nothing else may be opened but single bits, the tours of forests, and the sorts of firms and of accounts.
         for (call, opened) in calls.iter().filter(|call| call.0 == "open").zip(opened) {
             match call.1[0] {
                 1 => verdicts.push(opened[0] & 1 == 1),
-                _ if is_tour(&opened) => tours += 1,
-                len if len == FIRMS * (FIRMS - 1) / 2 => assert!(is_total_order(&opened), "{phase}"),
+                _ if is_tour(&opened, firms) => tours += 1,
+                len if len == pairs(firms) => assert!(is_total_order(&opened, firms), "{phase}"),
+                len if len == pairs(payables) && phase == "splitting" => {
+                    assert!(is_total_order(&opened, payables))
+                }
                 len => panic!("{phase} opened {len} bits"),
             }
         }
@@ -187,6 +193,33 @@ fn economies_of_one_shape_make_the_same_calls() {
     let records = Vec::from_iter(economies().into_iter().map(|(job, input)| (record(&job, &input), job)));
     let ((steps, verdicts), _) = &records[0];
     assert!(steps.iter().map(Vec::len).sum::<usize>() > 5_000 && verdicts.is_empty());
+    assert!(records.iter().all(|record| *record == records[0]));
+}
+
+/// The smallest cooperative whose schedule has splitting, with so few accounts that each sort compares all pairs. It has
+/// no invoices, long circles of all sizes, or pairs that owe each other.
+fn economies_that_reach_the_splitting() -> [(Job, Vec<u8>); 3] {
+    const FIRMS: u64 = 129;
+    let circles =
+        (0..2 * FIRMS).map(|i| (i / 2, (i / 2 + 1 + i % 2) % FIRMS, (1000 + i * 7919 % 1009) << (i % 29)));
+    let pairs = (0..FIRMS - 1).map(|firm| (firm, firm ^ 1, 5));
+    [Vec::new(), circles.collect(), pairs.collect()].map(|invoices| {
+        // Our client pads each side to four slots.
+        let mut books = lay_out(&agreed(FIRMS as usize, &invoices));
+        for book in &mut books {
+            book.bytes = [&book.bytes[..2 * 24], &book.bytes[4 * 24..6 * 24]].concat();
+            book.shape = postcard::from_bytes(&[2; 4]).unwrap();
+        }
+        first_night(&books, Mode::Fixed)
+    })
+}
+
+#[test]
+fn so_they_do_where_the_schedule_has_splitting() {
+    let records = economies_that_reach_the_splitting().map(|(job, input)| (record(&job, &input), job));
+    let ((steps, verdicts), _) = &records[0];
+    let sorts_of_accounts = steps.iter().flatten().filter(|&call| *call == ("open", vec![258 * 257 / 2]));
+    assert!(sorts_of_accounts.count() > 100 && verdicts.is_empty());
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
@@ -313,6 +346,12 @@ fn so_it_does_for_solves_in_cells() {
 fn so_it_does_while_the_clustering_runs_beside_an_solve() {
     let line = Recipe::plain(Kind::Line, 70, 400, 1).generate();
     assert_backends_do_not_matter(Books::of(&line).job(Mode::Fixed, false).unwrap(), Mode::Fixed);
+}
+
+#[test]
+fn so_it_does_for_the_splitting() {
+    let [_, circles, _] = economies_that_reach_the_splitting();
+    assert_backends_do_not_matter(circles, Mode::Fixed);
 }
 
 fn assert_backends_do_not_matter((job, input): (Job, Vec<u8>), mode: Mode) {

@@ -1,8 +1,9 @@
 //! Economies on which a run has fallen far short of the largest setoff. Those that still do are expected to fail.
 
 use fastrand::Rng;
+use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::Mode;
-use gridlock_economies::generate::{Kind, Recipe};
+use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::{Economy, Row};
 
 use crate::common::*;
@@ -48,37 +49,94 @@ fn two_ahead(firms: u32, seed: u64) -> Vec<Row> {
     (0..2 * firms).map(row).collect()
 }
 
-#[test]
-#[should_panic(expected = "known bug: a dense band")]
-fn a_dense_band_of_colluders_leaves_honest_firms_four_fifths() {
-    let share = share_beside_a_dense_band(1000, 17, 100, 1);
-    assert!(share >= 0.8, "known bug: a dense band leaves honest firms {share}");
+/// Firms in a circle, each of which owes two of the next four about 1,000.00.
+fn band(firms: u32, seed: u64) -> Vec<Row> {
+    let mut random = Rng::with_seed(seed);
+    let mut rows = Vec::new();
+    for firm in 0..firms {
+        let mut steps = [1, 2, 3, 4];
+        random.shuffle(&mut steps);
+        rows.extend(
+            steps[..2].iter().map(|step| Row::new(firm, (firm + step) % firms, random.u64(40_000..200_000))),
+        );
+    }
+    rows
 }
 
 #[test]
-#[should_panic(expected = "known bug: a long circle")]
+fn a_dense_band_of_colluders_leaves_honest_firms_four_fifths() {
+    let share = share_beside_a_dense_band(1000, 17, 100, 1);
+    assert!(share >= 0.8, "{share}");
+}
+
+#[test]
 fn a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared() {
     let ring = (0..100).map(|i| Row::new(i, (i + 1) % 100, 100_000 + u64::from(i * 7919 % 20_000)));
     let taxes = (0..300).map(|i| Row::new(i / 3, 100 + i % 3, 500_000));
     let (share, _) = share(ring.chain(taxes).collect(), Mode::Fixed);
-    assert!(share >= 0.99, "known bug: a long circle clears {share}");
+    assert!(share >= 0.99, "{share}");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a settled night")]
+fn so_is_one_with_a_debt_backwards_in_every_mode() {
+    let ring = (0..300).map(|i| Row::new(i, (i + 1) % 300, 100_000 + u64::from(i * 7919 % 20_000)));
+    let rows = Vec::from_iter(ring.chain([Row::new(1, 0, 150_000)]));
+    for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 0 }, Mode::UntilOptimal { max_blocks: 0 }] {
+        assert_eq!(share(rows.clone(), mode).0, 1.0, "{mode:?}");
+    }
+}
+
+#[test]
+fn so_is_a_circle_of_giants_that_owe_still_more_elsewhere() {
+    let market = Recipe::plain(Kind::Market, 16, 200, 1).generate();
+    let small =
+        market.rows().iter().map(|row| Row::new(row.debtor, row.creditor, 1 + row.amount_cents / 100));
+    let circle = (0..4).map(|firm| Row::new(firm, (firm + 1) % 4, 100_000_000_000 + u64::from(firm)));
+    let links = (0..8).flat_map(|i| [(i / 2, 4 + i % 2), (6 + i % 2, i / 2)]);
+    let larger = links.map(|(from, to)| Row::new(from, to, 900_000_000_000));
+    let (share, _) = share(small.chain(circle).chain(larger).collect(), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// Its optimum is made of many long circles through the same firms. Pivots alone would find too few of them.
+#[test]
+fn so_is_a_band() {
+    let (share, _) = share(band(500, 1), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// Each account is at least three times what a solve or a pivot can see.
+#[test]
+#[should_panic(expected = "known bug: accounts beyond")]
+fn so_is_a_tangle_of_accounts_beyond_44_bits() {
+    let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
+    let rows = links.flat_map(|(from, to)| [Row::new(from, to, MAX_AMOUNT_CENTS); 48]);
+    let (share, _) = share(rows.collect(), Mode::Fixed);
+    assert!(share >= 0.99, "known bug: accounts beyond 44 bits clear {share}");
+}
+
+#[test]
 fn a_night_that_lost_over_a_hundredth_is_not_settled() {
     for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 2 }] {
         for seed in 0..4 {
             let (share, is_settled) = share(two_ahead(100, seed), mode);
-            assert!(share >= 0.99 || !is_settled, "known bug: a settled night clears {share}");
+            assert!(share >= 0.99 || !is_settled, "{mode:?}, seed {seed}: {share}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug: deep supply chains")]
 fn deep_supply_chains_come_within_a_ten_thousandth() {
     let economy = Recipe::plain(Kind::Deep, 2000, 60_000, 3).generate();
     let (share, _) = share(economy.rows().to_vec(), Mode::Fixed);
-    assert!(share >= 0.9999, "known bug: deep supply chains clear {share}");
+    assert!(share >= 0.9999, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a plane")]
+fn so_does_a_plane() {
+    let variations = Variations { any_size: true, ..Variations::default() };
+    let economy = Recipe { variations, ..Recipe::plain(Kind::Plane, 2000, 12_000, 8102) }.generate();
+    let (share, _) = share(economy.rows().to_vec(), Mode::Fixed);
+    assert!(share >= 0.9999, "known bug: a plane clears {share}");
 }

@@ -8,7 +8,7 @@
 mod prices;
 
 use gridlock_book::Side::{Payable, Receivable};
-use gridlock_circuit::{Abort, Int, Key, Scalar, SecretState, Vector};
+use gridlock_circuit::{Abort, Bits, Int, Key, Scalar, SecretState, Vector};
 use gridlock_graph::{Graph, Oblivious, fold_links};
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,7 @@ pub struct Bound<'a, 'o, 'b> {
     pub state: &'a mut SecretState,
     pub graph: &'a Graph,
     pub iterations: usize,
-    /// A valid flow, and a guess at prices that fit it.
+    /// A flow that balances, or nearly, and a guess at prices that fit it.
     pub flow: Int,
     pub price: Int,
 }
@@ -76,7 +76,7 @@ impl Bound<'_, '_, '_> {
             BoundStage::Start => {
                 let capacity = tighten(machine, graph, &state.get(CAPACITY, flow.span()), TIGHTENINGS)?;
                 state.put(machine, &[CAPACITY.with(&capacity)])?;
-                Prices::start(machine, state, graph, &capacity, &flow, &price)?;
+                Prices::start(machine, state, graph, &capacity, &flow.min(&capacity), &price)?;
                 with_left(iterations)
             }
             BoundStage::Iterate { left } => {
@@ -91,6 +91,11 @@ impl Bound<'_, '_, '_> {
             }
         }))
     }
+}
+
+/// Whether a total is at most 2⁻⁷ + 2⁻⁹ of a bound below it, which is just under a hundredth.
+pub fn is_near(total: &Int, bound: &Int) -> Bits {
+    !(total + (bound >> 7) + (bound >> 9)).is_below(bound)
 }
 
 /// Tightens each firm's largest payable by what its largest receivable has lost, along whole chains and rings.

@@ -41,7 +41,7 @@ pub struct Prices {
 }
 
 impl Prices {
-    /// Stores the starting point. The flow must be valid.
+    /// Stores the starting point. It takes the flow for balanced.
     pub fn start(
         machine: &mut Machine,
         state: &mut SecretState,
