@@ -19,7 +19,7 @@ use std::thread;
 use distinguisher::{Clue, in_blobs, in_messages};
 use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
-use nights::{SLOTS, night, squares};
+use nights::{PAYABLES_OF_MANY, SLOTS, night, splitting_and_pivot, squares};
 use world::{Keyring, Kind, World};
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.
@@ -30,6 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Game {
     script: Box<dyn Fn(bool, Keyring) -> World + Send + Sync>,
     references: [World; 2],
+    /// The length of the tables that it sorts.
+    sorted_rows: usize,
 }
 
 /// What a coalition found. Scores are positive where they point to the truth.
@@ -50,7 +52,7 @@ impl Game {
     fn new(script: impl Fn(bool, Keyring) -> World + Send + Sync + 'static) -> Self {
         let references = [true, false].map(|input| script(input, Keyring::default()));
         assert!(outline(&references[0]) == outline(&references[1]), "steps or lengths depend on the input");
-        Self { script: Box::new(script), references }
+        Self { script: Box::new(script), references, sorted_rows: SLOTS }
     }
 
     fn play(&self, coalition: &[ServerId], leak: Option<Kind>, draw: u64) -> Findings {
@@ -58,7 +60,7 @@ impl Game {
         let world = (self.script)(truth, Keyring { coalition: coalition.to_vec(), leak, draw });
         assert!(outline(&world) == outline(&self.references[0]), "steps or lengths depend on the keys");
         let worlds = [&self.references[usize::from(!truth)], &self.references[usize::from(truth)], &world];
-        let [messages, own_messages] = in_messages(coalition, worlds, SLOTS);
+        let [messages, own_messages] = in_messages(coalition, worlds, self.sorted_rows);
         Findings { messages, own_messages, blobs: in_blobs(worlds) }
     }
 
@@ -117,6 +119,16 @@ static NIGHT: LazyLock<Game> = LazyLock::new(|| {
 #[test]
 fn no_two_servers_can_tell_two_economies_apart() {
     assert_is_chance(NIGHT.every_pair_guesses(0), 21);
+}
+
+/// Those nights are too small for splitting, and their pivots are worked out in the clear.
+#[test]
+fn nor_can_they_by_a_round_of_splitting_or_a_pivot() {
+    let script = |is_busy, keyring| splitting_and_pivot(is_busy, keyring, [[1, 2], [3, 4]].map(without));
+    let game = Game { sorted_rows: PAYABLES_OF_MANY, ..Game::new(script) };
+    assert_is_chance(game.every_pair_guesses(0), 21);
+    let clue = game.play(&servers([5, 7]), Some(Kind::Hop), 1).best();
+    assert!(clue.is_proof() && clue.score > 0.0, "shuffles that hide nothing went unnoticed");
 }
 
 #[test]

@@ -1,4 +1,6 @@
-//! What is run: the real clearing circuit on two economies, and a bare layer of gates.
+//! What is run: the real clearing circuit on two economies, small or with splitting, and a bare layer of gates.
+
+use std::sync::LazyLock;
 
 use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTag, Side};
 use gridlock_circuit::{Abort, Backend, Clear, Column};
@@ -14,23 +16,42 @@ const SLOTS_A_SIDE: u64 = 16;
 /// Few enough that the sort compares all pairs at once, so that its lengths too follow from the shape.
 pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 
+/// The fewest firms whose schedule has splitting. Each has two slots a side.
+const MANY_FIRMS: u64 = 129;
+/// These too are few enough for a sort to compare all pairs at once.
+pub const PAYABLES_OF_MANY: usize = 2 * MANY_FIRMS as usize;
+
 /// Either no invoices at all, or full books in which everybody owes everybody large sums.
 pub fn economy(is_busy: bool, slots_a_side: u64) -> (Job, Vec<u8>) {
-    let (mut entries, mut dice) = (vec![Vec::new(); FIRMS as usize], Prg::new(&[1; 32]));
-    for invoice in 0..u64::from(is_busy) * FIRMS * slots_a_side {
-        let (debtor, noise) = (invoice % FIRMS, dice.words(2));
-        let creditor = (debtor + 1 + invoice / FIRMS % (FIRMS - 1)) % FIRMS;
+    first_night(&books(FIRMS, is_busy, slots_a_side))
+}
+
+/// In full books, each firm's invoices go to the firms after it in turn.
+fn books(firms: u64, is_busy: bool, slots_a_side: u64) -> Vec<Book> {
+    let (mut entries, mut dice) = (vec![Vec::new(); firms as usize], Prg::new(&[1; 32]));
+    for invoice in 0..u64::from(is_busy) * firms * slots_a_side {
+        let (debtor, noise) = (invoice % firms, dice.words(2));
+        let creditor = (debtor + 1 + invoice / firms % (firms - 1)) % firms;
         let (reference, amount_cents) = (ReferenceTag(noise[0]), noise[1] & MAX_AMOUNT_CENTS);
         for (side, owner, other) in [(Side::Payable, debtor, creditor), (Side::Receivable, creditor, debtor)]
         {
-            entries[owner as usize].push(Entry { side, counterparty: tag(other), reference, amount_cents });
+            entries[owner as usize].push(Entry {
+                side,
+                counterparty: tag(other, firms),
+                reference,
+                amount_cents,
+            });
         }
     }
     let padding = Padding { min_slots_a_side: slots_a_side as u32, hide_partners: true };
-    let books: Vec<Book> = entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect();
-    let firm = |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm), book.shape);
+    entries.iter().map(|entries| Book::lay_out(entries, padding).unwrap()).collect()
+}
+
+fn first_night(books: &[Book]) -> (Job, Vec<u8>) {
+    let firm =
+        |(firm, book): (u64, &Book)| Participant::up_to_date(tag(firm, books.len() as u64), book.shape);
     let job = Job {
-        firms: (0..).zip(&books).map(firm).collect(),
+        firms: (0..).zip(books).map(firm).collect(),
         mode: Mode::Fixed,
         audited: true,
         coins: Coins::default(),
@@ -39,8 +60,8 @@ pub fn economy(is_busy: bool, slots_a_side: u64) -> (Job, Vec<u8>) {
     (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
 }
 
-fn tag(firm: u64) -> FirmTag {
-    FirmTag((firm + 1) * 0x1e37_79b9_7f4a_7c15)
+fn tag(firm: u64, firms: u64) -> FirmTag {
+    FirmTag((firm + 1) * (0x1e37_79b9_7f4a_7c15 / (firms / FIRMS)))
 }
 
 struct Checkpoint {
@@ -109,6 +130,47 @@ fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
     }
     let deposit = |id: PartId| (id.clone(), world.deposit(&format!("{id:?}"), &run.part(&id)));
     Checkpoint { cursor: run.cursor(), parts: run.parts().into_iter().map(deposit).collect() }
+}
+
+/// The job of many firms, and its cursor and state in the clear before the first step of some phases.
+type Starts = (Job, [(Vec<u8>, Vec<(PartId, Column)>); 2]);
+
+fn starts_of_splitting_and_pivots(is_busy: bool) -> Starts {
+    let mut books = books(MANY_FIRMS, is_busy, 2);
+    // Our client pads each side to four slots.
+    for book in &mut books {
+        book.bytes = [&book.bytes[..2 * 24], &book.bytes[4 * 24..6 * 24]].concat();
+        book.shape = postcard::from_bytes(&[2; 4]).unwrap();
+    }
+    let (job, input) = first_night(&books);
+    let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
+    let starts = ["splitting", "pivots"].map(|phase| {
+        while run.phase() != phase {
+            run.step(&mut clear).unwrap();
+        }
+        (run.cursor(), run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect())
+    });
+    (job, starts)
+}
+
+/// One committee does a round of splitting, which is two steps, and the other a pivot. Each seals what it has made.
+pub fn splitting_and_pivot(is_busy: bool, keyring: Keyring, committees: [Committee; 2]) -> World {
+    static STARTS: LazyLock<[Starts; 2]> =
+        LazyLock::new(|| [false, true].map(starts_of_splitting_and_pivots));
+    let ((job, starts), mut world) = (&STARTS[usize::from(is_busy)], World::new(keyring));
+    for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([2, 1]) {
+        let mut harness = Harness::new(1);
+        (harness.committee, harness.tuning.workers) = (committee, 1);
+        let deposit =
+            |(id, part): &(PartId, _)| (id.clone(), world.deposit(&format!("{steps} {id:?}"), part));
+        let start = Checkpoint { cursor: cursor.clone(), parts: parts.iter().map(deposit).collect() };
+        world.attempt(&harness, |party_index| {
+            let mut run = start.resume(party_index, job);
+            (0..steps).for_each(|_| run.step(party_index.member).unwrap());
+            Checkpoint::seal(party_index, &run, &format!("after {steps}"))
+        });
+    }
+    world
 }
 
 /// Squares a column of zeros or of ones, once through each of a lane's trios, and seals the products.
