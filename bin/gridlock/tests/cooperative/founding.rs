@@ -229,11 +229,15 @@ fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
 fn a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
-    gridlock(dir, "generate --firms 20 --invoices 100 --chain 400 --out chain.csv");
-    let [fixed, capped, lower] = ["", " --until-optimal", " --until-optimal --max-blocks 1"]
-        .map(|flags| answer(dir, &format!("rehearse --invoices chain.csv{flags}")));
-    assert_eq!((&capped["certified"], &lower["blocks"]), (&json!(false), &json!(1)));
-    for cost in ["and_gates", "layers"] {
-        assert!(capped[cost].as_u64().unwrap() < 5 * fixed[cost].as_u64().unwrap(), "{cost}");
+    // The shorter chain is solved before the cap. It is held to a fixed run that has no splitting.
+    for (chain, is_solved) in [(100, true), (400, false)] {
+        gridlock(dir, &format!("generate --firms 20 --invoices 100 --chain {chain} --out {chain}.csv"));
+        let rehearse = |flags| answer(dir, &format!("rehearse --invoices {chain}.csv{flags}"));
+        let [fixed, capped] = ["", " --until-optimal"].map(rehearse);
+        assert_eq!(capped["certified"], is_solved);
+        assert!(is_solved || rehearse(" --until-optimal --max-blocks 1")["blocks"] == 1);
+        for cost in ["and_gates", "layers"] {
+            assert!(capped[cost].as_u64().unwrap() < 5 * fixed[cost].as_u64().unwrap(), "{chain}: {cost}");
+        }
     }
 }
