@@ -1,6 +1,6 @@
 # Long circles and giant circles are missed
 
-**Fixed, except for accounts of over 2⁴⁴ cents.**
+**Fixed for the shapes that showed it. Three others still fall short.**
 
 **How it showed.** At `07b5525`, 13 of 15 honest shapes of 8 to 2,000 firms lost over 1%, and five lost everything. A ring of 100 firms that also owe more to a tax office cleared nothing, and one with a single debt
 backwards 2%. Eighteen firms with one giant circle cleared 11%. At its default cap `until-optimal` did no better on the rings, though it said truly that it is not certified.
@@ -23,7 +23,18 @@ The hardest shape is a *band*, in which each firm on a circle owes two of the ne
 
 Floods with as many passes as firms mended little that this does not, and were left out.
 
-**What is left.** Solves and pivots see at most 2⁴⁴ cents of an account. To lift that, the pivots need capacities that are tightened at full width. The shapes were not run beside a market of over 75,000 firms.
+They also did at 65, 128 and 129 firms, on either side of where the schedule changes.
 
-**Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and the three after it. `so_is_a_tangle_of_accounts_beyond_44_bits` is expected to fail.
-The chain in `a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap` grew from 100 firms to 400, since the shorter one is now solved before the cap.
+**What is left.** Each figure is one run. No fix for these has been tried.
+
+- **A ring beside a chain.** Each firm of a ring owes four times as much to its neighbour in a chain that leads nowhere. Rings of 100 and 130 firms cleared over 99%, and rings of 150 and 200 under 6%. At `07b5525` all four cleared nothing.
+  `until-optimal` cleared nothing of one of 200 at its default cap. The descent does not see round the ring, so splitting has nothing to keep. In the pivots every firm first follows the chain, and gains by the ring only once its creditor has left the chain too, which is one firm a pivot.
+  A fix must find the arcs that lie on no circle, however far they lead. Colluders can build the chain, but only if most firms of the ring confirm debts to them.
+- **A band of giants of any size.** Each of its firms owes three of the next four between 2²⁰ and 2⁴⁰ cents, and has an ordinary debt to and from a market. With 42 + 84 firms the night cleared 35% of its optimum, and with 133 + 267 it cleared 61%. `07b5525` cleared 9% and 4%.
+  As an attack it failed: in ten runs, markets of 42 to 1,000 firms kept all that they could clear without the band.
+- **Accounts of over 2⁴⁴ cents.** Solves and pivots see no more of an account. To lift that, the pivots need capacities that are tightened at full width.
+
+The shapes were not run beside a market of over 75,000 firms.
+
+**Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and the three after it. `so_is_a_ring_beside_a_chain`, `so_are_the_circles_through_a_band_of_giants_of_any_size` and `so_is_a_tangle_of_accounts_beyond_44_bits` are expected to fail.
+`a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap` has gained a chain of 400 firms, since its chain of 100 is now solved before the cap.

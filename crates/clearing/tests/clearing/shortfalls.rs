@@ -105,6 +105,41 @@ fn so_is_a_band() {
     assert!(share >= 0.99, "{share}");
 }
 
+/// Each firm of the ring owes more to its neighbour in a chain that leads nowhere. The pivots follow the chain, and
+/// leave it one firm at a time.
+#[test]
+#[should_panic(expected = "known bug: a ring beside a chain")]
+fn so_is_a_ring_beside_a_chain() {
+    let (mut random, mut names) = (Rng::with_seed(1), Vec::from_iter(0..400));
+    random.shuffle(&mut names);
+    let ring = (0..200).map(|i| (i, (i + 1) % 200, 100_000));
+    let larger = (0..200).map(|i| (i, 200 + i, 400_000)).chain((200..399).map(|i| (i, i + 1, 400_000)));
+    let row = |(from, to, cents): (usize, usize, u64)| {
+        Row::new(names[from], names[to], random.u64(cents..cents + cents / 5))
+    };
+    let (share, is_settled) = share(ring.chain(larger).map(row).collect(), Mode::Fixed);
+    assert!(share >= 0.99 || !is_settled);
+    assert!(share >= 0.99, "known bug: a ring beside a chain clears {share}");
+}
+
+/// The giant debts all point one way, so each circle through them also passes through the market's small ones.
+#[test]
+#[should_panic(expected = "known bug: a band of giants")]
+fn so_are_the_circles_through_a_band_of_giants_of_any_size() {
+    let mut random = Rng::with_seed(1);
+    let mut rows = Recipe::plain(Kind::Uniform, 42, 210, 1).generate().rows().to_vec();
+    let market = rows.clone();
+    for firm in 42..126 {
+        let ahead = [1, 2, 4].map(|step| firm + step).into_iter().filter(|&to| to < 126);
+        rows.extend(ahead.map(|to| Row::new(firm, to, MAX_AMOUNT_CENTS >> random.u32(..20))));
+        let [one, other] = [(); 2].map(|()| market[random.usize(..market.len())]);
+        rows.extend([Row::new(one.creditor, firm, 100_000), Row::new(firm, other.debtor, 100_000)]);
+    }
+    let (share, is_settled) = share(rows, Mode::Fixed);
+    assert!(share >= 0.99 || !is_settled);
+    assert!(share >= 0.99, "known bug: a band of giants clears {share}");
+}
+
 /// Each account is at least three times what a solve or a pivot can see.
 #[test]
 #[should_panic(expected = "known bug: accounts beyond")]
