@@ -22,16 +22,29 @@ fn the_estimate_is_within_a_quarter_of_the_counted_cost() {
 }
 
 /// By the formula of `docs/size-a-server.md`, for servers 20 ms apart on 1 Gbit/s.
+fn hours_between_far_servers(outline: Outline) -> f64 {
+    let estimate = outline.estimate(Mode::Fixed);
+    let [sending, waiting] = [estimate.and_gates as f64 * 0.18 * 12.25e-9, estimate.layers as f64 * 15.25e-3];
+    (sending.max(waiting) + sending.min(waiting) / 2.0) / 3600.0
+}
+
 #[test]
 fn twelve_million_invoices_are_estimated_to_fit_in_eight_hours_between_far_servers() {
     for kind in [Kind::Market, Kind::Regions, Kind::Spot] {
         let economy = Recipe::plain(kind, 10_000, 300_000, 1).generate();
         let (job, _) = Books::of(&economy).job(Mode::Fixed, false).unwrap();
         let part: Outline = job.firms.iter().map(|firm| Outline::from(firm.shape)).sum();
-        let estimate = std::iter::repeat_n(part, 40).sum::<Outline>().estimate(Mode::Fixed);
-        let [sending, waiting] =
-            [estimate.and_gates as f64 * 0.18 * 12.25e-9, estimate.layers as f64 * 15.25e-3];
-        let hours = (sending.max(waiting) + sending.min(waiting) / 2.0) / 3600.0;
+        let hours = hours_between_far_servers(std::iter::repeat_n(part, 40).sum());
         assert!(hours < 8.0, "{kind:?}: {hours} hours");
+    }
+}
+
+/// The longest night may be the last one before the schedule takes fewer rounds of splitting.
+#[test]
+fn so_they_are_however_many_pairs_of_firms_share_them() {
+    for pairs in (1..=48).map(|quarters| quarters * 250_000) {
+        let outline = Outline { firms: 400_000, small_books: 0, slots: 26_000_000, accounts: 2 * pairs };
+        let hours = hours_between_far_servers(outline);
+        assert!(hours < 8.0, "{pairs} pairs: {hours} hours");
     }
 }
