@@ -24,6 +24,27 @@ At 400,000 firms, a first version of the fix, which split only after the second 
 
 **What else was tried.** Zeroing the stuck firms and sweeping again left 5%. Draining them first beat the known bands, and lost to new ones, which are now in `tools/attacks.py` (`gated` and three more).
 
-**Not done.** The finished solver at full size, twenty draws of each attack, new attacks by somebody else, and removing the screens that may now be needless. The shorter splitting of over 10 million accounts was not attacked, and colluders with large quotas can bring it about.
+**Not done.** The finished solver at full size, twenty draws of each attack, more than [two new attacks](bug-long-and-giant-circles.md), and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was not attacked, and colluders with large quotas can bring it about.
 
 **Tests.** `a_dense_band_of_colluders_leaves_honest_firms_four_fifths`, in `crates/clearing/tests/clearing/shortfalls.rs`, cleared 17% before. `splitting.rs` tests that any flow leaves a balanced part.
+
+## What it takes
+
+These were counted in the clear, for single steps on a random graph of 400,000 firms, just before the fix landed. `crates/clearing/src/outline.rs` is fitted to them.
+
+| Payable accounts | Gates an account in a round of splitting | Its layers | Gates an account in a pivot | Its layers |
+|---|---|---|---|---|
+| 6 million | 10,100 | 2,210 | 4,800 | 1,730 |
+| 10 million | 10,500 | 2,300 | 3,700 | 1,690 |
+
+With all 73 rounds, 10 million accounts would take 8.4 hours between far servers. So the shorter splitting begins at 8 million, and `crates/clearing/tests/clearing/estimates.rs` checks every size up to an account for each invoice.
+
+Memory was measured as [for the join](bug-books-that-do-not-fit.md), as a member's live heap in the highest step, with 1 and 2 million slots and two rounds of splitting. What 40 rounds keep for the way back is calculated.
+
+| Books | Two rounds | 40 rounds | A pivot | The highest step before |
+|---|---|---|---|---|
+| A market's: 64 slots, and 14 accounts a side | 142 bytes a slot | 225 | 162 | 202 |
+| Payables only, each its own account | 565 | 950 | 461 | 556 |
+
+The forecast allows 370 and 1,110. Real servers took about 170 bytes a slot beside the live heap, so for the second kind it has no margin left. A greater `SLOTS_AN_ACCOUNT` would restore it,
+but then 12 million invoices with one for each pair of firms would no longer fit within the default `max_run_slots`.

@@ -4,10 +4,11 @@
 
 **How it shows.** The brief asks for a run of about 40 minutes, whatever two servers do. By calculation, two liars can add [36 minutes to one night, or 48 to a first one](../docs/failing-servers.md#how-many-minutes),
 and a month end of 30 million invoices takes over 40 minutes too. The result is the same.
+Those figures are for the solver of `d13684a`. Today's clears more, and [by calculation](../docs/cost-of-fixes.md#clearing) takes hours on every full-size night. We now hold a night to eight hours.
 
 **The cause.** A failed check names nobody, so two liars can spoil all 20 committees that hold one of them, each at the end of the longest step. A month end is simply more work.
 
 **What was tried.** [Fewer committees, and cheaper ones](twenty-committees.md). None of those designs came near, and the best lead would slow every night. That is no argument that there is no fix.
 
 **The test** is `a_night_takes_40_minutes_whatever_two_servers_do` in `testing/models/tests/no_fix.rs`, which is expected to fail. It counts the committees that two liars spoil under the real rules,
-and multiplies by the documented time of each. It measures no time, and the month end has no such test.
+and multiplies by the documented time of each, with the shorter night of `d13684a`. It measures no time, and the month end has no such test.
