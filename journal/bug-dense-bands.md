@@ -20,6 +20,8 @@ These are the honest firms' setoffs over their optimum without the colluders, on
 
 On fresh seeds, `dense-band` left `market` and `regions` of 1,000 firms 122% or more in three runs each, where `d13684a` left that `market` under 18% in 20 runs of 20. Five other attacks at 4,000 firms left 100% or more, and `regions/dense-band` at 40,000 left 100.9%.
 
+A second person ran six attacks on 1,000 firms, with fresh seeds. In 16 runs of 18 the honest firms kept over 100%. The other two were among the eight of `nightly/drawn-long`: 96%, and 89% where `07b5525` left 23%.
+
 At 400,000 firms, a first version of the fix, which split only after the second solve of the former large schedule, left `market/dense-band` 99.4% where it had 1.4%.
 
 **What else was tried.** Zeroing the stuck firms and sweeping again left 5%. Draining them first beat the known bands, and lost to new ones, which are now in `tools/attacks.py` (`gated` and three more).
@@ -46,5 +48,9 @@ Memory was measured as [for the join](bug-books-that-do-not-fit.md), as a member
 | A market's: 64 slots, and 14 accounts a side | 142 bytes a slot | 225 | 162 | 202 |
 | Payables only, each its own account | 565 | 950 | 461 | 556 |
 
-The forecast allows 370 and 1,110. Real servers took about 170 bytes a slot beside the live heap, so for the second kind it has no margin left. A greater `SLOTS_AN_ACCOUNT` would restore it,
+The forecast of memory allows 370 and 1,110. Real servers took about 170 bytes a slot beside the live heap, so for the second kind it has no margin left. A greater `SLOTS_AN_ACCOUNT` would restore it,
 but then 12 million invoices with one for each pair of firms would no longer fit within the default `max_run_slots`.
+
+On shares, with 230,000 payables, a step of splitting sent 195 bytes for a thousand gates, a pivot 179 and a descent 184. The forecast takes 180 for all, so the 7.8 hours of a night with one invoice a pair may well be eight.
+
+Seven real servers on one machine cleared 1,864 firms while a stand-by was killed, a member was killed and wiped, and another member was killed. The result was the rehearsal's, and the optimum. Only those two members' attempts failed, and no committee was overdue. No second night was run.

@@ -31,7 +31,7 @@ They also did at 65, 128 and 129 firms, on either side of where the schedule cha
   `until-optimal` cleared nothing of one of 200 at its default cap. The descent does not see round the ring, so splitting has nothing to keep. In the pivots every firm first follows the chain, and gains by the ring only once its creditor has left the chain too, which is one firm a pivot.
   A fix must find the arcs that lie on no circle, however far they lead. Colluders can build the chain, but only if most firms of the ring confirm debts to them.
 - **A band of giants of any size.** Each of its firms owes three of the next four between 2²⁰ and 2⁴⁰ cents, and has an ordinary debt to and from a market. With 42 + 84 firms the night cleared 35% of its optimum, and with 133 + 267 it cleared 61%. `07b5525` cleared 9% and 4%.
-  As an attack it failed: in ten runs, markets of 42 to 1,000 firms kept all that they could clear without the band.
+  As an attack it failed: in ten runs, markets of 42 to 1,000 firms kept all that they could clear without the band. Chains and bands of 2,000 colluders beside a market of 2,100 firms were alike: as little as 51% of the whole optimum, and all of the honest firms' own.
 - **Accounts of over 2⁴⁴ cents.** Solves and pivots see no more of an account. To lift that, the pivots need capacities that are tightened at full width.
 
 The shapes were not run beside a market of over 75,000 firms.

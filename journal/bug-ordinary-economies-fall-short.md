@@ -17,6 +17,8 @@ These are the losses of one run each, while the fix was being finished. Unless i
 | `river`, 15 invoices a firm | 8e-5 | 6e-4 |
 | `plane`, 6 a firm, amounts of any size | 6e-4 | 2.9e-3, where `d13684a` lost 6.7% |
 
+Sarafu, a real network of payments among 37,677 holders, lost 1.8e-7, where `07b5525` lost 3.2e-6.
+
 **What is left.** Planes and rivers lose over 1e-4. Ordinary economies at full size, later nights and the padded book were not measured again, and the sweeps' unit is as it was.
 
 **Tests.** `deep_supply_chains_come_within_a_ten_thousandth` in `crates/clearing/tests/clearing/shortfalls.rs`. `so_does_a_plane` is expected to fail.
