@@ -84,3 +84,17 @@ fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_
     assert_eq!(workdir.run("firm send --dir A").unwrap()["is_suspended"], true);
     assert_eq!(told(), ["suspended"]);
 }
+
+#[test]
+fn watch_waits_for_a_fifth_server_that_is_slow() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00", "").unwrap();
+    let slow = &ServerId::ALL[..3];
+    slow.iter().for_each(|&server| cluster.pause(server));
+    let mut watch = command(dir.path(), "firm watch --once --dir A").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    slow.iter().for_each(|&server| cluster.resume(server));
+    assert!(watch.wait().unwrap().success());
+}

@@ -66,6 +66,8 @@ pub struct Client {
     download_bytes: usize,
     observer: Option<Arc<Observer>>,
     pace: Option<Arc<Pace>>,
+    /// How long after the first account it waits for five alike, if it can do without them.
+    patience: Duration,
 }
 
 /// What clones have in common, under one version of the charter.
@@ -148,6 +150,7 @@ impl Client {
             download_bytes: 0,
             observer: None,
             pace: None,
+            patience: REFUSAL_GRACE,
         }
     }
 
@@ -171,6 +174,11 @@ impl Client {
     /// two of steps. Work on a firm's files takes longer after setoffs, and a server could time it.
     pub fn paced(&self, step: Duration) -> Self {
         Self { pace: Some(Arc::new(Pace::new(step))), ..self.clone() }
+    }
+
+    /// The same connections, settling for fewer than five accounts only when the timeout is over.
+    pub(crate) fn patient(&self) -> Self {
+        Self { patience: self.options.timeout, ..self.clone() }
     }
 
     /// Waits as a [paced](Self::paced) request would. Call it before hanging up.
@@ -370,12 +378,12 @@ impl Client {
         }
     }
 
-    /// Like [`Self::account`], but it soon settles for what it has heard.
+    /// Like [`Self::account`], but it settles for what it has heard: soon, unless it is [patient](Self::patient).
     pub(crate) async fn account_replies(&self, owner: &Owner) -> Result<AccountReplies, Error> {
         let mut fanout = self.ask(Recipients::All, &owner.key, Question::Account(owner.tag));
         let mut heard = BTreeMap::new();
         let mut agreed = hear_account(&mut fanout, &mut heard).await?;
-        let deadline = Instant::now() + REFUSAL_GRACE;
+        let deadline = Instant::now() + self.patience;
         while agreed.is_none()
             && let Ok(outcome) = timeout_at(deadline, hear_account(&mut fanout, &mut heard)).await
         {

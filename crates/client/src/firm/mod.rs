@@ -103,6 +103,12 @@ impl Firm {
         Self { client: self.client.paced(step), ..self }
     }
 
+    /// The same, for a caller to whom an incomplete [fetch](Self::fetch_statements) is a failure. It waits for five
+    /// servers until the timeout, and not only for two seconds after the first.
+    pub fn patient(self) -> Self {
+        Self { client: self.client.patient(), ..self }
+    }
+
     /// The firm's id.
     pub fn id(&self) -> &FirmId {
         &self.id
