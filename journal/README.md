@@ -77,6 +77,7 @@ Firms:
 - [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
 - [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
+- [`watch` failed if the fifth server was slow](bug-watch-failed-on-a-slow-server.md)
 - [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
 - [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md)
 - [The giver of a notice can change a number's letters](bug-notice-binds-a-number-weakly.md)
