@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use gridlock_bookkeeping::{Firm, MAX_FILE_BYTES, Settings, Source, import};
 use peak_alloc::PeakAlloc;
 
-use self::writers::{UBL, factur_x, pdf, stream, with_packed, workbook_of};
+use self::writers::{UBL, factur_x, pdf, stream, table_of, with_packed, workbook_of};
 
 #[global_allocator]
 static MEMORY: PeakAlloc = PeakAlloc;
@@ -96,6 +96,27 @@ fn a_pdfs_tables_and_attachments_are_not_followed_in_circles() {
         objects[1] = b"<</Kids[2 0 R 2 0 R]/Names[(a) 3 0 R]>>".into();
         pdf(&objects)
     });
+}
+
+/// Empty blocks unpack to nothing, and yet each takes as long as a thousand bytes.
+#[test]
+fn a_pdfs_stream_is_not_unpacked_again_and_again() {
+    for (times, code) in [(2, READ), (100, "too_big")] {
+        check(8, code, || {
+            let four_empty_blocks = [2, 8, 32, 128, 0];
+            let data = [&[120, 156][..], &four_empty_blocks.repeat(2000), &[3, 0, 0, 0, 0, 1]].concat();
+            let head = format!("<</Size 0/W[1 1 1]/Filter/FlateDecode/Length {}>>stream\n", data.len());
+            let mut file = pdf(&factur_x(UBL.as_bytes()));
+            let (mut previous, table) = (table_of(&file), file.len() + 1);
+            file.extend([b"\n9 0 obj", head.as_bytes(), &data, b"\nendstream\nendobj"].concat());
+            for _ in 0..times {
+                let trailer = format!("trailer<</Root 1 0 R/XRefStm {table}/Prev {previous}>>");
+                previous = (file.len() + 1).to_string();
+                file.extend(format!("\nxref\n{trailer}\nstartxref\n{previous}\n%%EOF").bytes());
+            }
+            file
+        });
+    }
 }
 
 #[test]

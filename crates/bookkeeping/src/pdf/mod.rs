@@ -21,6 +21,8 @@ use crate::bounds::Room;
 const NAMES: [&str; 3] = ["factur-x.xml", "zugferd-invoice.xml", "xrechnung.xml"];
 /// For the attachment and the streams of objects together.
 const MAX_UNPACKED_BYTES: usize = 16 << 20;
+/// Several updates may name one table.
+const SPARE_PACKED_BYTES: usize = 64 << 10;
 const MAX_OBJECTS: usize = 1 << 19;
 /// Without its stream.
 const MAX_OBJECT_BYTES: usize = 2 << 20;
@@ -37,7 +39,11 @@ pub(crate) fn is_one(bytes: &[u8]) -> bool {
 /// The XML, if the PDF has exactly one such attachment.
 pub(crate) fn einvoice(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
     let room = Room::to_unpack(bytes).0;
-    let budget = || Budget { unpacked: Room(room.min(MAX_UNPACKED_BYTES)), work: Room(2 * room) };
+    let budget = || Budget {
+        packed: Room(2 * bytes.len() + SPARE_PACKED_BYTES),
+        unpacked: Room(room.min(MAX_UNPACKED_BYTES)),
+        work: Room(2 * room),
+    };
     let found = scan(bytes, budget())?;
     if found == shown::invoice(bytes, budget())? { Ok(found) } else { Err(Problem::TwoInvoices) }
 }
@@ -109,6 +115,8 @@ fn packed_objects(first: usize, data: &[u8]) -> impl Iterator<Item = (u32, &[u8]
 
 /// Objects can lie inside each other and be named many times, so every byte counts as often as it is read.
 struct Budget {
+    /// These can take microseconds each and unpack to nothing, so `work` would allow too many.
+    packed: Room,
     unpacked: Room,
     work: Room,
 }
@@ -139,6 +147,7 @@ impl Budget {
         let content = match &filters[..] {
             [] => Cow::from(data),
             [MaybeRef::NotRef(Object::Name(name))] if is_deflate(name) => {
+                self.packed.take(data.len())?;
                 decompress_to_vec_zlib_with_limit(data, self.unpacked.0)
                     .map_err(|it| {
                         if it.status == TINFLStatus::HasMoreOutput { Problem::TooBig } else { Problem::Pdf }

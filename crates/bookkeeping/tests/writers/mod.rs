@@ -97,7 +97,8 @@ pub fn with_packed(mut file: Vec<u8>, numbers: &[usize], root: usize) -> Vec<u8>
     file
 }
 
-fn table_of(file: &[u8]) -> String {
+/// Where the newest table is.
+pub fn table_of(file: &[u8]) -> String {
     String::from_utf8_lossy(file).lines().nth_back(1).unwrap().to_owned()
 }
 
