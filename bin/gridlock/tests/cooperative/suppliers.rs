@@ -183,3 +183,18 @@ fn a_report_holds_only_so_many_findings() {
     assert_eq!((findings.len(), &findings[0]["severity"]), (10_000, &json!("warning")));
     assert_eq!(report["more_findings"], 5001);
 }
+
+#[test]
+fn watch_does_not_undo_a_persons_first_book_for_a_file_that_was_bad_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let watch = || workdir.run("firm watch export.csv bad.pdf --dir A --once").unwrap_err();
+    fs::write(dir.path().join("export.csv"), "side,counterparty,number,amount\npayable,B,1,100.00").unwrap();
+    fs::write(dir.path().join("bad.pdf"), "%PDF").unwrap();
+    watch();
+
+    workdir.send("A", "payable,B,1,10.00\npayable,B,2,5.00", "").unwrap();
+    assert!(watch().contains("bad.pdf"));
+    assert_eq!(workdir.run("firm check open.csv --dir A").unwrap()["changes"]["agreed"], 2);
+}
