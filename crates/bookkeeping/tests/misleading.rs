@@ -5,7 +5,7 @@ mod writers;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_bookkeeping::{DateOrder, Field, Firm, Mapping, Settings, Severity, Source, import};
 
-use self::writers::{UBL, factur_x, pdf, stream, updated, workbook};
+use self::writers::{UBL, factur_x, pdf, stream, table_of, updated, workbook};
 
 const FIRM: Firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
 
@@ -284,6 +284,36 @@ fn a_pdf_is_read_as_a_viewer_shows_it_or_not_at_all() {
         pdf(&[factur_x(UBL.replace("PO-1", "PO-2").as_bytes()), vec![attached]].concat()),
     ];
     assert_eq!(good.map(read), ["Payable P-2026-118 64790"; 3]);
+}
+
+/// The table has one row of six bytes, which a reader of three at a time leaves half unread.
+#[test]
+fn a_pdfs_table_hides_no_update_in_longer_rows() {
+    for rows in ["/Columns 6", "/Columns 3/Colors 2", "/Columns 3/BitsPerComponent 16"] {
+        let mut file = pdf(&factur_x(UBL.as_bytes()));
+        let (previous, [high, low]) = (table_of(&file), u16::try_from(file.len() + 1).unwrap().to_be_bytes());
+        let other = stream("", UBL.replace("647.9", "1").as_bytes());
+        file.extend([b"\n4 0 %\nobj %\n", &other[..], b"\nendobj\n"].concat());
+        let entries = format!("/Type/XRef/Size 99/W[1 2 0]/Index[1 1 4 1]/Root 1 0 R/Prev {previous}");
+        let table =
+            stream(&format!("{entries}/DecodeParms<</Predictor 12{rows}>>"), &[0, 1, 0, 9, 1, high, low]);
+        let end = format!("\nendobj\nstartxref\n{}\n%%EOF", file.len());
+        file.extend([b"98 0 obj", &table[..], end.as_bytes()].concat());
+        assert_eq!(read(file), "unsupported_file", "{rows}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the scan looks inside a stream whose length is a reference")]
+fn an_invoice_is_read_beside_an_attached_one_whose_length_is_a_reference() {
+    let earlier = pdf(&factur_x(UBL.replace("PO-1", "PO-2").as_bytes()));
+    let attached = [b"<</Length 6 0 R>>stream\n", &earlier[..], b"\nendstream"].concat();
+    let file = pdf(&[factur_x(UBL.as_bytes()), vec![attached, earlier.len().to_string().into()]].concat());
+    assert_eq!(
+        read(file),
+        "Payable P-2026-118 64790",
+        "known bug: the scan looks inside a stream whose length is a reference"
+    );
 }
 
 #[test]

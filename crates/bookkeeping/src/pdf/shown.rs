@@ -124,7 +124,7 @@ impl<'a> Tables<'a> {
             return Err(Problem::Pdf);
         };
         let width = kind + second + third;
-        let data = if is_predicted(&trailer) { unpredict(&data, width)? } else { data.into_owned() };
+        let data = if is_predicted(&trailer, width)? { unpredict(&data, width)? } else { data.into_owned() };
         let mut ranges = numbers(&trailer, "Index");
         if ranges.is_empty() {
             ranges = vec![0, number(&trailer, "Size").ok_or(Problem::Pdf)?];
@@ -167,12 +167,24 @@ fn numbers(dictionary: &Dict, key: &str) -> Vec<usize> {
     }
 }
 
-fn is_predicted(dictionary: &Dict) -> bool {
+/// It is an error if a viewer would cut the rows otherwise than after `width` bytes.
+fn is_predicted(dictionary: &Dict, width: usize) -> Result<bool, Problem> {
     let parameters = match dictionary.get_raw("DecodeParms") {
         Some(MaybeRef::NotRef(Object::Array(array))) => array.raw_iter().next(),
         parameters => parameters,
     };
-    matches!(parameters, Some(MaybeRef::NotRef(Object::Dict(it))) if number(&it, "Predictor") >= Some(10))
+    let parameters = match parameters {
+        None | Some(MaybeRef::NotRef(Object::Null(_))) => return Ok(false),
+        Some(MaybeRef::NotRef(Object::Dict(parameters))) => parameters,
+        Some(_) => return Err(Problem::Pdf),
+    };
+    let get =
+        |key, default| if parameters.contains_key(key) { number(&parameters, key) } else { Some(default) };
+    match [get("Predictor", 1), get("Columns", 1), get("Colors", 1), get("BitsPerComponent", 8)] {
+        [Some(1), ..] => Ok(false),
+        [Some(10..), Some(columns), Some(1), Some(8)] if columns == width => Ok(true),
+        _ => Err(Problem::Pdf),
+    }
 }
 
 /// As in PNG, each row begins with the way in which its bytes were predicted from those to the left and above.
