@@ -198,3 +198,24 @@ fn watch_does_not_undo_a_persons_first_book_for_a_file_that_was_bad_before() {
     assert!(watch().contains("bad.pdf"));
     assert_eq!(workdir.run("firm check open.csv --dir A").unwrap()["changes"]["agreed"], 2);
 }
+
+#[test]
+#[should_panic(expected = "known bug: only watch brings back the pay day of an invoice that a bad file hid")]
+fn an_invoice_that_a_bad_file_hid_has_its_pay_day_when_a_person_sends_it_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (workdir, inbox) = (Workdir(dir.path()), dir.path().join("in"));
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    fs::create_dir(&inbox).unwrap();
+    fs::write(inbox.join("1.xml"), bill("B", "B", "1")).unwrap();
+    workdir.run("firm send in --dir A").unwrap();
+    workdir.run("firm pay-day --dir A --counterparty B 2099-01-01").unwrap();
+
+    fs::write(inbox.join("twin.xml"), bill("B", "B", "1").replace("100.00", "200.00")).unwrap();
+    workdir.run("firm watch in --dir A --once").unwrap_err();
+    workdir.run("firm send in/1.xml --dir A").unwrap();
+    let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
+    assert!(
+        list[0].pay_day.is_some(),
+        "known bug: only watch brings back the pay day of an invoice that a bad file hid"
+    );
+}
