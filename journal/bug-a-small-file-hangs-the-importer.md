@@ -16,6 +16,7 @@ and an e-invoice's work grew with the square of its tax ids, and with the length
 - If only e-invoices have errors, `watch` still withdraws what has left the files. It adds nothing, since the bad file may be a credit note. An error in a CSV file or a workbook stops the sending as before,
   and is told: that may be the firm's own export. At first `watch` did not note such a sending. So in every round it undid what a person had sent since, and an invoice that a bad file had hidden
   did not come back when that file was removed, or came back without its pay day. It now notes both (`watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad`, `an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day`).
+  It notes the files even if it has nothing to withdraw, or it would undo a person's first book (`watch_does_not_undo_a_persons_first_book_for_a_file_that_was_bad_before`).
 - `watch` waits 20 s for files to stop changing, and then tells of that as a problem. It had waited for good.
 
 Four real Factur-X and ZUGFeRD files read as before, also when qpdf and MuPDF had rewritten them with object streams, linearised them or updated them. Encrypted copies, which PDF/A forbids, are now refused.
