@@ -181,3 +181,18 @@ async fn a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out() {
         "known bug: a new folder believes a thief about erased runs"
     );
 }
+
+#[tokio::test]
+#[should_panic(
+    expected = "known bug: confirming an amount accepts a thief's word that the number was used again"
+)]
+async fn a_confirmation_before_any_question_does_not_forget_a_setoff_on_a_thiefs_word() {
+    let (cooperative, _) = theft(Limits::default(), |row| row.3 = Some(RunId(1))).await;
+    let heir = recovered_with_a_new_key(&cooperative).await;
+    heir.replace_invoices(mutual(&heir, 100, 150), Basis::AsIssued).unwrap();
+    heir.confirm_invoices(|_| true).unwrap();
+    assert!(
+        !open_amounts(&heir).contains(&100),
+        "known bug: confirming an amount accepts a thief's word that the number was used again"
+    );
+}
