@@ -25,5 +25,8 @@ A new folder that runs `recover` also takes the thief's pay days, choices of day
 invoice in full, it is set off again. The same bytes are true after a key was merely lost, and dropping them would then set off paid bills and show the book's size. Asking the firm to confirm does not help, since its own
 amount and basis are right. A fix would take certified totals that outlive their statements, and was not tried.
 
+If such a folder's very first sending confirms its amounts (`--as-stated`), that also accepts a thief's claim that a number was used again, although the question was never shown, and the setoff is forgotten.
+The fix is to note that it was asked, and there was no time to try it. Expected to fail: `a_confirmation_before_any_question_does_not_forget_a_setoff_on_a_thiefs_word`.
+
 **Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.
 Expected to fail: `a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.
