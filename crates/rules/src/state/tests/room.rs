@@ -90,6 +90,23 @@ fn limits_that_were_refused_cannot_be_enacted_weeks_later() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: one server has enrolled a firm that was refused")]
+fn an_enrolment_that_found_no_room_cannot_be_used_weeks_later() {
+    let mut coop = Cooperative::with_quotas(cap(1000), &[900]);
+    let (member, owner) = fixtures::firm(1, 0);
+    let batch = fixtures::enrolment(&coop.charter, vec![Member { max_slots: 500, ..member }]);
+    coop.say(&ALL, Command::Enrol(batch.clone()));
+    assert!(coop.state.firm(owner.tag).is_err());
+    (0..40).for_each(|_| _ = coop.night());
+    assert!(coop.set_quota(0, 100));
+    coop.say(&ALL[..1], Command::Enrol(batch));
+    assert!(
+        coop.state.firm(owner.tag).is_err(),
+        "known bug: one server has enrolled a firm that was refused"
+    );
+}
+
+#[test]
 fn quotas_and_limits_that_do_not_fit_are_refused() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[900, SHARE]);
     assert_eq!([69, 68].map(|quota| coop.set_quota(2, quota)), [false, true]);
