@@ -11,7 +11,7 @@ The requests' formats are unchanged, so software that signs without the command 
 
 **Test.** `an_abandoned_run_says_so_and_the_next_clears_its_books`, in `bin/gridlock/tests/cooperative/abandoning.rs`, and the refusal in `five_operators_can_always_give_a_seat_to_a_new_key`, in `no_fix.rs` beside it.
 
-**Still open.** An amendment names no run, so it lapses only when another is enacted. If it was refused because the quotas do not fit its limits, any server can submit it once they do. By reading, so it can an enrolment that found no room.
+**Still open.** An amendment names no run, so it lapses only when another is enacted. If it was refused because the quotas do not fit its limits, any server can submit it once they do. So it can an enrolment that found no room.
 So can two liars add their signatures to a proposal that three others signed and dropped. Only terms that were shown and signed can take effect. To void such a proposal, enact any other amendment.
 The fix is for an amendment to name the last run in which it holds, which changes the format of every charter's history. We have not tried it.
-`limits_that_were_refused_cannot_be_enacted_weeks_later`, in `crates/rules/src/state/tests/room.rs`, is expected to fail.
+`limits_that_were_refused_cannot_be_enacted_weeks_later` and `an_enrolment_that_found_no_room_cannot_be_used_weeks_later`, in `crates/rules/src/state/tests/room.rs`, are expected to fail.
