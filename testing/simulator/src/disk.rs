@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -23,6 +24,8 @@ pub struct DiskState {
     pub has_refused: bool,
     /// Added to every sync.
     pub delay_ms: u64,
+    /// Added to the write of a snapshot. A large one has many pieces, between which other writes get their turns.
+    pub time_for_a_snapshot: Option<Duration>,
     pub has_rotted: bool,
     /// The files that its runner has attested to, by their manifest. They are the checker's notes, and are put back
     /// or lost with the disk.
@@ -46,6 +49,7 @@ impl DiskState {
 /// A disk, as one incarnation of a server sees it. What is still queued when that incarnation ends is lost.
 pub struct Mounted {
     disk: Disk,
+    platform: Platform,
     failure: Failure,
     queue: mpsc::UnboundedSender<(Batch, oneshot::Sender<Result<(), StoreError>>)>,
 }
@@ -54,7 +58,8 @@ impl Mounted {
     pub fn new(disk: &Disk, platform: &Platform) -> Arc<Self> {
         let (queue, mut queued) = mpsc::unbounded_channel();
         let (disk, failure, rng) = (disk.clone(), Failure::default(), Rng(platform.clone()));
-        let mounted = Self { disk: disk.clone(), failure: failure.clone(), queue };
+        let mounted =
+            Self { disk: disk.clone(), platform: platform.clone(), failure: failure.clone(), queue };
         drop(platform.spawn(async move {
             let mut group = Vec::new();
             while queued.recv_many(&mut group, 64).await > 0 {
@@ -99,7 +104,16 @@ impl Store for Mounted {
 
     fn write(&self, batch: Batch) -> BoxFuture<'static, Result<(), StoreError>> {
         let (done, outcome) = oneshot::channel();
+        let is_snapshot = batch.0.iter().any(|(key, value)| key.starts_with(b"chunk/") && value.is_some());
+        let delay = self.disk.lock().time_for_a_snapshot.filter(|_| is_snapshot);
         let _ = self.queue.send((batch, done));
-        outcome.map(|sent| sent.unwrap_or(Err(StoreError::Failed("unmounted".into())))).boxed()
+        let platform = self.platform.clone();
+        async move {
+            if let Some(delay) = delay {
+                platform.sleep(delay).await;
+            }
+            outcome.await.unwrap_or(Err(StoreError::Failed("unmounted".into())))
+        }
+        .boxed()
     }
 }
