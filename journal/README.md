@@ -46,6 +46,8 @@ Servers:
 - [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
 - [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
 - [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
+- [Snapshots pile up in memory before a slow disk](bug-snapshots-pile-up.md) (open)
+- [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
 
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)

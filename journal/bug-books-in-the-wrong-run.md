@@ -1,3 +1,11 @@
+# Books got into the wrong run while a close was late
+
+**How it showed.** In three ways, of which the first two let a firm decide after the cutoff whether its book counted.
+
+1. Two honest servers stored a book in time. An hour after the cutoff a third stored it, and two liars attested with an early time. It was in that run.
+2. With two servers down and one clock slow, a book reached four servers and got no receipt. Sent again 20 s after the cutoff, it was saved for that run.
+3. Four clocks were fast for some seconds, in which a book was saved for run 2. They were put right, and the firm withdrew a paid invoice half an hour before the cutoff. That book too went to run 2, and run 1 set the invoice off.
+
 **The causes.** A book was dated by its attestations, although a firm or two liars choose when the fifth comes. And a new book was never for an earlier run than the firm's newest.
 
 **The first fix** moved pending attestations past the cutoff once their servers had told the log that it had passed. That left the time until they had, which lasts to the end of a stall of the log.
