@@ -147,6 +147,41 @@ fn an_added_credit_note_withdraws_its_invoice_and_holds_back_one_that_was_added_
     assert_eq!(workdir.clear("A", 1)["open_cents"], 90_000);
 }
 
+/// Invoice 41 may be in a run. A credit note for it is shown and discarded, and then invoice 44 comes.
+fn is_held_back_after_a_credit_note(parties: [&str; 2], loses_the_folder: bool) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = || workdir.run("firm send --dir A inbox").unwrap();
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    send();
+    workdir.issue(parties, "C1", 381, 1000, Some("41"));
+    send();
+    ["41", "C1"].iter().for_each(|number| workdir.discard(number));
+    if loses_the_folder {
+        fs::rename(dir.path().join("A"), dir.path().join("lost")).unwrap();
+        workdir.run(&format!("firm init --dir A --id A --key lost/firm.key {CHARTER}")).unwrap();
+        workdir.run("firm recover --dir A").unwrap();
+    }
+    workdir.issue(TO_A, "44", 380, 900, None);
+    held_back(&send()) == [("44", "may_replace")]
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit note is lost with the folder")]
+fn a_credit_note_that_has_held_nothing_back_yet_outlasts_a_recovery() {
+    assert!(is_held_back_after_a_credit_note(TO_A, false));
+    assert!(is_held_back_after_a_credit_note(TO_A, true), "known bug: a credit note is lost with the folder");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit note with its parties swapped is passed over")]
+fn a_credit_note_counts_although_it_has_the_buyer_as_its_seller() {
+    let is_held_back = is_held_back_after_a_credit_note(TO_B, false);
+    assert!(is_held_back, "known bug: a credit note with its parties swapped is passed over");
+}
+
 /// 500.00 is set off each way. Nobody books that, and A pays the rest of its bill while B pays all of its own. The
 /// accounts are then just what they would be if both had booked.
 #[test]

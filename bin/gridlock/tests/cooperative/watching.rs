@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use gridlock_cluster::Cluster;
 use gridlock_protocol::{Limits, ServerId};
 use gridlock_server::ServerDir;
 use serde_json::{Value, json};
@@ -49,6 +50,18 @@ fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
     assert_eq!(read(dir.path(), "told").matches("your files were not sent").count(), 1);
 }
 
+fn abandon_run_1(workdir: &Workdir, cluster: &Cluster) {
+    // With a file where its drafts should go, no server can finish the run.
+    workdir.until(7, |status| status["health"] == "Serving");
+    let drafts = ServerId::ALL
+        .map(|server| ServerDir::new(cluster.server_dir(server)).data_path().join("runs/drafts"));
+    drafts.iter().for_each(|path| fs::remove_dir(path).and_then(|()| fs::write(path, "")).unwrap());
+    workdir.as_operators("close --run 1");
+    workdir.as_operators("abandon --run 1");
+    workdir.until(7, |status| status["abandoned"] == 1);
+    drafts.iter().for_each(|path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap());
+}
+
 #[test]
 fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended() {
     let dir = tempfile::tempdir().unwrap();
@@ -59,15 +72,7 @@ fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_
         || -> Vec<Value> { workdir.watch("A", "").iter().map(|it| it["error"]["code"].clone()).collect() };
     assert_eq!(workdir.send("A", "payable,b,1,1.00", "").unwrap()["is_suspended"], false);
 
-    // With a file where its drafts should go, no server can finish the run.
-    workdir.until(7, |status| status["health"] == "Serving");
-    let drafts = ServerId::ALL
-        .map(|server| ServerDir::new(cluster.server_dir(server)).data_path().join("runs/drafts"));
-    drafts.iter().for_each(|path| fs::remove_dir(path).and_then(|()| fs::write(path, "")).unwrap());
-    workdir.as_operators("close --run 1");
-    workdir.as_operators("abandon --run 1");
-    workdir.until(7, |status| status["abandoned"] == 1);
-    drafts.iter().for_each(|path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap());
+    abandon_run_1(&workdir, &cluster);
     assert_eq!((&standing()["abandoned"], &standing()["has_expired"]), (&json!([1]), &json!(false)));
     assert_eq!(workdir.error_of("firm statement --dir A --run 1"), "abandoned");
     assert_eq!(told(), ["abandoned"]);
@@ -97,4 +102,18 @@ fn watch_waits_for_a_fifth_server_that_is_slow() {
     std::thread::sleep(std::time::Duration::from_secs(6));
     slow.iter().for_each(|&server| cluster.resume(server));
     assert!(watch.wait().unwrap().success());
+}
+
+#[test]
+#[should_panic(expected = "known bug: an abandoned run is not told once a later one is published")]
+fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00", "").unwrap();
+    abandon_run_1(&workdir, &cluster);
+    workdir.clear("A", 2);
+    workdir.until(7, |status| status["published"] == 2);
+    let is_told = workdir.watch("A", "").iter().any(|event| event["error"]["code"] == "abandoned");
+    assert!(is_told, "known bug: an abandoned run is not told once a later one is published");
 }
