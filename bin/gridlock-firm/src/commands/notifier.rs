@@ -92,3 +92,43 @@ fn start(command: &str, text: &str) -> Result<Child> {
     std::thread::spawn(move || input.map(|mut input| writeln!(input, "{text}")));
     Ok(child)
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs;
+
+    use gridlock_protocol::{Charter, FirmId, Operator, SecretKey, ServerId, Terms};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug: only the shell of a command that hangs is ended")]
+    fn a_command_that_hangs_is_ended_with_all_that_it_started() {
+        let operators = ServerId::ALL.map(|server| {
+            let address = |port| format!("127.0.0.{server}:{port}");
+            let [address, peer_address, run_address] = [1, 2, 3].map(address);
+            let key = SecretKey::generate().public();
+            Operator { name: String::new(), key, address, peer_address, run_address }
+        });
+        let charter = Charter::new(Terms::new("Test", "EUR", operators.into())).unwrap();
+        let (dir, id) = (tempfile::tempdir().unwrap(), FirmId::new("A").unwrap());
+        let firm = Firm::create(&dir.path().join("A"), &charter, id, &SecretKey::generate()).unwrap();
+        let command =
+            format!("cd '{}' || exit; sleep 600 & echo $! >new; mv new pid; wait", dir.path().display());
+        let mut notifier = Notifier::new(Some(command), firm).unwrap();
+        notifier.add("text").unwrap();
+        while !dir.path().join("pid").exists() {
+            notifier.tell(Some(Instant::now() + POLL)).unwrap();
+        }
+        notifier.running.as_mut().unwrap().1 -= PATIENCE;
+        notifier.tell(None).unwrap_err();
+
+        let pid = fs::read_to_string(dir.path().join("pid")).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim()));
+        let is_alive = status.is_ok_and(|status| !status.contains("zombie"));
+        if is_alive {
+            start(&format!("kill {pid}"), "").unwrap().wait().unwrap();
+        }
+        assert!(!is_alive, "known bug: only the shell of a command that hangs is ended");
+    }
+}
