@@ -12,4 +12,7 @@ The review for each run with a setoff went with [the guessing](bug-watch-guessed
 **Still open.** A server sees which of those lengths the work needed, and the other commands and the page are not paced. In `watch` that can depend on setoffs only for a history that takes about as long to read as one of them. No fixed length holds every history.
 `a_pause_does_not_depend_on_the_work` shows it, and is expected to fail.
 
+And ending a command ends only its shell. What that has started goes on, so a command that always hangs leaves one more process each time. A process group would mend it, but would no longer get the terminal's interrupt.
+`a_command_that_hangs_is_ended_with_all_that_it_started` in `bin/gridlock-firm` shows it, and is expected to fail.
+
 **Tests.** `watching::a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text` in `bin/gridlock/tests/cooperative`. In `crates/client`, `a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do` and `a_pause_is_a_power_of_two_of_steps`.
