@@ -131,7 +131,7 @@ def nights_of_trade(c):
     with c.storm(firms=40):
         for _ in nights(c, 5):
             trade.day()
-            c.night(seconds=600)
+            c.night()
             trade.read_statements()
     trade.end()
 
