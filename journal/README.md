@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
 
 Servers:
+
 - [Servers see each book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
 - [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
@@ -25,14 +26,13 @@ Servers:
 - [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
 - [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
-
 - [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
 - [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
-
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 - [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)
 - [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)
-
+- [`charter update` failed while the servers restarted](bug-charter-update-during-a-restart.md)
+- [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
 - [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
 - [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
 - [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
@@ -48,7 +48,6 @@ Servers:
 - [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
 - [Snapshots pile up in memory before a slow disk](bug-snapshots-pile-up.md) (open)
 - [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
-
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)
 - [A server that missed a refresh completes the old seeds](bug-a-server-that-missed-a-refresh.md) (open)
@@ -101,13 +100,13 @@ Firms:
 - [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
 
 Clearing:
+
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
 - [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
 - [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)
 - [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
 - [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
-
 - [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)
 
 Tests:

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use gridlock_client::Client;
-use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms};
+use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms, WITNESSES};
 use serde_json::{Value, json};
 
 use super::{CharterFile, Proposal, Report, Signing, founding};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Amend {
@@ -24,7 +25,8 @@ pub struct Amend {
 }
 
 pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
-    let client = signing.charter.connect().await?;
+    let client = Client::new(signing.charter.load()?);
+    follow_through_a_restart(&client).await;
     let (charter, name) = (client.charter(), || to.display().to_string());
     let mut terms = Terms::load(&to).with_context(name)?;
     terms.schedule.spell_out_zone(jiff::Timestamp::now());
@@ -60,13 +62,26 @@ pub async fn check_releases(client: &Client, version: u8) -> anyhow::Result<()> 
 }
 
 pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
-    let (known, client) = (file.load()?.amendments(), file.connect().await?);
-    let answers = client.statuses(STATUS_TIMEOUT).await;
-    ensure!(answers.iter().any(|(_, status)| status.is_ok()), "no server answers: see `gridlock status`");
+    let client = Client::new(file.load()?);
+    let known = client.charter().amendments();
+    ensure!(follow_through_a_restart(&client).await, "no server answers: see `gridlock status`");
     if client.charter().amendments() > known {
         write(&file.charter, client.charter())?;
     }
     Ok(founding::describe(client.charter()))
+}
+
+/// Brings the client's charter up to date, and says whether any server answered. All seven restart after an amendment of
+/// keys or addresses, so it waits a while for three.
+async fn follow_through_a_restart(client: &Client) -> bool {
+    let (began, mut most) = (Instant::now(), 0);
+    loop {
+        most = client.follow_amendments().await.max(most);
+        if most >= WITNESSES || began.elapsed() > RESTART_TIMEOUT {
+            return most > 0;
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
 }
 
 fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {

@@ -149,3 +149,19 @@ fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
         joined["digest"].is_string() && joined["digest"] == shown["digest"] && shown["digest"] != shown["id"]
     );
 }
+
+#[test]
+fn a_charter_is_updated_although_all_seven_are_restarting() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &[]);
+    workdir.amend(|terms| terms.limits.book_expiry_runs = 7);
+    workdir.until(7, |status| status["health"] == "Serving");
+    cluster.kill(&ServerId::ALL);
+    let mut update = command(dir.path(), &format!("charter update {CHARTER}"));
+    let mut update = update.stdout(std::process::Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.start_all().unwrap();
+    assert!(update.wait().unwrap().success());
+    assert_eq!(Terms::load(&dir.path().join("coop/charter.toml")).unwrap().limits.book_expiry_runs, 7);
+}

@@ -21,7 +21,8 @@ const SEARCH_GAP: Duration = Duration::from_secs(1);
 impl Client {
     /// Asks the servers for amendments, and returns once five have answered or the others have failed to. Every
     /// request that is in trouble does the same, so this is only for one who needs [`Self::charter`] first.
-    pub async fn follow_amendments(&self) {
+    /// Says how many have answered.
+    pub async fn follow_amendments(&self) -> usize {
         let mut asked = JoinSet::new();
         for server in ServerId::ALL {
             asked.spawn(self.clone().follow_amendments_of(server));
@@ -32,6 +33,7 @@ impl Client {
         {
             answered += usize::from(outcome.unwrap_or(false));
         }
+        answered
     }
 
     /// Has the servers enact an amendment, and returns once [`Self::charter`] is certified to have it.

@@ -1,0 +1,10 @@
+# A small night under constant faults missed the check's limit
+
+**How it showed.** The scene `nights-of-trade` of `tools/check-promises` allows a night 240 s, with a fault about every ten seconds. Its first night took 313 s on `4a06697` with the new solver, and missed the limit at `07b5525` and `5314d9f` too.
+It never stood still, and its result was right. [The record](../docs/promise-list.md).
+
+**The cause** is not established. Half the time went to faults and to choosing committees, and seven scenes shared four cores of a busy machine.
+
+**Open.** The limit is unchanged, and the scene was not played again. The next step is to play it on cores that do nothing else, and to mend whatever then waits.
+
+**Test.** Only that scene, which needs root and is not part of CI. A test of elapsed time would not fail reliably, so none is marked as expected to fail.
