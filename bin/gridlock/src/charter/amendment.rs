@@ -25,10 +25,10 @@ pub struct Amend {
 }
 
 pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
-    let client = Client::new(signing.charter.load()?);
-    follow_through_a_restart(&client).await;
-    let (charter, name) = (client.charter(), || to.display().to_string());
+    let (client, name) = (Client::new(signing.charter.load()?), || to.display().to_string());
     let mut terms = Terms::load(&to).with_context(name)?;
+    follow_through_a_restart(&client).await;
+    let charter = client.charter();
     terms.schedule.spell_out_zone(jiff::Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
     let report = if terms == *charter.terms() {
@@ -64,7 +64,7 @@ pub async fn check_releases(client: &Client, version: u8) -> anyhow::Result<()> 
 pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     let client = Client::new(file.load()?);
     let known = client.charter().amendments();
-    ensure!(follow_through_a_restart(&client).await, "no server answers: see `gridlock status`");
+    ensure!(follow_through_a_restart(&client).await, "no server is ready to answer: see `gridlock status`");
     if client.charter().amendments() > known {
         write(&file.charter, client.charter())?;
     }
