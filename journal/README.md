@@ -62,6 +62,8 @@ Servers:
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
+- [A server that fetches a snapshot can stall, or keep blocks that it does not need](bug-collecting-blocks-after-a-snapshot.md) (open)
+- [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md) (open)
 
 Firms:
 
@@ -98,6 +100,7 @@ Firms:
 - [Another local page could guess the password, or put back single files](bug-another-local-page.md)
 - [Outside a firm's folder, a charter of any age is trusted](bug-old-charter-outside-a-firms-folder.md)
 - [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
+- [A whole export can drop an invoice that another computer added](bug-a-whole-export-is-only-warned-of.md) (open)
 
 Clearing:
 
