@@ -117,3 +117,4 @@ Tests:
 - [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)
 - [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
 - [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)
+- [A test counted its neighbour's memory](bug-a-test-counted-its-neighbours-memory.md)
