@@ -25,10 +25,17 @@ Cutting the time instead disturbs no committee that is working.
 
 **Tests.** `crates/rules/src/run/tests/hoarding.rs`, and on real processes the two tests `a_hoarder_who_…` in `testing/adversary/tests/liars`.
 
-**Still open.** Each time that the honest five fail before a checkpoint, two liars who have never failed a check get a round, in which they can have all twenty of their committees doubled with everybody present.
-After seven such restarts of one honest server, the rules let them sit still for over ten hours in a small run. A large run is strict by then, which should leave them a sixth of that.
-If that server is also away at times that they know, they can end each round just before it goes, so the run does not end until it stays. They can do that from the start if it never stays for longer than their first round may last.
-`restarts_before_any_checkpoint_do_not_give_two_liars_hours` is expected to fail.
+**A third hole.** Each time that the honest five failed before a checkpoint, two liars who had never failed a check got a round, in which they could have all twenty of their committees doubled with everybody present.
+After seven or more restarts of one honest server, the rules let them sit still for up to 21 hours in a small run.
 
-The log cannot tell this from a liar that keeps restarting beside five honest servers that need more time, so timeouts must grow. We weighed capping a committee at the fewest doublings of any other, with which liars could starve slow honest servers for ever,
-and letting a committee sit out rounds in proportion to its timeout, which gives liars those rounds whenever the honest five have a long one. We have not tried putting several rounds with first timeouts between the long ones, which looks best.
+The log cannot tell this from a liar that keeps restarting beside five honest servers that need more time, so timeouts must grow. But they need not all be long in the same round.
+A round now has an allowance of 63 first timeouts for doublings, or else one committee's. The others sit with the first timeout, and have their turn in a later round, before any has a second.
+So healthy honest five get to sit in every round, which lasts at most 74 minutes. Five who really need a long timeout wait up to half as long again for it. Up to two doublings, and with two servers down, nothing changes.
+`restarts_before_any_checkpoint_do_not_give_two_liars_hours` and `no_number_of_restarts_or_silences_gives_two_liars_more_than_75_minutes` fail without this.
+
+We weighed capping a committee at the fewest doublings of any other, with which liars could starve slow honest servers for ever,
+and letting a committee sit out rounds in proportion to its timeout, which gives liars those rounds whenever the honest five have a long one.
+
+**Still open.** If an honest server never stays for as long as a round may last, two liars can sit through each of its visits, and the run does not end until it stays. That is three faults at once.
+A committee that sits still looks like one that is working until its time is up, so no order of committees avoids it, although shorter timeouts would narrow it.
+`a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time` is expected to fail.

@@ -265,7 +265,6 @@ fn a_run_ends_although_the_honest_five_are_a_little_late_and_one_goes_silent_eve
 
 /// Server 7 restarts whenever the honest five sit, seven times over, and is healthy from then on.
 #[test]
-#[should_panic(expected = "known bug: liars may sit still")]
 fn restarts_before_any_checkpoint_do_not_give_two_liars_hours() {
     let (mut log, liars, restarter) = (Log::new(), servers(&[1, 2]), ServerId::ALL[6]);
     let (mut restarts, mut standstill) = (0, Duration::ZERO);
@@ -280,5 +279,56 @@ fn restarts_before_any_checkpoint_do_not_give_two_liars_hours() {
         let complaint = liar.map_or(RunFault::Restarted.by(restarter), |_| RunFault::Overdue.by_someone());
         log.cast(Servers::of([liar.unwrap_or(restarter)]), Vote::Complain(complaint));
     }
-    assert!(standstill.as_secs() < HOUR_S, "known bug: liars may sit still for {standstill:?}");
+    assert!(standstill.as_secs() < HOUR_S, "liars may sit still for {standstill:?}");
+}
+
+impl Log {
+    /// Servers 1 and 2 end each of their committees as overdue, until the honest five sit. Says how long they could have
+    /// sat still.
+    fn play_until_the_honest_five_sit(&mut self) -> Duration {
+        let mut standstill = Duration::ZERO;
+        while let Some(liar) = self.selection(Servers::ALL).unwrap().among(servers(&[1, 2])).iter().next() {
+            standstill += credit(self.active());
+            self.cast(Servers::of([liar]), Vote::Complain(RunFault::Overdue.by_someone()));
+        }
+        standstill
+    }
+}
+
+#[test]
+fn no_number_of_restarts_or_silences_gives_two_liars_more_than_75_minutes() {
+    let [.., six, seven] = ServerId::ALL;
+    for (complainant, fault) in [(seven, RunFault::Restarted), (six, RunFault::Silent)] {
+        let (mut log, mut longest) = (Log::new(), Duration::ZERO);
+        for _ in 0..100 {
+            longest = longest.max(log.play_until_the_honest_five_sit());
+            log.cast(Servers::of([complainant]), Vote::Complain(fault.by(seven)));
+        }
+        assert!(longest.as_secs() < 75 * 60, "liars may sit still for {longest:?}");
+    }
+}
+
+/// Without the allowance, twenty committees could take 20 × 30 s × (2 × the needed timeouts − 1).
+#[test]
+fn honest_five_who_need_any_timeout_get_it_at_little_more_cost_than_if_every_round_were_long() {
+    for needed in 0..=MAX_DOUBLINGS {
+        let (mut log, mut standstill) = (Log::new(), Duration::ZERO);
+        let most = Tolerance::USUAL.delay * 20 * ((2 << needed) - 1) * 3 / 2;
+        loop {
+            standstill += log.play_until_the_honest_five_sit();
+            assert!(standstill <= most, "{needed} doublings take over {most:?}");
+            if log.active().timeout() >= FIRST_TIMEOUT * (1 << needed) {
+                break;
+            }
+            log.cast(servers(&[7]), Vote::Complain(RunFault::Overdue.by_someone()));
+        }
+    }
+}
+
+/// A minute is three intervals of the honest five, and less than the liars may sit still.
+#[test]
+#[should_panic(expected = "known bug: no checkpoint")]
+fn a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time() {
+    let scene = Scene { away_s: HOUR_S - 60, interval_s: 20, needed_timeout: FIRST_TIMEOUT };
+    assert!(scene.checkpoints_in(12) > 0, "known bug: no checkpoint in twelve hours");
 }
