@@ -67,7 +67,7 @@ Servers:
 
 Firms:
 
-- [A title's own words are not understood (open)](bug-a-titles-own-words-are-not-understood.md)
+- [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md)
 - [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
 - [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
 - [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)

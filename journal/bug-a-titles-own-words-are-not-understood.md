@@ -1,11 +1,15 @@
-# A title's own words are not understood (open)
+# A title's own words were not understood
 
-**How it shows.** A report titled "All amounts in forints" or "Amounts in thousands" is read as plain amounts in the cooperative's currency, without a word. The other firm's amounts then differ, so nothing is set off
-unless its file has the same fault.
+**How it showed.** A report titled "All amounts in forints" or "Amounts in thousands" was read as plain amounts in the cooperative's currency, without a word. So was a column of rare codes such as `TRY`.
 
-**Cause.** A currency is known by about thirty codes and a few signs: in an amount, a column, a header, a title or a cell's format. Words for it, and for a scale, are different in every language.
+**Cause.** A currency was known by about thirty codes and a few signs. Words for it, and for a scale, are different in every language, and all text that was not understood was passed over.
 
-**What was tried.** Those lists, [with the other doubtful files](bug-files-are-imported-wrongly-without-a-word.md). No list is complete. A full fix would ask the firm once about each new title of its own layouts,
-but most titles hold a date, and so would be new every day.
+**Fix.** Text that is not understood is now asked about, and the rows wait (`table/units.rs`). The answer is kept for that wording without its digits, months and weekdays, so a daily export is asked about once.
 
-**Test.** `a_currency_or_a_scale_that_a_title_spells_out_is_seen`, which is expected to fail.
+- In a list, or in columns that the firm chose, that holds for every title and footnote, in any language, unless all its words are plain ones such as "Open items".
+- Elsewhere most text is a firm's name: in the titles of Xero's and QuickBooks' reports, in headings, in a sheet's name, in the amount's header and in columns that are not read. There it takes a code of ISO 4217,
+  one of about 90 words for currencies and scales, `'000`, or "in" before another word.
+
+**Still open.** In those places a word that is on no list is still passed over. Asking about all of them would ask about every heading and every column. Expected to fail: `a_unit_in_any_language_is_seen_in_a_heading`.
+
+**Tests.** `a_currency_or_a_scale_that_a_title_spells_out_is_seen`, `a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_name` and `a_title_is_asked_about_once_whatever_its_date`.

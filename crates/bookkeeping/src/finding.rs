@@ -118,6 +118,12 @@ pub enum Problem {
     )]
     UnknownMeaning(Question),
     #[error(
+        "the file says \"{value}\". If that names no other currency, and no scale such as thousands, say so once, on the \
+         page or with `gridlock firm meaning {} note \"{value}\" debt`. Until then this is left out",
+        .0.among, value = .0.value
+    )]
+    UnknownUnit(Question),
+    #[error(
         "neither the seller \"{seller}\" nor the buyer \"{buyer}\" has your id. If one is you, give it your id"
     )]
     NotOurs { seller: String, buyer: String },
@@ -141,6 +147,8 @@ pub enum Problem {
     Correction(String),
     #[error("invoice {number} is in {currency}, which the cooperative does not clear")]
     OtherCurrency { number: String, currency: String },
+    #[error("you have said that amounts under \"{0}\" are not to be taken as they stand")]
+    OtherUnit(String),
     #[error("invoice {number} is to be paid to {payee}, not to the seller")]
     Assigned { number: String, payee: String },
     #[error("this is a \"{0}\", not an invoice")]
@@ -207,14 +215,14 @@ impl Problem {
             Self::DamagedNumber(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),
             Self::UnknownContact(_) => ("unknown_contact", Error),
-            Self::UnknownMeaning(_) => ("unknown_meaning", Error),
+            Self::UnknownMeaning(_) | Self::UnknownUnit(_) => ("unknown_meaning", Error),
             Self::NotOurs { .. } => ("not_ours", Error),
             Self::OwnId => ("own_id", Error),
             Self::Conflict { .. } => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
             Self::Correction(_) => ("correction", LeftOut),
-            Self::OtherCurrency { .. } => ("other_currency", LeftOut),
+            Self::OtherCurrency { .. } | Self::OtherUnit(_) => ("other_currency", LeftOut),
             Self::Assigned { .. } => ("assigned", LeftOut),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
             Self::NotApproved { .. } => ("not_approved", LeftOut),

@@ -101,7 +101,7 @@ impl Import {
     pub fn questions(&self) -> Vec<(&Question, usize)> {
         let mut counts = BTreeMap::new();
         for finding in &self.findings {
-            if let Problem::UnknownMeaning(question) = &finding.problem {
+            if let Problem::UnknownMeaning(question) | Problem::UnknownUnit(question) = &finding.problem {
                 *counts.entry(question).or_default() += 1;
             }
         }

@@ -159,6 +159,8 @@ impl Question {
     pub const NEGATIVE: &str = "negative";
     /// The column that stands for an e-invoice's type code.
     pub const TYPE_CODE: &str = "type";
+    /// The column that stands for text about the amounts, such as a title. They are debts if they are as they stand.
+    pub const NOTE: &str = "note";
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }

@@ -34,6 +34,8 @@ pub(crate) struct Record {
     pub amount_cents: i64,
     /// A code or a sign. Empty means the cooperative's own.
     pub currency: String,
+    /// Why its amount may be in another currency all the same, or in thousands.
+    pub doubt_of_unit: Option<Box<Problem>>,
     pub issued: Option<Date>,
     pub due: Option<Date>,
     /// The numbers of earlier invoices that this document corrects or credits.

@@ -317,10 +317,65 @@ fn an_invoice_is_read_beside_an_attached_one_whose_length_is_a_reference() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a title's own words are not understood")]
 fn a_currency_or_a_scale_that_a_title_spells_out_is_seen() {
-    for title in ["All amounts in forints", "Amounts in thousands"] {
-        let read = read(format!("{title}\nFirm,Ref,Open\nMill,1,100.00"));
-        assert_ne!(read, "Payable 1 10000", "known bug: a title's own words are not understood");
+    for title in
+        ["All amounts in forints", "Amounts in thousands", "Összegek ezresével", "千円", "EUR x 1.000"]
+    {
+        assert_eq!(read(format!("{title}\nFirm,Ref,Open\nMill,1,100.00")), "unknown_meaning", "{title}");
+        assert_eq!(read(format!("Firm,Ref,Open\nMill,1,100.00\n{title}")), "unknown_meaning", "{title}");
+    }
+}
+
+#[test]
+fn a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_name() {
+    let report = |title| read(format!("Baker Ltd\n{title}\nNum,Vendor,Open Balance\n1,Mill,1.00"));
+    for title in ["($ in thousands)", "Amounts in quetzales", "TEUR", "TRY", "Open items USD", "EUR '000"] {
+        assert!(["unknown_meaning", "other_currency"].contains(&report(title).as_str()), "{title}");
+    }
+    for title in ["As of 5 January 2027", "All Dates", "All amounts in EUR", "Currency: EUR"] {
+        assert_eq!(report(title), "Payable 1 100", "{title}");
+    }
+    let mut settings = settings();
+    settings.set_contact("Pound Stores", Some("DE2")).unwrap();
+    let columns = [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, "Open kEUR")];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    let read = |file: &str| read_with(&settings, Some(Payable), file);
+    for file in [
+        "Firm,Ref,Open kEUR\nMill,1,1.00",
+        "Firm,Ref,Open\nForint accounts,,\nMill,1,1.00",
+    assert_eq!(read("Num,Open Balance\nPound Stores,\n1,1.00"), "Payable 1 100");
+    let cells = |row: [&str; 3]| String::from_iter(row.map(|it| format!("<c t='str'><v>{it}</v></c>")));
+    let rows =
+        format!("<row>{}</row><row>{}</row>", cells(["Firm", "Ref", "Open"]), cells(["Mill", "1", "1"]));
+    let workbook = writers::with_sheets(&["Dinars"], &rows, "", "");
+    assert_eq!(read_with(&settings, Some(Payable), workbook), "unknown_meaning");
+}
+
+#[test]
+fn a_title_is_asked_about_once_whatever_its_date() {
+    let file = |title: &str| format!("Baker Ltd\n{title}\nFirm,Ref,Open\nMill,1,1.00");
+    let source = Source { side: Some(Payable), ..Source::new("file", file("Open on 5 January 2027").into()) };
+    let mut settings = settings();
+    let question = import(&[source], FIRM, &settings).questions()[0].0.clone();
+    assert_eq!(question.value, "Baker Ltd / Open on");
+    for (is_debt, expected) in [(false, "other_currency"), (true, "Payable 1 100")] {
+        settings.set_meaning(question.clone(), Some(is_debt));
+        assert_eq!(read_with(&settings, Some(Payable), file("Open on Monday 15 February 2027")), expected);
+    }
+    for changed in ["Open on 5 January 2027 (Tsd.)", "Open on 5 January 2027 £", "Open on 5.1.2027 /1000"] {
+        assert_eq!(read_with(&settings, Some(Payable), file(changed)), "unknown_meaning", "{changed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a heading's unlisted words are passed over")]
+fn a_unit_in_any_language_is_seen_in_a_heading() {
+    let read = read("Firm,Ref,Open\n千円,,\nMill,1,100.00");
+    assert_ne!(read, "Payable 1 10000", "known bug: a heading's unlisted words are passed over");
+        "Firm,Ref,Open,Unit\nMill,1,1.00,TRY",
+        "Firm,Ref,Open,Unit\nMill,1,1.00,forints",
+    ] {
+        assert_eq!(read(file), "unknown_meaning", "{file}");
     }
 }

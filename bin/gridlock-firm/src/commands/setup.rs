@@ -193,7 +193,7 @@ pub struct Meaning {
     /// Where it holds: payables, receivables or e-invoices.
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
-    /// The column's header. For an e-invoice's type code, `type`.
+    /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
     #[arg(allow_hyphen_values = true)]

@@ -1,10 +1,11 @@
 //! Which column holds what: the layouts that are built in, and the user's own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::Side;
 
 use super::rows::Row;
+use super::units::{is_currency_label, is_unit};
 use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
 use crate::money::currency_named_in;
 use crate::settings::key;
@@ -141,6 +142,8 @@ pub(super) struct Layout {
     pub style: Style,
     /// Whether the format is known to write debts as positive amounts on both sides.
     pub is_sign_known: bool,
+    /// Whether an accounting package wrote its titles, of which one is the firm's name.
+    pub is_known_report: bool,
     /// How many rows come before the header.
     pub title_rows: usize,
     pub columns: BTreeMap<Field, usize>,
@@ -202,6 +205,7 @@ impl Layout {
             format: "your own columns",
             style: Style::Report,
             is_sign_known: false,
+            is_known_report: false,
             title_rows: 0,
             columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
             decimal_mark: mapping.decimal_mark,
@@ -222,6 +226,7 @@ impl Layout {
             format: preset.format,
             style: preset.style,
             is_sign_known: true,
+            is_known_report: preset.style == Style::Report,
             title_rows: 0,
             columns,
             decimal_mark: None,
@@ -239,6 +244,19 @@ impl Layout {
         fields.map(|field| self.cell(header, field)).find(is_doubled)
     }
 
+    /// The columns that are not read, and have nothing but single words for a currency or a scale, or rare codes.
+    pub fn unit_columns(&self, width: usize, body: &[Row]) -> Vec<usize> {
+        let is_read =
+            |column: &usize| self.columns.values().chain(&self.more_currencies).any(|it| it == column);
+        let is_word = |cell: &str| cell.len() > 1 && cell.chars().all(char::is_alphabetic);
+        let has_units = |&column: &usize| {
+            let mut distinct = BTreeSet::new();
+            cells(body, column).all(|cell| !distinct.insert(cell) || (is_word(cell) && is_unit(cell)))
+                && !distinct.is_empty()
+        };
+        (0..width).filter(|column| !is_read(column) && has_units(column)).collect()
+    }
+
     /// Whether a column says who the other firm is. Otherwise the headings do.
     pub fn names_contacts(&self) -> bool {
         [Name, Counterparty].iter().any(|field| self.columns.contains_key(field))
@@ -247,7 +265,7 @@ impl Layout {
     /// Of a heading such as `Currency: USD`, or `USD` where that cannot be a firm's name.
     pub fn currency_of_heading(&self, heading: &str) -> Option<&'static str> {
         let (label, code) = heading.rsplit_once([' ', ':']).unwrap_or(("", heading));
-        let is_labelled = ["CURRENCY", "WAHRUNG", "VALUTA"].contains(&key(label).as_str());
+        let is_labelled = is_currency_label(label);
         as_currency(code).filter(|_| is_labelled || (label.is_empty() && self.names_contacts()))
     }
 

@@ -3,8 +3,9 @@
 mod contacts;
 mod layout;
 mod rows;
+mod units;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use gridlock_book::Side;
 use jiff::civil::Date;
@@ -84,7 +85,7 @@ pub(crate) fn read_text(text: &str, side: Option<Side>, settings: &Settings) -> 
         return unknown_columns(tops.iter().map(Vec::as_slice));
     };
     match rows::all(text, delimiter) {
-        Ok(rows) => read(&rows, &layout, delimiter == b',', side, settings),
+        Ok(rows) => read(&rows, "", &layout, delimiter == b',', side, settings),
         Err(too_big) => Reading::failed(1, too_big.into()),
     }
 }
@@ -96,7 +97,7 @@ pub(crate) fn read_sheet(name: &str, rows: &[Row], side: Option<Side>, settings:
             let named = name.split(|c: char| !c.is_alphabetic()).find_map(as_currency);
             let currency = named.filter(|_| layout.currency.is_empty()).unwrap_or(layout.currency);
             let layout = Layout { side: layout.side.or(side_of_label(name)), currency, ..layout };
-            read(rows, &layout, false, side, settings)
+            read(rows, name, &layout, false, side, settings)
         }
         None => unknown_columns([top].into_iter()),
     }
@@ -112,6 +113,7 @@ fn unknown_columns<'a>(tops: impl DoubleEndedIterator<Item = &'a [Row]>) -> Read
 
 fn read(
     rows: &[Row],
+    sheet: &str,
     layout: &Layout,
     splits_at_commas: bool,
     side: Option<Side>,
@@ -126,7 +128,7 @@ fn read(
     let written = body.iter().filter(|row| layout.number_in(row, Field::Amount).is_none());
     let debts = || column(Field::Type).filter(|it| Meaning::of_type(it) == Some(Meaning::Debt));
     let mut widths = body.iter().filter(|row| row.filled().count() > 2).map(|row| row.cells.len());
-    let table = Table {
+    let mut table = Table {
         layout,
         settings,
         header,
@@ -141,7 +143,12 @@ fn read(
             .all(may_have_year_first),
         splits_at_commas,
         common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
+        doubts: [None, None],
+        unit_columns: layout.unit_columns(header.cells.len(), body),
     };
+    let wordings = table.wordings_to_ask(sheet, above, body);
+    table.doubts = Side::BOTH
+        .map(|side| wordings.iter().find_map(|it| table.doubt(Question::new(side, Question::NOTE, it))));
     let mut reading = Reading {
         format: layout.format,
         other_lines: above.iter().map(|row| row.line).collect(),
@@ -174,6 +181,10 @@ struct Table<'a> {
     splits_at_commas: bool,
     /// How many cells its rows have, if all have as many.
     common_width: Option<usize>,
+    /// For each side, why the text around the table keeps its rows out.
+    doubts: [Option<Problem>; 2],
+    /// See [`Layout::unit_columns`].
+    unit_columns: Vec<usize>,
 }
 
 /// What a row is for.
@@ -187,6 +198,45 @@ enum Role<'a> {
 }
 
 impl Table<'_> {
+    /// Of the titles, headings, footnotes and names that may say what the amounts are in.
+    fn wordings_to_ask(&self, sheet: &str, above: &[Row], body: &[Row]) -> Vec<String> {
+        let (layout, roles) = (self.layout, self.roles(body));
+        let may_name_unit = |text: &&str| units::may_name_unit(text, layout.currency);
+        let is_unknown = |text: &&str| !(layout.is_known_report || units::is_plain(text));
+        let titles = above[..layout.title_rows].iter().flat_map(Row::filled);
+        let titles = titles.filter(|text| is_unknown(text) || may_name_unit(text));
+        let names = [sheet, layout.cell(self.header, Field::Amount)].into_iter().filter(may_name_unit);
+
+        let contacts: HashSet<_> = self.settings.contacts.keys().map(|name| key(name)).collect();
+        let footnotes = roles.iter().rposition(|role| matches!(role, Role::Entry)).unwrap_or(roles.len());
+        let headings = roles.iter().enumerate().filter_map(|(at, role)| match *role {
+            Role::Heading(text) if may_name_unit(&text) || (at > footnotes && is_unknown(&text)) => {
+                Some(text)
+            }
+            _ => None,
+        });
+        let headings = headings
+            .filter(|text| layout.currency_of_heading(text).is_none() && !contacts.contains(&key(text)));
+        units::wordings(titles.chain(names).chain(headings))
+    }
+
+    /// Unless the firm has said that amounts with this text are as they stand.
+    fn doubt(&self, question: Question) -> Option<Problem> {
+        match self.settings.meaning(&question) {
+            Some(Meaning::Debt) => None,
+            Some(_) => Some(Problem::OtherUnit(question.value)),
+            None => Some(Problem::UnknownUnit(question)),
+        }
+    }
+
+    fn doubt_of_unit(&self, row: &Row, side: Side) -> Option<Problem> {
+        let of_column = |&column: &usize| {
+            let unit = row.cells.get(column).filter(|it| !it.is_empty())?;
+            self.doubt(Question::new(side, Question::NOTE, unit))
+        };
+        self.doubts[side as usize].clone().or_else(|| self.unit_columns.iter().find_map(of_column))
+    }
+
     fn read_body(&self, body: &[Row], reading: &mut Reading) {
         // Headings nest: a customer, then its projects.
         let mut headings = Vec::new();
@@ -408,6 +458,7 @@ impl Table<'_> {
             amount_cents: amount.cents,
             currency: self
                 .currency(row, if amount.currency.is_empty() { currency } else { &amount.currency }),
+            doubt_of_unit: self.doubt_of_unit(row, side).map(Box::new),
             issued: date(Field::Issued)?,
             due: date(Field::Due)?,
             amends: Vec::new(),
