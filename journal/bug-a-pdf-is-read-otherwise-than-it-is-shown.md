@@ -9,7 +9,7 @@ An invoice that an update had taken away was still read, and so was one inside a
 A key that is given twice on that way is an error. The scan passes over a stream whose dictionary states its length.
 At first a table's rows were unpacked at the width of an entry, whatever it said, so longer rows could hide an update. Such a table is now an error (`a_pdfs_table_hides_no_update_in_longer_rows`).
 
-**Still open.** If the length of an attached, uncompressed PDF is a reference, the scan takes that file's objects for this one's, and a good invoice may be refused. The fix is to look such lengths up in the tables,
-and there was no time to try it. Expected to fail: `an_invoice_is_read_beside_an_attached_one_whose_length_is_a_reference`.
+If the length of an attached, uncompressed PDF was a reference, the scan still took that file's objects for this one's, and a good invoice was refused. Such a length is now looked up through the tables
+(`an_invoice_is_read_beside_an_attached_one_whose_length_is_a_reference`).
 
 **Tests.** `a_pdf_is_read_as_a_viewer_shows_it_or_not_at_all` and `a_pdfs_tables_and_attachments_are_not_followed_in_circles`. One older case expected an invoice from a PDF without a catalogue, which no viewer opens. It now has one.

@@ -304,16 +304,11 @@ fn a_pdfs_table_hides_no_update_in_longer_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the scan looks inside a stream whose length is a reference")]
 fn an_invoice_is_read_beside_an_attached_one_whose_length_is_a_reference() {
     let earlier = pdf(&factur_x(UBL.replace("PO-1", "PO-2").as_bytes()));
     let attached = [b"<</Length 6 0 R>>stream\n", &earlier[..], b"\nendstream"].concat();
     let file = pdf(&[factur_x(UBL.as_bytes()), vec![attached, earlier.len().to_string().into()]].concat());
-    assert_eq!(
-        read(file),
-        "Payable P-2026-118 64790",
-        "known bug: the scan looks inside a stream whose length is a reference"
-    );
+    assert_eq!(read(file), "Payable P-2026-118 64790");
 }
 
 #[test]
@@ -344,6 +339,11 @@ fn a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_nam
     for file in [
         "Firm,Ref,Open kEUR\nMill,1,1.00",
         "Firm,Ref,Open\nForint accounts,,\nMill,1,1.00",
+        "Firm,Ref,Open,Unit\nMill,1,1.00,TRY",
+        "Firm,Ref,Open,Unit\nMill,1,1.00,forints",
+    ] {
+        assert_eq!(read(file), "unknown_meaning", "{file}");
+    }
     assert_eq!(read("Num,Open Balance\nPound Stores,\n1,1.00"), "Payable 1 100");
     let cells = |row: [&str; 3]| String::from_iter(row.map(|it| format!("<c t='str'><v>{it}</v></c>")));
     let rows =
@@ -373,9 +373,4 @@ fn a_title_is_asked_about_once_whatever_its_date() {
 fn a_unit_in_any_language_is_seen_in_a_heading() {
     let read = read("Firm,Ref,Open\n千円,,\nMill,1,100.00");
     assert_ne!(read, "Payable 1 10000", "known bug: a heading's unlisted words are passed over");
-        "Firm,Ref,Open,Unit\nMill,1,1.00,TRY",
-        "Firm,Ref,Open,Unit\nMill,1,1.00,forints",
-    ] {
-        assert_eq!(read(file), "unknown_meaning", "{file}");
-    }
 }

@@ -8,6 +8,7 @@
 mod shown;
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
 
 use hayro_syntax::object::{Dict, MaybeRef, Name, Object};
@@ -44,11 +45,21 @@ pub(crate) fn einvoice(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
         unpacked: Room(room.min(MAX_UNPACKED_BYTES)),
         work: Room(2 * room),
     };
-    let found = scan(bytes, budget())?;
-    if found == shown::invoice(bytes, budget())? { Ok(found) } else { Err(Problem::TwoInvoices) }
+    let shown = LazyCell::new(|| shown::read(bytes, budget()));
+    let found = scan(bytes, |object| shown.as_ref().ok()?.numbers.get(&object).copied(), budget())?;
+    if found == shown.as_ref().map_err(Problem::clone)?.invoice {
+        Ok(found)
+    } else {
+        Err(Problem::TwoInvoices)
+    }
 }
 
-fn scan(bytes: &[u8], mut budget: Budget) -> Result<Vec<u8>, Problem> {
+/// `length_in` gives the value of an object to which a stream's length refers.
+fn scan(
+    bytes: &[u8],
+    length_in: impl Fn(u32) -> Option<usize>,
+    mut budget: Budget,
+) -> Result<Vec<u8>, Problem> {
     let (mut plain, mut streams) = (Vec::new(), Vec::new());
     // What follows the last stream. The objects of a PDF that is attached inside one are not this file's.
     let mut rest = bytes.len();
@@ -58,8 +69,9 @@ fn scan(bytes: &[u8], mut budget: Budget) -> Result<Vec<u8>, Problem> {
         }
         plain.push((object, text));
         let (Object::Dict(dictionary), after) = budget.object(text)? else { continue };
+        let referred = dictionary.get_ref("Length").and_then(|to| length_in(to.obj_number));
         if let Some(data) = data_in(after)
-            && let Some(length) = stated_length(&dictionary, data)
+            && let Some(length) = referred.or(number(&dictionary, "Length")).filter(|&it| ends_at(data, it))
         {
             rest = data.len() - length;
         }
@@ -135,7 +147,8 @@ impl Budget {
     /// The content of the stream, if one follows the dictionary. PDF/A leaves deflate as the one compression for text.
     fn stream<'a>(&mut self, dictionary: &Dict, after: &'a [u8]) -> Result<Option<Cow<'a, [u8]>>, Problem> {
         let Some(data) = data_in(after) else { return Ok(None) };
-        let length = stated_length(dictionary, data).or_else(|| find(data, b"endstream"));
+        let stated = number(dictionary, "Length").filter(|&length| ends_at(data, length));
+        let length = stated.or_else(|| find(data, b"endstream"));
         let data = &data[..length.ok_or(Problem::Pdf)?];
         self.work.take(data.len())?;
 
@@ -168,12 +181,9 @@ fn data_in(after: &[u8]) -> Option<&[u8]> {
     Some(data.strip_prefix(b"\n").unwrap_or(data))
 }
 
-/// If the stream does end there.
-fn stated_length(dictionary: &Dict, data: &[u8]) -> Option<usize> {
-    let ends_at = |&length: &usize| {
-        data.get(length..).is_some_and(|it| find(&it[..it.len().min(16)], b"endstream").is_some())
-    };
-    number(dictionary, "Length").filter(ends_at)
+/// Whether a stream does end after so many bytes.
+fn ends_at(data: &[u8], length: usize) -> bool {
+    data.get(length..).is_some_and(|it| find(&it[..it.len().min(16)], b"endstream").is_some())
 }
 
 struct Search<'a> {

@@ -22,7 +22,13 @@ enum Place {
     Packed { stream: u32, index: usize },
 }
 
-pub(super) fn invoice(bytes: &[u8], budget: Budget) -> Result<Vec<u8>, Problem> {
+pub(super) struct Shown {
+    pub invoice: Vec<u8>,
+    /// The objects in force that are whole numbers.
+    pub numbers: HashMap<u32, usize>,
+}
+
+pub(super) fn read(bytes: &[u8], budget: Budget) -> Result<Shown, Problem> {
     // Offsets count from the header, whatever stands before it.
     let bytes = &bytes[find(bytes, b"%PDF").ok_or(Problem::Pdf)?..];
     let mut tables = Tables { bytes, budget, places: HashMap::new(), room: Room(MAX_OBJECTS) };
@@ -54,7 +60,9 @@ pub(super) fn invoice(bytes: &[u8], budget: Budget) -> Result<Vec<u8>, Problem> 
             }
         }
     }
-    Document { texts, budget }.invoice(&trailer)
+    let value = |text: &[u8]| next_number(&mut Reader::new(&text[..text.len().min(MAX_HEADER_BYTES)])).ok();
+    let numbers = texts.iter().filter_map(|(&object, text)| Some((object, value(text)?))).collect();
+    Ok(Shown { invoice: Document { texts, budget }.invoice(&trailer)?, numbers })
 }
 
 /// Its number, and whatever follows its `obj`.
