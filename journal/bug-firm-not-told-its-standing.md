@@ -8,7 +8,6 @@
 **Fix.** An account now has its book's last run. One piece of code turns an account on which five servers agree into sentences and codes, for `status`, `statement`, `recover`, `watch` and the page. `watch` tells of each once.
 `statement --run` fails with `abandoned`, and `send` reports `is_suspended`.
 
-**Still open.** Only runs since the firm's last statement are told as abandoned. So `watch` says nothing of one if a later run is published before it looks, though `statement --run` does. It could go by the last run that it has told of.
-`watching::watch_tells_of_an_abandoned_run_however_late_it_looks` shows it, and is expected to fail.
+At first only runs since the firm's last statement were told as abandoned, so `watch` said nothing of one if a later run was published before it looked. It now goes by the last abandoned run that it has told of.
 
-**Test.** `watching::a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended` in `bin/gridlock/tests/cooperative`.
+**Tests.** `a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended` and `watch_tells_of_an_abandoned_run_however_late_it_looks`, in `bin/gridlock/tests/cooperative/watching.rs`.

@@ -17,16 +17,21 @@ pub struct Standing {
     last_run: Option<RunId>,
     is_suspended: bool,
     /// The runs since the firm's last statement that the operators gave up while it had a book.
-    abandoned: Vec<RunId>,
+    pub abandoned: Vec<RunId>,
     /// See [`Firm::incomplete_through`].
     incomplete_through: Option<RunId>,
 }
 
 impl Standing {
     pub fn of(firm: &Firm, account: &Account) -> Result<Self> {
-        let first_run = firm.receipts()?.first().map(|saved| saved.admission.run);
-        let after_last_statement = account.statements.last().map(|run| run.next());
-        let since = after_last_statement.or(first_run);
+        Self::after(firm, account, account.statements.last().copied())
+    }
+
+    /// With all the abandoned runs after `known`, even if a later one has been published.
+    pub fn after(firm: &Firm, account: &Account, known: Option<RunId>) -> Result<Self> {
+        let first_receipt = firm.receipts()?.first().map(|saved| saved.admission.run);
+        let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
+        let since = known.map(RunId::next).max(first_run);
         let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
         Ok(Self {
             has_expired: account.last_run.is_some_and(|last| last < account.open_run),

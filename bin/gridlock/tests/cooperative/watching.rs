@@ -105,7 +105,6 @@ fn watch_waits_for_a_fifth_server_that_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an abandoned run is not told once a later one is published")]
 fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -115,5 +114,6 @@ fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
     workdir.clear("A", 2);
     workdir.until(7, |status| status["published"] == 2);
     let is_told = workdir.watch("A", "").iter().any(|event| event["error"]["code"] == "abandoned");
-    assert!(is_told, "known bug: an abandoned run is not told once a later one is published");
+    assert!(is_told);
+    assert!(workdir.watch("A", "").is_empty());
 }
