@@ -4,6 +4,7 @@ mod choices;
 mod notices;
 mod notifier;
 mod partner;
+mod process_tree;
 mod records;
 mod sending;
 mod setup;

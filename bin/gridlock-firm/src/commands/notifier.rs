@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::io::Write as _;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use gridlock_client::Firm;
 
 use super::printable;
+use super::process_tree::ProcessTree;
 use crate::failure::Failure;
 
 const WAITING: &str = "to-notify.json";
@@ -21,8 +22,8 @@ pub struct Notifier {
     command: Option<String>,
     firm: Firm,
     waiting: VecDeque<String>,
-    /// The command that has the first text, and when it began.
-    running: Option<(Child, Instant)>,
+    /// The command that has the first text, and when it is to be ended.
+    running: Option<(ProcessTree, Instant)>,
 }
 
 impl Notifier {
@@ -46,19 +47,20 @@ impl Notifier {
     /// and the next call takes it up.
     pub fn tell(&mut self, until: Option<Instant>) -> Result<()> {
         while let (Some(command), Some(text)) = (&self.command, self.waiting.front()) {
-            let (mut child, began) = match self.running.take() {
+            let (mut tree, ends) = match self.running.take() {
                 Some(running) => running,
-                None => (start(command, text)?, Instant::now()),
+                None => (start(command, text)?, Instant::now() + PATIENCE),
             };
             let has_succeeded = loop {
-                if let Some(status) = child.try_wait()? {
+                if let Some(status) = tree.child.try_wait()? {
+                    tree.release();
                     break status.success();
                 }
-                if began.elapsed() > PATIENCE {
-                    child.kill().ok();
+                if ends <= Instant::now() {
+                    tree.kill();
                 }
                 if until.is_some_and(|until| until <= Instant::now()) {
-                    self.running = Some((child, began));
+                    self.running = Some((tree, ends));
                     return Ok(());
                 }
                 std::thread::sleep(POLL);
@@ -82,28 +84,29 @@ impl Notifier {
 }
 
 /// Other firms choose names that are in the text, so it is never part of the command.
-fn start(command: &str, text: &str) -> Result<Child> {
+fn start(command: &str, text: &str) -> Result<ProcessTree> {
     let (shell, flag) = if cfg!(windows) { ("cmd", "/C") } else { ("sh", "-c") };
-    let started =
-        Command::new(shell).args([flag, command]).stdin(Stdio::piped()).stdout(std::io::stderr()).spawn();
-    let mut child = started.context("cannot start the command of --notify")?;
+    let started = ProcessTree::spawn(
+        Command::new(shell).args([flag, command]).stdin(Stdio::piped()).stdout(std::io::stderr()),
+    );
+    let mut tree = started.context("cannot start the command of --notify")?;
     // It need not read its input, and a long text would then block the writer.
-    let (input, text) = (child.stdin.take(), printable(text));
+    let (input, text) = (tree.child.stdin.take(), printable(text));
     std::thread::spawn(move || input.map(|mut input| writeln!(input, "{text}")));
-    Ok(child)
+    Ok(tree)
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::fs;
+    use std::path::Path;
 
     use gridlock_protocol::{Charter, FirmId, Operator, SecretKey, ServerId, Terms};
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "known bug: only the shell of a command that hangs is ended")]
-    fn a_command_that_hangs_is_ended_with_all_that_it_started() {
+    /// A notifier whose command has started a further process, and then goes on with `rest`.
+    fn started(dir: &Path, rest: &str) -> Notifier {
         let operators = ServerId::ALL.map(|server| {
             let address = |port| format!("127.0.0.{server}:{port}");
             let [address, peer_address, run_address] = [1, 2, 3].map(address);
@@ -111,24 +114,64 @@ mod tests {
             Operator { name: String::new(), key, address, peer_address, run_address }
         });
         let charter = Charter::new(Terms::new("Test", "EUR", operators.into())).unwrap();
-        let (dir, id) = (tempfile::tempdir().unwrap(), FirmId::new("A").unwrap());
-        let firm = Firm::create(&dir.path().join("A"), &charter, id, &SecretKey::generate()).unwrap();
-        let command =
-            format!("cd '{}' || exit; sleep 600 & echo $! >new; mv new pid; wait", dir.path().display());
+        let id = FirmId::new("A").unwrap();
+        let firm = Firm::create(&dir.join("A"), &charter, id, &SecretKey::generate()).unwrap();
+        let command = format!(
+            "cd '{}' || exit; (until test -e go || ! test -e A; do sleep 0.05; done; touch outlived) & \
+             echo $! >new; mv new pid; {rest}",
+            dir.display()
+        );
         let mut notifier = Notifier::new(Some(command), firm).unwrap();
         notifier.add("text").unwrap();
-        while !dir.path().join("pid").exists() {
-            notifier.tell(Some(Instant::now() + POLL)).unwrap();
+        notifier.tell(Some(Instant::now())).unwrap();
+        while !dir.join("pid").exists() {
+            std::thread::sleep(POLL);
         }
-        notifier.running.as_mut().unwrap().1 -= PATIENCE;
-        notifier.tell(None).unwrap_err();
+        notifier
+    }
 
-        let pid = fs::read_to_string(dir.path().join("pid")).unwrap();
-        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim()));
-        let is_alive = status.is_ok_and(|status| !status.contains("zombie"));
-        if is_alive {
-            start(&format!("kill {pid}"), "").unwrap().wait().unwrap();
+    /// Lets the further process finish, and says whether it was still there to do so.
+    fn has_outlived(dir: &Path) -> bool {
+        let pid = fs::read_to_string(dir.join("pid")).unwrap();
+        fs::write(dir.join("go"), "").unwrap();
+        while fs::read_to_string(format!("/proc/{}/status", pid.trim()))
+            .is_ok_and(|it| !it.contains("zombie"))
+        {
+            std::thread::sleep(POLL);
         }
-        assert!(!is_alive, "known bug: only the shell of a command that hangs is ended");
+        dir.join("outlived").exists()
+    }
+
+    #[test]
+    fn a_command_that_hangs_is_ended_after_a_minute_with_all_that_it_started() {
+        let (dir, before) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut notifier = started(dir.path(), "wait");
+        let ends = &mut notifier.running.as_mut().unwrap().1;
+        *ends -= Duration::from_secs(60);
+        assert!((before..=Instant::now()).contains(ends));
+        assert_eq!(crate::failure::code_of(&notifier.tell(None).unwrap_err()), "notify_failed");
+        assert!(!has_outlived(dir.path()));
+        assert_eq!(notifier.waiting, ["text"]);
+    }
+
+    #[test]
+    fn a_command_that_hangs_ends_with_its_notifier() {
+        let dir = tempfile::tempdir().unwrap();
+        let (ProcessTree { mut child, guard }, _) = started(dir.path(), "wait").running.unwrap();
+        // That closes its input, as the end of this process would.
+        guard.unwrap().wait().unwrap();
+        child.wait().unwrap();
+        assert!(!has_outlived(dir.path()));
+    }
+
+    /// As `mail` does, which hands its message to a process that sends it.
+    #[test]
+    fn a_command_that_has_finished_may_leave_a_process_behind() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut notifier = started(dir.path(), "true");
+        notifier.running.iter_mut().for_each(|(tree, _)| drop(tree.child.wait()));
+        notifier.tell(None).unwrap();
+        drop(notifier);
+        assert!(has_outlived(dir.path()));
     }
 }
