@@ -98,7 +98,7 @@ Firms:
 - [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md)
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)
 - [Another local page could guess the password, or put back single files](bug-another-local-page.md)
-- [Outside a firm's folder, a charter of any age is trusted](bug-old-charter-outside-a-firms-folder.md)
+- [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
 - [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
 - [A whole export can drop an invoice that another computer added](bug-a-whole-export-is-only-warned-of.md) (open)
 

@@ -1,10 +1,14 @@
-# Outside a firm's folder, a charter of any age is trusted
+# Outside a firm's folder, a charter of any age was trusted
 
-**How it shows.** A firm's folder stops after 300 days without five servers' confirmation. The operators' commands and the library's `Client` have no such limit. If three operators of an old copy have been replaced
-and have kept their keys, they can pose as the cooperative to whoever still uses it.
+**How it showed.** A firm's folder stops after 300 days without five servers' confirmation. The operators' commands, `verify-notice` and users of the library's `Client` had no such limit. If three operators of an old copy
+had been replaced and had kept their keys, they could pose as the cooperative to whoever still used it.
 
-**Cause.** Only a firm's folder records when its charter was last confirmed.
+**Cause.** Only a firm's folder recorded when its charter was last confirmed.
 
-**Open.** The fix is to keep that date beside every copy, and to have `Client` ask for it. That was not tried.
+**Fix.** `Charter::load` refuses a file that was last modified over 300 days ago. `gridlock status`, `charter update` and the commands that ask the servers before signing renew that date when five servers answer and the file
+is current. Amendments that fewer servers tell of leave the date as it was. Servers, `charter show`, `init` and `renew-charter` read a file of any age.
 
-**Test,** expected to fail: `an_operators_command_refuses_a_charter_that_has_lain_for_a_year`.
+**What it rests on.** A copy that is newly made counts as newly had from the operators, as it does when a firm joins. So copy an old one with its date (`cp -p`). A program that keeps a charter elsewhere than in a file, or
+in a `Client` that it leaves unused for 300 days, must keep the date itself.
+
+**Test.** `an_operators_command_refuses_a_charter_that_has_lain_for_a_year`.

@@ -27,7 +27,7 @@ mod taking_part;
 mod withdrawn;
 
 #[cfg(not(target_family = "wasm"))]
-pub use self::commands::{Args, load_charter, run};
+pub use self::commands::{Args, load_charter, load_charter_of_any_age, run};
 pub use self::modes::Modes;
 use self::process::program;
 pub use self::process::{exit_code, ignore_a_closed_stdout, set_program_name};

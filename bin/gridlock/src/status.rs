@@ -25,7 +25,7 @@ type Answer = (ServerId, Result<Status, Trouble>);
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&charter)?);
     let answers = crate::runtime::until_interrupted(async {
-        client.follow_amendments().await;
+        crate::charter::follow_amendments(&client, &charter).await;
         Ok(client.statuses(TIMEOUT).await)
     })?;
     let charter = client.charter();

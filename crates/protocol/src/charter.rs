@@ -6,8 +6,8 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, decode, encode,
-    encoding::fixed_bytes, version_of,
+    Amendment, Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, decode,
+    encode, encoding::fixed_bytes, version_of,
 };
 
 fixed_bytes! {
@@ -307,8 +307,18 @@ impl Charter {
         }
     }
 
-    /// Reads a charter's file.
+    /// Reads a charter's file, unless that was last modified more than the [`Amendment::TRUSTING_PERIOD`] ago. So many
+    /// of its operators may have been replaced since then that they could pose as the cooperative.
     pub fn load(path: &Path) -> Result<Self, CharterError> {
+        let age = fs::metadata(path)?.modified()?.elapsed().unwrap_or_default();
+        if age > Amendment::TRUSTING_PERIOD.unsigned_abs() {
+            return Err(CharterError::TooOld);
+        }
+        Self::load_of_any_age(path)
+    }
+
+    /// For a server, which the log keeps up to date, and for a copy that has just come from the operators.
+    pub fn load_of_any_age(path: &Path) -> Result<Self, CharterError> {
         Self::from_toml(&fs::read_to_string(path)?)
     }
 
@@ -376,6 +386,12 @@ pub enum CharterError {
     /// It cannot be read.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// See [`Charter::load`].
+    #[error(
+        "this copy is over 300 days old, and its operators may have been replaced. Get it from the operators again. If \
+         you know that it is current, renew the file's date"
+    )]
+    TooOld,
     /// It is not TOML, or lacks something. The message names the line.
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),

@@ -164,6 +164,11 @@ pub fn load_charter(path: &Path) -> Result<Charter> {
     Charter::load(path).with_context(|| format!("cannot read the charter {}", path.display()))
 }
 
+/// For a copy that is only shown, or that has just come from the operators. A download may keep an old date.
+pub fn load_charter_of_any_age(path: &Path) -> Result<Charter> {
+    Charter::load_of_any_age(path).with_context(|| format!("cannot read the charter {}", path.display()))
+}
+
 /// `1 invoice`, `2 invoices`.
 fn count(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })

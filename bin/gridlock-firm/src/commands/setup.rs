@@ -28,7 +28,7 @@ pub struct Init {
 }
 
 pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
-    let charter = super::load_charter(&args.charter)?;
+    let charter = super::load_charter_of_any_age(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
     warn_if_mistyped(id.as_str());
     let key = match &args.key {
@@ -55,7 +55,7 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
 }
 
 pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {
-    let charter = super::load_charter(file)?;
+    let charter = super::load_charter_of_any_age(file)?;
     Firm::open(dir)?
         .renew_charter(&charter)
         .context("cannot take that charter: is it this cooperative's, and fresh?")?;

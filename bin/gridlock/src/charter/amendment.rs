@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use gridlock_client::Client;
@@ -64,21 +64,28 @@ pub async fn check_releases(client: &Client, version: u8) -> anyhow::Result<()> 
 pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     let client = Client::new(file.load()?);
     let known = client.charter().amendments();
-    ensure!(follow_through_a_restart(&client).await, "no server is ready to answer: see `gridlock status`");
+    let answered = follow_through_a_restart(&client).await;
+    ensure!(answered > 0, "no server is ready to answer: see `gridlock status`");
+    // Former operators can tell of old amendments, so it takes five servers to make the copy any younger.
+    let date =
+        if answered >= QUORUM { SystemTime::now() } else { fs::metadata(&file.charter)?.modified()? };
     if client.charter().amendments() > known {
         write(&file.charter, client.charter())?;
+    }
+    if let Err(error) = super::set_date(&file.charter, date) {
+        eprintln!("Warning: cannot set the date of {}: {error}.", file.charter.display());
     }
     Ok(founding::describe(client.charter()))
 }
 
-/// Brings the client's charter up to date, and says whether any server answered. All seven restart after an amendment of
+/// Brings the client's charter up to date, and says how many servers answered. All seven restart after an amendment of
 /// keys or addresses, so it waits a while for three.
-async fn follow_through_a_restart(client: &Client) -> bool {
+async fn follow_through_a_restart(client: &Client) -> usize {
     let (began, mut most) = (Instant::now(), 0);
     loop {
         most = client.follow_amendments().await.max(most);
         if most >= WITNESSES || began.elapsed() > RESTART_TIMEOUT {
-            return most > 0;
+            return most;
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }

@@ -8,7 +8,7 @@ mod proposal;
 mod suspension;
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow};
 use gridlock_clearing::Audit;
@@ -86,9 +86,23 @@ impl CharterFile {
     /// A client that has the amendments which the file lacks, as far as the servers can be reached.
     async fn connect(&self) -> anyhow::Result<Client> {
         let client = Client::new(self.load()?);
-        client.follow_amendments().await;
+        follow_amendments(&client, &self.charter).await;
         Ok(client)
     }
+}
+
+/// For a client that was just made from `file`. If five servers say that the file is current, its date is renewed.
+pub async fn follow_amendments(client: &Client, file: &Path) {
+    let known = client.charter().amendments();
+    if client.follow_amendments().await >= QUORUM && client.charter().amendments() == known {
+        // The file may be somebody else's.
+        set_date(file, SystemTime::now()).ok();
+    }
+}
+
+/// That by which [`Charter::load`] goes.
+fn set_date(file: &Path, date: SystemTime) -> std::io::Result<()> {
+    std::fs::File::options().write(true).open(file)?.set_modified(date)
 }
 
 #[derive(clap::Args)]
@@ -142,7 +156,9 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     let report = tokio::runtime::Runtime::new()?.block_on(async {
         match args.command {
             Command::Assemble(args) => founding::assemble(args),
-            Command::Show(charter) => Ok(founding::describe(&charter.load()?)),
+            Command::Show(file) => {
+                Ok(founding::describe(&gridlock_firm::load_charter_of_any_age(&file.charter)?))
+            }
             Command::Amend(args) => amendment::amend(args).await,
             Command::Update(charter) => amendment::update(charter).await,
             Command::Enrol(args) => enrolment::enrol(args).await,

@@ -1,7 +1,7 @@
 //! Folders and files that have fallen behind, against seven real servers.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use gridlock_client::Firm;
 use gridlock_cluster::Cluster;
@@ -105,17 +105,33 @@ fn one_new_file_does_not_let_watch_bring_back_a_paid_bill_from_an_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an operator's command trusts a charter of any age")]
 fn an_operators_command_refuses_a_charter_that_has_lain_for_a_year() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits::default(), &["A"]);
     fs::copy(dir.path().join("coop/charter.toml"), dir.path().join("old.toml")).unwrap();
     workdir.run("charter update --charter old.toml").unwrap();
-    let copy = fs::File::options().write(true).open(dir.path().join("old.toml")).unwrap();
-    copy.set_modified(SystemTime::now() - Duration::from_secs(365 * 86_400)).unwrap();
-    let outcome = workdir.run("charter update --charter old.toml");
-    assert!(outcome.is_err(), "known bug: an operator's command trusts a charter of any age");
+    let age = |days: u64| {
+        let file = fs::File::options().write(true).open(dir.path().join("old.toml")).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(days * 86_400)).unwrap();
+    };
+    age(365);
+    for command in ["charter update", "status", "firm verify-notice notice.txt"] {
+        let outcome = workdir.run(&format!("{command} --charter old.toml"));
+        assert!(outcome.unwrap_err().contains("over 300 days old"), "{command}");
+    }
+    workdir.run("charter show --charter old.toml").unwrap();
+
+    // A copy that is in use stays young, once five servers answer in time.
+    let date = || fs::metadata(dir.path().join("old.toml")).unwrap().modified().unwrap();
+    for command in ["charter update", "status"] {
+        age(299);
+        let (old, began) = (date(), Instant::now());
+        while date() == old {
+            assert!(began.elapsed() < crate::PATIENCE, "{command}");
+            workdir.run(&format!("{command} --charter old.toml")).ok();
+        }
+    }
 }
 
 #[test]

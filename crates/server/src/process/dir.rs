@@ -140,11 +140,11 @@ impl ServerDir {
     /// damaged is learnt again from the peers.
     pub fn charter(&self) -> Result<Charter, ServerError> {
         let path = self.charter_path();
-        let given =
-            Charter::load(&path).map_err(|source| ServerError::Charter { path, source: Box::new(source) })?;
+        let given = Charter::load_of_any_age(&path)
+            .map_err(|source| ServerError::Charter { path, source: Box::new(source) })?;
         let is_later =
             |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
-        Ok(Charter::load(&self.data(Data::Charter)).ok().filter(is_later).unwrap_or(given))
+        Ok(Charter::load_of_any_age(&self.data(Data::Charter)).ok().filter(is_later).unwrap_or(given))
     }
 
     /// Syncs an amended charter, for the next start.

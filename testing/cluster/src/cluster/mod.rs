@@ -217,7 +217,7 @@ impl Drop for Cluster {
 /// Reads the charter and the keys of the cooperative that [`Cluster::found`] made in `dir`.
 pub fn read_operators(dir: &Path) -> Result<Operators, ClusterError> {
     let key = |path: PathBuf| attempt("read", &path, SecretKey::load(&path));
-    let charter = attempt("read", &dir.join(CHARTER), Charter::load(&dir.join(CHARTER)))?;
+    let charter = attempt("read", &dir.join(CHARTER), Charter::load_of_any_age(&dir.join(CHARTER)))?;
     let keys = ServerId::ALL.map(|server| key(ServerDir::new(server_dir(dir, server)).key_path()));
     let auditor = charter.terms().auditor.map(|_| key(dir.join(AUDITOR_KEY))).transpose()?;
     Ok(Operators::new(charter, keys.into_iter().collect::<Result<_, _>>()?, auditor))
