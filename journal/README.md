@@ -92,7 +92,7 @@ Firms:
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
 - [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
 - [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
-- [The length of a backup told how well a book compresses](bug-backup-length.md)
+- [The length of a backup told of a book's numbers](bug-backup-length.md)
 - [What is paid can be set off, if both firms misstate it](bug-two-wrong-answers-settle-twice.md) (open)
 - [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
 - [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md)

@@ -1,12 +1,12 @@
-# The length of a backup told how well a book compresses
+# The length of a backup told of a book's numbers
 
 **How it showed.** By reading: a supplier who sends many long numbers could bring a firm's backup to the brink of doubling, put a guess at another invoice among them, and have a server tell whether it compressed.
 
 **Cause.** Names could no longer change the length, but numbers could, by their compressed size.
 
-**Fix, in part.** The length goes by the bytes of numbers and ids before compression, and 32 more for each row. So it says nothing of what they are.
+**First fix.** The length went by the bytes of numbers and ids before compression. A server still saw whether their sum was above the usual length, so a supplier could learn about how much text the rest of the book had.
 
-**Still open.** A server still sees whether that sum is above the usual length. A supplier who varies its numbers over many nights can so learn about how much text the rest of the book has. One length for all would have to be
-about twice the present one, or else leave invoices out of the backup. Neither was tried.
+**Fix.** Every backup has 128 bytes a slot, which quotas already paid for, and an invoice is imported only if its number and id together have at most 96. That rule looks at one invoice alone. So no imported book has
+another length. Only a caller of the library that lists longer ones can still double its own.
 
-**Tests.** `the_length_of_the_backup_does_not_tell_how_well_numbers_compress`. Expected to fail: `the_length_of_the_backup_does_not_tell_how_long_numbers_are`.
+**Tests.** `the_length_of_the_backup_does_not_tell_how_well_numbers_compress`, `the_length_of_the_backup_does_not_tell_how_long_numbers_are` and `a_full_book_of_random_rows_fits_the_usual_length`.

@@ -35,6 +35,9 @@ pub struct Invoice {
 }
 
 impl Invoice {
+    /// If no invoice's number and counterparty together are longer, a book's backup has a length that its shape fixes.
+    pub const MAX_NUMBER_AND_ID_BYTES: usize = 96;
+
     /// What the circuit sees of this invoice.
     pub fn entry(&self) -> Entry {
         Entry {

@@ -257,6 +257,13 @@ fn a_supplier_cannot_fill_the_book_with_a_number_or_an_id() {
         let import = read(&text("einvoices/ubl.xml").replace(text_of_theirs, &"7".repeat(65)));
         assert!(import.items.is_empty() && findings(&import).contains("too_long"), "{text_of_theirs}");
     }
+    for (number_bytes, items) in [(64, 0), (63, 1)] {
+        let (id, number) = ("X".repeat(33), "7".repeat(number_bytes));
+        assert_eq!(
+            read(&format!("side,counterparty,number,amount\npayable,{id},{number},1")).items.len(),
+            items
+        );
+    }
 }
 
 proptest! {

@@ -336,13 +336,12 @@ async fn the_length_of_the_backup_does_not_tell_how_well_numbers_compress() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: very long numbers lengthen the backup")]
 async fn the_length_of_the_backup_does_not_tell_how_long_numbers_are() {
     let (bytes, usual) = backup_bytes(|i| noise(i)[..64].into()).await;
-    assert_eq!(bytes, usual, "known bug: very long numbers lengthen the backup");
+    assert_eq!(bytes, usual);
 }
 
-/// Ordinary numbers and ids must never be refused, however varied all else is.
+/// The longest numbers and ids that are imported must never be refused, however varied all else is.
 #[tokio::test]
 async fn a_full_book_of_random_rows_fits_the_usual_length() {
     let cooperative = Cooperative::start(Limits::default()).await;
@@ -354,7 +353,11 @@ async fn a_full_book_of_random_rows_fits_the_usual_length() {
         };
         let cents = bytes[8..13].iter().fold(0, |cents, &byte| cents << 8 | u64::from(byte));
         let side = Side::BOTH[i as usize % 2];
-        Invoice { issued: date(0), due: date(3), ..invoice(side, &text[..12], &text[12..32], cents) }
+        Invoice {
+            issued: date(0),
+            due: date(3),
+            ..invoice(side, &text[..32], &text[32..Invoice::MAX_NUMBER_AND_ID_BYTES], cents)
+        }
     };
     send(&firm, (0..2048).map(row).collect(), Basis::AsIssued).await;
     let header = firm.account().await.unwrap().book.unwrap();
