@@ -63,7 +63,7 @@ Servers:
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
 - [A server that fetches a snapshot can stall, or keep blocks that it does not need](bug-collecting-blocks-after-a-snapshot.md) (open)
-- [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md) (open)
+- [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md)
 
 Firms:
 

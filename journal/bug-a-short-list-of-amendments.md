@@ -1,7 +1,9 @@
-# A short list of amendments is taken for the whole
+# A short list of amendments was taken for the whole
 
-**How it showed.** Only by reading the code. An operator's command can go on with a stale charter, and be refused, if three servers have enacted an amendment but do not yet hold its certificate.
+**How it showed.** By reading the code. An operator's command could go on with a stale charter, and be refused, if three servers had enacted an amendment but did not yet hold its certificate.
 
-**The cause.** `follow_amendments_of` stops at an answer that is not full. Asking again until an answer adds nothing should mend it.
+**The cause.** A server hands over the enactments whose certificates it holds. Only an empty answer is its word that there are no more, and the client took any answer that was not full for that.
 
-**Open.** No fix was tried, and there is no test yet.
+**The fix.** The client asks again until an answer adds nothing. `charter amend` and `charter update` wait for three such answers, and five servers have enacted whatever has a certificate.
+
+**The test** is `a_short_list_of_amendments_is_not_taken_for_the_whole`, in `crates/client/tests/client/quorums.rs`.

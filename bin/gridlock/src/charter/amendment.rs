@@ -65,11 +65,12 @@ pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     let client = Client::new(file.load()?);
     let known = client.charter().amendments();
     let answered = follow_through_a_restart(&client).await;
-    ensure!(answered > 0, "no server is ready to answer: see `gridlock status`");
+    let is_amended = client.charter().amendments() > known;
+    ensure!(answered > 0 || is_amended, "no server is ready to answer: see `gridlock status`");
     // Former operators can tell of old amendments, so it takes five servers to make the copy any younger.
     let date =
         if answered >= QUORUM { SystemTime::now() } else { fs::metadata(&file.charter)?.modified()? };
-    if client.charter().amendments() > known {
+    if is_amended {
         write(&file.charter, client.charter())?;
     }
     if let Err(error) = super::set_date(&file.charter, date) {

@@ -91,14 +91,14 @@ impl Client {
         }
     }
 
-    /// True if the server has no more.
+    /// True if the server has no more. A short answer does not say so, since it may lack the certificate of the next.
     async fn follow_amendments_of(self, server: ServerId) -> bool {
         loop {
             let known = self.charter().amendments();
             let answer = self.link(server).request(TIMEOUT, |_| Request::Enactments(known)).await;
             let Ok(Response::Enactments(enactments)) = answer else { return false };
             self.follow(&enactments);
-            if enactments.len() < Enactment::MAX_AN_ANSWER || self.charter().amendments() == known {
+            if self.charter().amendments() == known {
                 return true;
             }
         }

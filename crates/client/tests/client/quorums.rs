@@ -183,6 +183,19 @@ async fn a_confirmation_of_the_charter_serves_for_the_next_book_too() {
     assert!(matches!(client.save(&stage.book()).await, Err(Error::Refused(Refusal::TooManyBooks))));
 }
 
+/// A server hands over only those enactments whose certificates it holds, and may have enacted more.
+#[tokio::test]
+async fn a_short_list_of_amendments_is_not_taken_for_the_whole() {
+    let stage = Stage::new().await;
+    let amended = stage.amended(2, |terms| terms.limits.statement_retention_runs += 1);
+    let first = amended.enactments()[..1].to_vec();
+    let client = stage.play(move |_, request| match request {
+        Request::Enactments(0) => Some(Response::Enactments(first.clone())),
+        _ => Some(Refusal::Unavailable("catching up".into()).into()),
+    });
+    assert_eq!(client.follow_amendments().await, 0);
+}
+
 #[tokio::test]
 async fn amendments_are_followed_to_the_last_and_an_account_counts_only_under_that() {
     let stage = Stage::new().await;
