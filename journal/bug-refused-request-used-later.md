@@ -7,11 +7,16 @@ and so could a forged rescheduling or refresh that named a later state.
 
 **The fix.** The command signs only once three servers, and so an honest one, say that the run or the place has been reached. Such a request either works now or never.
 That goes for a third replacement of an operator within a year too, which one server could have enacted when the year was over. A server's status says how many replacements are allowed by now.
-The requests' formats are unchanged, so software that signs without the command must make the same check.
+These requests' formats are unchanged, and software that signs without the command must make the same check.
 
 **Test.** `an_abandoned_run_says_so_and_the_next_clears_its_books`, in `bin/gridlock/tests/cooperative/abandoning.rs`, and the refusal in `five_operators_can_always_give_a_seat_to_a_new_key`, in `no_fix.rs` beside it.
 
-**Still open.** An amendment names no run, so it lapses only when another is enacted. If it was refused because the quotas do not fit its limits, any server can submit it once they do. So it can an enrolment that found no room.
-So can two liars add their signatures to a proposal that three others signed and dropped. Only terms that were shown and signed can take effect. To void such a proposal, enact any other amendment.
-The fix is for an amendment to name the last run in which it holds, which changes the format of every charter's history. We have not tried it.
-`limits_that_were_refused_cannot_be_enacted_weeks_later` and `an_enrolment_that_found_no_room_cannot_be_used_weeks_later`, in `crates/rules/src/state/tests/room.rs`, are expected to fail.
+**Amendments and enrolments** named no run at all. One that was refused because the quotas did not fit could be submitted by any server once they did, weeks later. Two liars could likewise add their signatures to a proposal that others had signed and dropped.
+Each now names the last run in which it holds, and the log takes it only until that closes. The command proposes the seventh run, counting the open one. It signs no later run than that, as three servers state the open one. New keys and suspensions are enrolments too.
+
+Seven runs are a week of nights. One would be safer, but five operators would have to sign between two cutoffs. Within its seven a proposal can still be used, and signers are told until when.
+Where runs close only on request, seven may take any time. To void an amendment sooner, enact any other, and to void a firm's record, give it another.
+The made-up firms of `gridlock simulate` and `demo` are enrolled without a last run.
+
+**Tests.** `limits_that_were_refused_cannot_be_enacted_weeks_later`, `an_enrolment_that_found_no_room_cannot_be_used_weeks_later` and `a_proposal_holds_until_its_seventh_run_closes_whether_or_not_that_is_published`, in `crates/rules/src/state/tests/room.rs`.
+`a_proposal_lapses_after_seven_runs_and_none_is_signed_that_holds_for_longer`, in `bin/gridlock/tests/cooperative/suspension.rs`, uses the commands.

@@ -12,6 +12,8 @@ use crate::{Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RunId, Sig
 pub struct Amendment {
     /// The [digest](Charter::digest) of the charter in force. Naming it makes a replay harmless.
     pub replaces: Digest,
+    /// The log takes it only until this run closes. See [`RunId::last_of_proposal`].
+    pub last_run: RunId,
     /// All of the new terms.
     pub terms: Terms,
 }

@@ -389,6 +389,9 @@ pub enum Refusal {
         "the firms' quotas and books do not fit these limits: cut quotas first, or lower max_book_slots too"
     )]
     QuotasDoNotFit,
+    /// The last run of an amendment or an enrolment has closed.
+    #[error("the proposal has lapsed, since its last run has closed: make a new one")]
+    Lapsed,
 }
 
 impl Refusal {

@@ -3,7 +3,7 @@
 use gridlock_book::FirmTag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, Endorsed, Invalid, Limits, PublicKey, Signable};
+use crate::{Charter, Digest, Endorsed, Invalid, Limits, PublicKey, RunId, Signable};
 
 /// The id that others write on a firm's invoices, exactly as it is enrolled. Any normalising is done
 /// before: here, texts that differ are different firms.
@@ -117,6 +117,8 @@ impl MemberPrefix {
 /// [follows](Member::follows) the one in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
+    /// The log takes it only until this run closes. See [`RunId::last_of_proposal`].
+    pub last_run: RunId,
     /// The records.
     pub members: Vec<Member>,
 }

@@ -21,6 +21,15 @@ impl RunId {
     /// A cooperative's first run.
     pub const FIRST: Self = Self(1);
 
+    /// For how many open runs an amendment or an enrolment holds. It needs time to go from operator to operator, but
+    /// whoever has seen one that was refused or dropped can submit it for as long.
+    pub const PROPOSAL_RUNS: u64 = 7;
+
+    /// The last run of an amendment or an enrolment that is proposed while this one is open.
+    pub fn last_of_proposal(self) -> Self {
+        Self(self.0.saturating_add(Self::PROPOSAL_RUNS - 1))
+    }
+
     /// The run after this one.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))

@@ -67,7 +67,7 @@ fn receipt(server: ServerId, run: u64) -> Receipt {
 
 fn enrolment() -> Enrolment {
     let id = FirmId::new("SI12345678").unwrap();
-    Enrolment { members: vec![Member::new(id, key(9).public(), 64)] }
+    Enrolment { last_run: RunId(7), members: vec![Member::new(id, key(9).public(), 64)] }
 }
 
 fn question() -> SignedQuestion {
@@ -310,8 +310,11 @@ fn a_firms_record_follows_only_the_one_that_it_names() {
     assert!(first.follows(None) && second.follows(Some(&first)));
     assert!(!first.follows(Some(&first)) && !second.follows(None) && !of_another.follows(Some(&first)));
 
-    let batch =
-        |count| endorsed(Enrolment { members: vec![first.clone(); count] }, 1..=3).check(&charter()).err();
+    let batch = |count| {
+        endorsed(Enrolment { last_run: RunId(7), members: vec![first.clone(); count] }, 1..=3)
+            .check(&charter())
+            .err()
+    };
     assert_eq!([0, 1].map(|more| batch(Enrolment::MAX_MEMBERS + more)), [None, Some(Invalid::BatchTooLarge)]);
 }
 
@@ -392,7 +395,7 @@ fn a_books_seeds_and_the_release_seeds_never_serve_twice_under_one_label() {
 fn replacement(charter: &Charter, signers: impl IntoIterator<Item = u8>) -> Endorsed<Enactment> {
     let mut terms = charter.terms().clone();
     terms.operators[6].key = key(8).public();
-    let amendment = Amendment { replaces: charter.digest(), terms };
+    let amendment = Amendment { replaces: charter.digest(), last_run: RunId(7), terms };
     let block = (1, Digest([0; 32]));
     endorsed(Enactment { amendment, open_run: RunId(5), first_unpublished: RunId(3), block }, signers)
 }

@@ -10,6 +10,8 @@ use tokio::task::JoinSet;
 
 /// How many batches of an enrolment are under way at once.
 const BATCHES_AT_ONCE: usize = 4;
+/// These operators enrol only made-up firms, so their enrolments need not lapse.
+const LAST_RUN: RunId = RunId(u64::MAX);
 
 /// A charter, with the secret keys behind it.
 pub struct Operators {
@@ -36,7 +38,8 @@ impl Operators {
         for round in members.chunks(BATCHES_AT_ONCE * Enrolment::MAX_MEMBERS) {
             let mut batches = JoinSet::new();
             for members in round.chunks(Enrolment::MAX_MEMBERS) {
-                let batch = self.endorse(Enrolment { members: members.to_vec() }, signers)?;
+                let batch =
+                    self.endorse(Enrolment { last_run: LAST_RUN, members: members.to_vec() }, signers)?;
                 let client = client.clone();
                 batches.spawn(async move { (client.enrol(&batch).await, batch.message.members) });
             }

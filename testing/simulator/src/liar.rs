@@ -43,7 +43,7 @@ pub async fn make_false_commands(world: Arc<World>, node: Node) {
             }
             1 => Command::Enrol(fixtures::endorsed(
                 charter,
-                Enrolment { members: vec![stolen.clone()] },
+                Enrolment { last_run: fixtures::LAST_RUN, members: vec![stolen.clone()] },
                 &world.liars,
             )),
             2 => {

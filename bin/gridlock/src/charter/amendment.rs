@@ -10,7 +10,7 @@ use gridlock_client::Client;
 use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms, WITNESSES};
 use serde_json::{Value, json};
 
-use super::{CharterFile, Proposal, Report, Signing, founding};
+use super::{CharterFile, Proposal, Report, Signing, founding, last_run_of_proposal};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,7 +36,8 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
         Report { text, json: json!({ "submitted": true, "signatures_missing": 0 }) }
     } else {
         check_releases(&client, terms.version).await.context("nothing was proposed")?;
-        let wish = Endorsed::new(Amendment { replaces: charter.digest(), terms: terms.clone() });
+        let last_run = last_run_of_proposal(&client).await;
+        let wish = Endorsed::new(Amendment { replaces: charter.digest(), last_run, terms: terms.clone() });
         signing.begin(&client, Proposal::Amend(wish.into())).await?
     };
     if terms == *client.charter().terms() {

@@ -8,7 +8,7 @@ use gridlock_client::{Client, Error};
 use gridlock_protocol::{Endorsed, Enrolment, FirmId, Member, PublicKey, Refusal};
 
 use super::firm_list::{member, read_firms};
-use super::{Proposal, Report, Signing, load_key};
+use super::{Proposal, Report, Signing, last_run_of_proposal, load_key};
 
 /// How many records a refusal names.
 const DISAGREEMENTS_SHOWN: usize = 20;
@@ -196,7 +196,8 @@ pub fn name(record: &Member) -> String {
 }
 
 async fn propose(client: &Client, members: &[Member], signing: Signing) -> anyhow::Result<Report> {
-    let batch = |members: &[Member]| Endorsed::new(Enrolment { members: members.to_vec() });
+    let last_run = last_run_of_proposal(client).await;
+    let batch = |members: &[Member]| Endorsed::new(Enrolment { last_run, members: members.to_vec() });
     let proposal = Proposal::Enrol(members.chunks(Enrolment::MAX_MEMBERS).map(batch).collect());
     signing.begin(client, proposal).await
 }

@@ -215,6 +215,16 @@ async fn refresh(signing: Signing) -> anyhow::Result<Report> {
     signing.begin(&client, Proposal::Refresh(Endorsed::new(Refresh { after }))).await
 }
 
+/// The last run of an amendment or an enrolment that is proposed now. Founders may enrol firms before any server runs.
+async fn last_run_of_proposal(client: &Client) -> RunId {
+    let is_any_up = client.statuses(Duration::from_secs(3)).await.iter().any(|(_, status)| status.is_ok());
+    let open = if is_any_up { witnessed(client, |status| status.open_run).await } else { None };
+    if open.is_none() {
+        eprintln!("warning: fewer than three servers say which run is open, so it is taken to be the first");
+    }
+    open.unwrap_or(RunId::FIRST).last_of_proposal()
+}
+
 /// The third highest value that the servers name, which two malicious servers cannot raise.
 /// Servers that are starting are waited for, as they are when a proposal is submitted.
 async fn witnessed<T: Ord>(client: &Client, value: impl Fn(Status) -> Option<T>) -> Option<T> {

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, DecodeError, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
-    Refresh, Rescheduling, ScheduleMode, SecretKey, Signable, VERSION, version_of,
+    Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, VERSION, version_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -132,6 +132,7 @@ impl Proposal {
         let charter = client.charter();
         if !keys.is_empty() {
             self.check_is_due(client).await.context("nothing was signed")?;
+            self.check_lapses_soon(client).await.context("nothing was signed")?;
         }
         for path in keys {
             self.endorse(charter, &load_key(path)?).with_context(|| path.display().to_string())?;
@@ -152,8 +153,10 @@ impl Proposal {
             "Done: five servers confirm it.".into()
         } else {
             let own = code.as_ref().map_or("--firms FILE".into(), |code| format!("--shown {code}"));
+            let lapse =
+                self.last_run().map(|run| format!(" It lapses when run {run} closes.")).unwrap_or_default();
             format!(
-                "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE {own}`."
+                "{missing} more must sign, with `gridlock charter sign PROPOSAL --charter FILE --key FILE {own}`.{lapse}"
             )
         };
         let json = json!({ "submitted": missing == 0, "signatures_missing": missing, "out": out, "code": code, "firms": self.records() });
@@ -206,6 +209,30 @@ impl Proposal {
         };
         ensure!(is_due, "fewer than three servers say that {claim}: see `gridlock status`");
         Ok(())
+    }
+
+    /// Fails if the proposal holds for longer than one that is made now. Its proposer could keep it for that long.
+    async fn check_lapses_soon(&self, client: &Client) -> anyhow::Result<()> {
+        let Some(last_run) = self.last_run() else { return Ok(()) };
+        let is_soon = |open: RunId| last_run <= open.last_of_proposal();
+        ensure!(
+            is_soon(RunId::FIRST)
+                || is_witnessed(client, |status| status.open_run.is_some_and(is_soon)).await,
+            "this holds until run {last_run} closes, and fewer than three servers say that that is among the next {}: \
+             see `gridlock status`",
+            RunId::PROPOSAL_RUNS
+        );
+        Ok(())
+    }
+
+    /// The last run in which any part of it holds, if it is not about one run.
+    fn last_run(&self) -> Option<RunId> {
+        match self {
+            Self::Enrol(batches) => batches.iter().map(|batch| batch.message.last_run).max(),
+            Self::Suspension(batch) => Some(batch.message.last_run),
+            Self::Amend(wish) => Some(wish.message.last_run),
+            Self::Close(_) | Self::Abandon(_) | Self::Reschedule(_) | Self::Refresh(_) => None,
+        }
     }
 
     /// The records that it enrols or gives a new key.

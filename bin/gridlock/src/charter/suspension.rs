@@ -8,7 +8,7 @@ use gridlock_client::Client;
 use gridlock_protocol::{Endorsed, Enrolment, FirmId, Member};
 
 use super::enrolment::{in_force, name};
-use super::{Proposal, Report, Signing};
+use super::{Proposal, Report, Signing, last_run_of_proposal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +28,8 @@ pub async fn propose(Args { id, signing }: Args, is_suspended: bool) -> anyhow::
         name(&old),
         if is_suspended { "already" } else { "not" }
     );
-    let batch = Endorsed::new(Enrolment { members: vec![old.with_suspension(is_suspended)] });
+    let last_run = last_run_of_proposal(&client).await;
+    let batch = Endorsed::new(Enrolment { last_run, members: vec![old.with_suspension(is_suspended)] });
     signing.begin(&client, Proposal::Suspension(batch)).await
 }
 

@@ -157,7 +157,10 @@ async fn bad_requests_are_refused_and_change_nothing() {
     it.all_refuse(Refusal::Unauthorised, |server, _| it.ask(server, Session([0; 32]), book, &victim.key))
         .await;
     assert_eq!(
-        it.client.enrol(&it.endorse(Enrolment { members: vec![stolen.clone()] }, 3)).await.unwrap(),
+        it.client
+            .enrol(&it.endorse(Enrolment { last_run: RunId(u64::MAX), members: vec![stolen.clone()] }, 3))
+            .await
+            .unwrap(),
         [0]
     );
     assert_eq!(it.client.save(&current).await.unwrap().admission, saved.admission);
@@ -169,7 +172,10 @@ async fn bad_requests_are_refused_and_change_nothing() {
         Err(Error::Refused(Refusal::UnknownFirm))
     ));
     it.all_refuse_book(Refusal::Unauthorised, &it.book(&thief, 3, None, 4)).await;
-    let two = it.endorse(Enrolment { members: vec![in_force.successor(stolen.key, 64)] }, 2);
+    let two = it.endorse(
+        Enrolment { last_run: RunId(u64::MAX), members: vec![in_force.successor(stolen.key, 64)] },
+        2,
+    );
     it.all_refuse(Invalid::TooFewSignatures { got: 2, needed: 3 }, |_, _| Request::Enrol(two.clone())).await;
     let close = |signers| it.endorse(EarlyClose { run: RunId::FIRST, mode: ScheduleMode::Fixed }, signers);
     it.all_refuse(Invalid::TooFewSignatures { got: 4, needed: 5 }, |_, _| Request::Close(close(4))).await;

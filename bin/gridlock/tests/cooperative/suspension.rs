@@ -1,6 +1,6 @@
-//! Operators suspend a firm and readmit it, with two servers down, or end its book.
+//! Operators suspend a firm and readmit it, with two servers down, or end its book. Their proposals lapse.
 
-use gridlock_protocol::{Limits, ServerId};
+use gridlock_protocol::{Charter, Limits, SecretKey, ServerId};
 use serde_json::{Value, json};
 
 use crate::firm::{CHARTER, Workdir};
@@ -85,4 +85,49 @@ fn a_cut_quota_ends_a_book_and_its_firm_can_come_back() {
     // It holds nothing back for the statements that it never had.
     workdir.send("C", of_c, "").unwrap();
     assert_eq!(workdir.clear("A", 4)["setoff_cents"], 500);
+}
+
+/// A liar may keep a proposal that others have dropped, or may have made it.
+#[test]
+fn a_proposal_lapses_after_seven_runs_and_none_is_signed_that_holds_for_longer() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    let keys =
+        |count| (1..=count).map(|i| format!(" --key coop/server-{i}/identity.key")).collect::<String>();
+    let mut terms = cluster.operators().charter().terms().clone();
+    terms.name.push('!');
+    std::fs::write(dir.path().join("new.toml"), Charter::new(terms).unwrap().to_toml()).unwrap();
+    let firm = format!("--id B --firm-key {}", SecretKey::generate().public());
+    let proposals = [
+        ("amend.json", "amend --to new.toml".to_owned(), "/proposal/amend"),
+        ("enrol.json", format!("enrol {firm}"), "/proposal/enrol/0"),
+        ("suspend.json", format!("suspend --id a{}", keys(1)), "/proposal/suspension"),
+    ];
+    let sign = |file: &str| {
+        let shown = workdir.run(&format!("charter sign {file} {CHARTER}")).unwrap();
+        let own = shown["code"].as_str().map_or(firm.clone(), |code| format!("--shown {code}"));
+        workdir.run(&format!("charter sign {file} {CHARTER}{} {own}", keys(5)))
+    };
+    for (file, words, pointer) in &proposals {
+        workdir.run(&format!("charter {words} {CHARTER} --out {file}")).unwrap();
+        let mut forged: Value = crate::json(&crate::read(dir.path(), file));
+        let request = forged.pointer_mut(pointer).unwrap();
+        assert_eq!(request["message"]["last_run"], 7);
+        request["message"]["last_run"] = json!(8);
+        request["signatures"] = json!([]);
+        std::fs::write(dir.path().join("forged.json"), forged.to_string()).unwrap();
+        let refusal = sign("forged.json").unwrap_err();
+        assert!(refusal.contains("nothing was signed") && refusal.contains("until run 8"), "{refusal}");
+    }
+
+    for run in 1..=7 {
+        workdir.run(&format!("charter close --run {run} {CHARTER}{}", keys(5))).unwrap();
+    }
+    for (file, words, _) in &proposals {
+        let refusal = sign(file).unwrap_err();
+        assert!(refusal.contains("has lapsed"), "{refusal}");
+        workdir.run(&format!("charter {words} {CHARTER} --out {file}")).unwrap();
+        assert_eq!(sign(file).unwrap()["submitted"], true);
+    }
 }

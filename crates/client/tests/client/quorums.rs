@@ -59,7 +59,8 @@ impl Stage {
     /// The charter after `count` amendments.
     fn amended(&self, count: u32, edit: impl Fn(&mut Terms)) -> Charter {
         (0..count).fold(self.charter.clone(), |charter, _| {
-            let mut amendment = Amendment { replaces: charter.digest(), terms: charter.terms().clone() };
+            let mut amendment =
+                Amendment { replaces: charter.digest(), last_run: RunId(7), terms: charter.terms().clone() };
             edit(&mut amendment.terms);
             let (open_run, block) = (RunId(1), (1, Digest([0; 32])));
             let enactment = Enactment { amendment, open_run, first_unpublished: open_run, block };
@@ -99,7 +100,7 @@ async fn an_operator_believes_five_servers_and_not_four() {
     let stage = Stage::new().await;
     let close = stage.endorsed(EarlyClose { run: RunId(1), mode: ScheduleMode::Fixed }, QUORUM);
     let (record, other) = (member(), member());
-    let batch = stage.endorsed(Enrolment { members: vec![record.clone()] }, WITNESSES);
+    let batch = stage.endorsed(Enrolment { last_run: RunId(7), members: vec![record.clone()] }, WITNESSES);
     for count in [QUORUM - 1, QUORUM] {
         let closed = stage.split(count, Response::Closed, Some(Response::Abandoned)).close(&close).await;
         assert_eq!(closed.is_ok(), count == QUORUM);
@@ -133,7 +134,10 @@ async fn a_wish_with_too_few_signatures_is_not_sent() {
     let (stage, run) = (Stage::new().await, RunId(1));
     let client = stage.split(0, Response::Closed, None);
     let errors = [
-        client.enrol(&stage.endorsed(Enrolment { members: vec![member()] }, 2)).await.err(),
+        client
+            .enrol(&stage.endorsed(Enrolment { last_run: RunId(7), members: vec![member()] }, 2))
+            .await
+            .err(),
         client.close(&stage.endorsed(EarlyClose { run, mode: ScheduleMode::Fixed }, 4)).await.err(),
         client.abandon(&stage.endorsed(Abandonment { run }, 4)).await.err(),
         client

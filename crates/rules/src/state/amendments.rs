@@ -64,6 +64,9 @@ impl State {
             return Err(Refusal::CannotAmend);
         }
         request.verify(charter, QUORUM)?;
+        if amendment.last_run < self.open && self.amendments.adopted.is_none() {
+            return Err(Refusal::Lapsed);
+        }
         match charter.check_successor(&amendment.terms).map_err(|_| Refusal::CannotAmend)? {
             Some(_) if !self.amendments.may_replace(charter) => Err(Refusal::TooManyReplaced),
             _ if !self.has_room_under(&amendment.terms.limits) => Err(Refusal::QuotasDoNotFit),

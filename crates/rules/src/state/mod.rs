@@ -145,6 +145,7 @@ impl State {
                 self.undated.count(author, sighting);
                 Changed::Firms(self.admit_dated(charter))
             }
+            Command::Enrol(batch) if batch.message.last_run < self.open => Changed::Firms(Vec::new()),
             Command::Enrol(batch) => {
                 let members = batch.check(charter).unwrap_or_default();
                 self.enrol_all(charter, members)

@@ -1,6 +1,7 @@
 //! Quotas: no firms can overfill a run or a disk, or take the room of others.
 
 use gridlock_book::Shape;
+use gridlock_protocol::Terms;
 
 use super::*;
 
@@ -30,6 +31,19 @@ impl Cooperative {
         };
         self.say(&ALL[..1], Command::Enrol(fixtures::enrolment(&self.charter, vec![record.clone()])));
         self.state.firm(owner.tag).is_ok_and(|firm| firm.member == record)
+    }
+
+    /// As the operators' command would make it now.
+    fn proposed_amendment(&self, edit: impl FnOnce(&mut Terms)) -> Endorsed<Amendment> {
+        let last_run = self.state.open_run().last_of_proposal();
+        let wish = Amendment { last_run, ..fixtures::amendment(&self.charter, edit).message };
+        fixtures::endorsed(&self.charter, wish, &ALL[..5])
+    }
+
+    /// Likewise.
+    fn proposed_enrolment(&self, member: Member) -> Endorsed<Enrolment> {
+        let batch = Enrolment { last_run: self.state.open_run().last_of_proposal(), members: vec![member] };
+        fixtures::endorsed(&self.charter, batch, &ALL[..3])
     }
 
     /// The firm's next book. It has one account a side, and accounts for all published runs.
@@ -76,34 +90,62 @@ fn hostile_firms_neither_overfill_a_run_nor_shut_out_a_book_within_its_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: one server has enacted an amendment that was refused")]
 fn limits_that_were_refused_cannot_be_enacted_weeks_later() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[900]);
-    let wish = fixtures::amendment(&coop.charter, |terms| terms.limits.max_run_slots = 500);
+    let wish = coop.proposed_amendment(|terms| terms.limits.max_run_slots = 500);
     assert_eq!(coop.state.check_amendment(&coop.charter, &wish), Err(Refusal::QuotasDoNotFit));
     coop.say(&ALL, Command::Amend(wish.clone().into()));
     (0..40).for_each(|_| _ = coop.night());
     assert!(coop.set_quota(0, 100));
     coop.say(&ALL[..1], Command::Amend(wish.into()));
     let amended = coop.state.enact(&coop.charter, (0, Digest([0; 32])));
-    assert!(amended.is_none(), "known bug: one server has enacted an amendment that was refused");
+    assert!(amended.is_none(), "one server has enacted an amendment that was refused");
 }
 
 #[test]
-#[should_panic(expected = "known bug: one server has enrolled a firm that was refused")]
 fn an_enrolment_that_found_no_room_cannot_be_used_weeks_later() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[900]);
     let (member, owner) = fixtures::firm(1, 0);
-    let batch = fixtures::enrolment(&coop.charter, vec![Member { max_slots: 500, ..member }]);
+    let batch = coop.proposed_enrolment(Member { max_slots: 500, ..member });
     coop.say(&ALL, Command::Enrol(batch.clone()));
     assert!(coop.state.firm(owner.tag).is_err());
     (0..40).for_each(|_| _ = coop.night());
     assert!(coop.set_quota(0, 100));
     coop.say(&ALL[..1], Command::Enrol(batch));
-    assert!(
-        coop.state.firm(owner.tag).is_err(),
-        "known bug: one server has enrolled a firm that was refused"
-    );
+    assert!(coop.state.firm(owner.tag).is_err(), "one server has enrolled a firm that was refused");
+}
+
+#[test]
+fn a_proposal_holds_until_its_seventh_run_closes_whether_or_not_that_is_published() {
+    for (closes, holds) in [(6, true), (7, false)] {
+        let mut coop = Cooperative::with_quotas(Limits::default(), &[100]);
+        coop.night();
+        let (member, owner) = fixtures::firm(1, 0);
+        let (wish, batch) =
+            (coop.proposed_amendment(|it| it.name.push('!')), coop.proposed_enrolment(member));
+        (0..closes).for_each(|_| coop.close());
+        coop.say(&ALL[..1], Command::Enrol(batch));
+        assert_eq!(coop.state.firm(owner.tag).is_ok(), holds);
+
+        // One that the log has taken in time is enacted, even if a run closes in the same block.
+        coop.say(&ALL[..1], Command::Amend(wish.clone().into()));
+        coop.close();
+        assert_eq!(
+            coop.state.check_amendment(&coop.charter, &wish).err(),
+            (!holds).then_some(Refusal::Lapsed)
+        );
+        assert_eq!(coop.state.enact(&coop.charter, (0, Digest([0; 32]))).is_some(), holds);
+    }
+}
+
+#[test]
+fn max_run_slots_counts_only_as_far_as_the_circuit_can_number_its_input() {
+    let limits = Limits { max_kept_megabytes: u32::MAX, max_book_slots: 10_000_000, ..cap(u32::MAX) };
+    let coop = Cooperative::with_quotas(limits, &[10_000_000; 41]);
+    assert_eq!(coop.state.firms().len(), 40);
+    // A slot brings its own words, and for one missed run those of an old book and its statement.
+    let words_a_slot = 2 * gridlock_book::BOOK_SLOT_WORDS + gridlock_book::STATEMENT_SLOT_WORDS;
+    assert!(coop.charter.limits().run_slots(1) * words_a_slot as u64 <= u32::MAX.into());
 }
 
 #[test]
