@@ -8,7 +8,7 @@ use gridlock_bookkeeping::{Firm, Heading, Settings, Source, Statement, import, r
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
 use self::writers::{factur_x, pdf, workbook_of};
-use crate::{Target, records};
+use crate::{Target, records, run_within};
 
 #[path = "../../../crates/bookkeeping/tests/writers/mod.rs"]
 mod writers;
@@ -42,15 +42,18 @@ pub const TABLE: Target = Target {
         let files = files.into_iter().chain([ours.to_vec(), contacts.to_vec()]);
         files.map(|file| records::join([(0, file), (0, SETTINGS.into())])).collect()
     },
-    run: |input| {
-        let mut records = records::split(input);
-        let (side, file) = records.next().unwrap_or_default();
-        let settings = records.next().and_then(|(_, json)| serde_json::from_slice(json).ok());
-        let side = gridlock_book::Side::BOTH.get(usize::from(side % 3)).copied();
-        read(Source { side, ..Source::new("file", file.into()) }, &settings.unwrap_or_default());
-    },
+    // This bound is the tighter one below 36 kB, where the search spends most of its time.
+    run: |input| run_within((4, 1000), read_table, input),
     memory: (32, 200),
 };
+
+fn read_table(input: &[u8]) {
+    let mut records = records::split(input);
+    let (side, file) = records.next().unwrap_or_default();
+    let settings = records.next().and_then(|(_, json)| serde_json::from_slice(json).ok());
+    let side = gridlock_book::Side::BOTH.get(usize::from(side % 3)).copied();
+    read(Source { side, ..Source::new("file", file.into()) }, &settings.unwrap_or_default());
+}
 
 pub const FIRM_LIST: Target = Target {
     name: "firm-list",

@@ -80,12 +80,17 @@ impl Target {
     }
 
     fn check(&self, input: &[u8]) {
-        MEMORY.reset_peak_usage();
-        let before = MEMORY.current_usage();
-        (self.run)(input);
-        let (taken, (mebibytes, a_byte)) = (MEMORY.peak_usage().saturating_sub(before), self.memory);
-        assert!(taken <= (mebibytes << 20) + a_byte * input.len(), "{} bytes took {taken}", input.len());
+        run_within(self.memory, self.run, input);
     }
+}
+
+/// See [`Target::memory`]. A target that has a second bound calls this before it allocates anything.
+fn run_within((mebibytes, a_byte): (usize, usize), run: fn(&[u8]), input: &[u8]) {
+    MEMORY.reset_peak_usage();
+    let before = MEMORY.current_usage();
+    run(input);
+    let taken = MEMORY.peak_usage().saturating_sub(before);
+    assert!(taken <= (mebibytes << 20) + a_byte * input.len(), "{} bytes took {taken}", input.len());
 }
 
 #[cfg(fuzzing)]
