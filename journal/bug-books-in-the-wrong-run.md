@@ -16,3 +16,4 @@ A book that loses its fifth attestation gets a new number with the next. A book 
 
 **The tests,** in `crates/rules/src/state/tests.rs`: `a_book_that_gets_its_fifth_attestation_after_the_cutoff_…`, `a_book_that_four_servers_had_at_the_cutoff_…`, `a_book_that_loses_its_fifth_attestation_…` and `a_book_in_time_replaces_one_that_fast_clocks_put_in_a_later_run`.
 The model `close` asked only about books that were first sent after the cutoff. It now asks about all that get their fifth attestation after it. It has no four wrong clocks, and so not the third case.
+With two books under way its search, which CI leaves out for its length, ran to the end at f46d4e0f: 819,523 states, and none breaks a promise.
