@@ -59,6 +59,7 @@ Servers:
 - [Servers said that old seeds were erased while they held them](bug-erased-too-soon.md)
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
+- [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)

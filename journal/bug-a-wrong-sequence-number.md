@@ -5,11 +5,10 @@ an old vote log, or an old counter of a peer, among records that are otherwise c
 
 **The cause.** fjall's checksum of a batch leaves out its sequence number, and the highest number wins.
 
-**The fix.** The log's store is damaged, and is rebuilt from the peers, unless the numbers rise through each journal. A store of books needs no check, since a key has only one value and all are compared with the log at a start.
+**The fix.** The log's store is damaged, and is rebuilt from the peers, unless the numbers rise through all its journals. Our first fix looked at each journal alone. It missed a journal's last number if that was too high,
+and its first if it was too low: fjall then takes the write for one that is in the tables already, and skips it. So each batch now also carries fjall's counter from just before it, under the checksum, and a number below that is damage.
 
-**The test.** `a_wrong_sequence_number_never_brings_an_old_value_back`.
+A wrong number that passes both checks keeps its batch's place among all others, and so does no harm. That includes the very last, if it is too high.
+A store of books needs no check, since a key has only one value and all are compared with the log at a start.
 
-**Still open.** The check misses a journal's first number if it is too low, and its last if it is too high, since such a write is out of order only against those of other journals and of the tables. With the first, fjall takes the write
-for one that is in the tables already, and skips it. What that can do to the vote log is left to rollback protection, as with an old disk. `a_wrong_first_sequence_number_of_a_journal_never_brings_an_old_value_back` is expected to fail.
-
-We have not tried a fix yet. Each batch could carry fjall's counter from just before it, under the checksum, as a bound below which its number is damage. And the numbers could be made to rise from one journal to the next.
+**The tests.** `a_wrong_sequence_number_never_brings_an_old_value_back`, the same for a journal's first and last number, and `the_newest_sequence_number_may_be_too_high`.

@@ -5,6 +5,10 @@
 //!
 //! A batch is synced before the next is begun, so a bad one that has a successor is damage, and no tear. To find a
 //! successor, each batch begins with the store's [`Mark`]. It is random, so that no firm can put it into a book.
+//!
+//! fjall's checksum leaves out a batch's sequence number, and with a wrong one an older value may hide a newer. So the
+//! mark's value is fjall's counter from just before the batch. A number that lies between that and the next batch's
+//! keeps the batch's place among all others, in journals and in tables.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -65,7 +69,10 @@ pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<(), StoreError> {
     lock.try_lock().map_err(failed)?;
     let mend_all = || {
         let (mark, journals) = (read_mark(dir).map_err(failed)?, journals_in(dir).map_err(failed)?);
-        journals.iter().try_for_each(|path| mend_one(path, Some(path) == journals.last(), mark, on_damage))
+        // fjall would number its writes from zero again, and those in its tables would hide them.
+        let newest = journals.last().ok_or(StoreError::Damaged("its journals are gone".into()))?;
+        let mut sequence = None;
+        journals.iter().try_for_each(|path| mend_one(path, path == newest, mark, on_damage, &mut sequence))
     };
     mend_all().and(lock.unlock().map_err(failed))
 }
@@ -81,7 +88,14 @@ fn journals_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(numbers.iter().map(|number| dir.join(format!("{number}.jnl"))).collect())
 }
 
-fn mend_one(path: &Path, is_newest: bool, mark: Option<Mark>, on_damage: OnDamage) -> Result<(), StoreError> {
+/// `sequence` is the number of the last batch so far.
+fn mend_one(
+    path: &Path,
+    is_newest: bool,
+    mark: Option<Mark>,
+    on_damage: OnDamage,
+    sequence: &mut Option<usize>,
+) -> Result<(), StoreError> {
     let journal = fs::read(path).map_err(failed)?;
     let (mut rest, mut whole, mut is_altered) = (&journal[..], Vec::new(), false);
     loop {
@@ -102,9 +116,12 @@ fn mend_one(path: &Path, is_newest: bool, mark: Option<Mark>, on_damage: OnDamag
         }
         (rest, is_altered) = (next.unwrap_or_default(), true);
     }
-    // The checksum leaves out the sequence number, and with a wrong one an older value may hide a newer.
-    let sequence = |batch: &&[u8]| number(&batch[5..START_BYTES]);
-    if on_damage == OnDamage::Refuse && !whole.iter().map(sequence).is_sorted_by(|a, b| a < b) {
+    let is_in_order = |batch: &&[u8]| {
+        let (least, own) = (counter_before(batch), number(&batch[5..START_BYTES]));
+        let previous = sequence.replace(own);
+        previous < Some(own) && least <= Some(own)
+    };
+    if on_damage == OnDamage::Refuse && !whole.iter().all(is_in_order) {
         return Err(StoreError::Damaged(format!("{} has writes out of order", path.display())));
     }
     if is_altered { replace(path, whole).map_err(failed) } else { Ok(()) }
@@ -112,6 +129,12 @@ fn mend_one(path: &Path, is_newest: bool, mark: Option<Mark>, on_damage: OnDamag
 
 fn number(bytes: &[u8]) -> usize {
     bytes.iter().rfold(0, |high, &low| high << 8 | usize::from(low))
+}
+
+/// The value of the mark in a whole batch.
+fn counter_before(batch: &[u8]) -> Option<usize> {
+    let (item, rest) = batch[START_BYTES..].split_at_checked(ITEM_BYTES)?;
+    Some(number(rest.get(number(&item[11..13])..)?.get(..number(&item[17..]))?))
 }
 
 /// The length of the batch with which `journal` begins, if that is whole.

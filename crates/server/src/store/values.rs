@@ -92,8 +92,8 @@ impl Values {
     }
 
     /// Adds an item that nothing reads but the [mending of journals](super::journal).
-    pub fn mark(&self, group: &mut OwnedWriteBatch, mark: Mark) {
-        group.insert(&self.pieces, mark, []);
+    pub fn mark(&self, group: &mut OwnedWriteBatch, mark: Mark, counter: u64) {
+        group.insert(&self.pieces, mark, counter.to_le_bytes());
     }
 
     /// Sets or removes a value, once for each key and group. Readers see a group's items in turn, so an entry comes
