@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::Config;
+use gridlock_consensus::log::Log;
 use gridlock_consensus::log::rollback::counters::Counter;
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Health, Schedule, ServerId, decode};
@@ -190,4 +191,88 @@ fn a_server_catches_up_while_two_liars_grow_the_log_with_junk() {
 #[test]
 fn a_wiped_server_catches_up_while_two_liars_grow_the_log_with_junk() {
     catch_up_while_two_liars_grow_the_log(true);
+}
+
+/// Tells the `story` of a server that is started while the log grows by a snapshot with each block of junk.
+fn behind_a_growing_log(
+    is_wiped: bool,
+    time_for_a_snapshot: Duration,
+    story: impl AsyncFn(&World, &Log, &Log) + Sync,
+) {
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 6, 0, async |world| {
+        let [laggard, .., liar] = ServerId::ALL;
+        let log_of = |server| world.api(server).unwrap().node.core.log.clone();
+        start_with_books(world).await;
+        world.keep_off(&[laggard]).await;
+        if is_wiped {
+            world.restore(laggard, Image::default()).await;
+            world.network_faults.lock().unheard.insert(laggard);
+        }
+        world.network_faults.lock().time_for_a_snapshot = time_for_a_snapshot;
+        let ahead = log_of(liar);
+        let grow = async {
+            loop {
+                ahead.applied(ahead.submit(vec![u8::MAX; 32 << 10].into()).unwrap()).await;
+                world.rng.pause(300..301).await;
+            }
+        };
+        let catch_up = async {
+            world.rng.pause(10_000..10_001).await;
+            world.start(laggard);
+            until(world, "its start", || world.api(laggard).is_some()).await;
+            let behind = log_of(laggard);
+            story(world, &behind, &ahead).await;
+            until(world, "the laggard", || behind.height() >= ahead.height()).await;
+        };
+        tokio::select! {
+            biased;
+            () = catch_up => {}
+            () = grow => {}
+        }
+    });
+}
+
+#[test]
+fn a_download_is_given_up_once_a_block_after_its_snapshot_is_pruned() {
+    behind_a_growing_log(true, Duration::from_secs(9), async |world, behind, ahead| {
+        world.network_faults.lock().denied_blocks.insert(behind.env.me);
+        world.rng.pause(2_000..2_001).await;
+        let lost = ahead.height();
+        world.rng.pause(5_000..5_001).await;
+        world.network_faults.lock().denied_blocks.clear();
+        until(world, "a snapshot", || behind.height() > 0).await;
+        assert!(behind.height() > lost, "it fetched a snapshot from which it cannot go on");
+    });
+}
+
+/// Each download fails after a minute.
+#[test]
+fn collected_blocks_do_not_pile_up_while_downloads_fail() {
+    behind_a_growing_log(true, Duration::from_secs(11), async |world, behind, _| {
+        let junk = || {
+            let disk = world.disks(behind.env.me)[0].lock().records.clone();
+            disk.values().filter(|value| value.len() > 32 << 10).count()
+        };
+        world.rng.pause(55_000..55_001).await;
+        let in_one_download = junk();
+        world.rng.pause(90_000..90_001).await;
+        assert!(junk() < in_one_download, "{} blocks, and {in_one_download} at first", junk());
+        world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
+    });
+}
+
+/// With two others down, every final block has its vote.
+#[test]
+fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
+    behind_a_growing_log(false, Duration::from_secs(11), async |world, behind, ahead| {
+        world.rng.pause(5_000..5_001).await;
+        world.keep_off(&ServerId::ALL[1..3]).await;
+        let height = ahead.height();
+        until(world, "a few blocks", || ahead.height() > height + 3).await;
+        let block = ahead.progress.position.read().tip;
+        world.rng.pause(90_000..90_001).await;
+        assert!(ahead.height() > height + 10 && behind.height() < height, "this shows nothing");
+        assert_eq!(behind.blocks.serve(block, block.view - 1).len(), 1);
+        world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
+    });
 }

@@ -60,6 +60,8 @@ pub struct NetworkFaults {
     pub withholding: BTreeSet<ServerId>,
     /// What these tell their peers is lost, but their queries are answered.
     pub unheard: BTreeSet<ServerId>,
+    /// These are sent no blocks, and their queries for some fail at once.
+    pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.
     pub time_for_a_snapshot: Duration,
     pub loss_percent: u64,
@@ -460,9 +462,9 @@ impl Transport for Wires {
         if world.network_faults.lock().unheard.contains(&from) {
             return;
         }
-        if world.network_faults.lock().withholding.contains(&from)
-            && matches!(decode(&message), Ok(Gossip::Block(_)))
-        {
+        let is_withheld = world.network_faults.lock().withholding.contains(&from);
+        let is_denied = world.network_faults.lock().denied_blocks.contains(&to);
+        if (is_withheld || is_denied) && matches!(decode(&message), Ok(Gossip::Block(_))) {
             return;
         }
         if world.liars.contains(&from) {
@@ -497,8 +499,11 @@ impl Transport for Wires {
         let charter = self.charter.clone();
         async move {
             let world = world?;
-            let is_withheld = world.network_faults.lock().withholding.contains(&to)
-                && matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { .. })));
+            let is_for_blocks = matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { .. })));
+            if is_for_blocks && world.network_faults.lock().denied_blocks.contains(&from) {
+                return None;
+            }
+            let is_withheld = is_for_blocks && world.network_faults.lock().withholding.contains(&to);
             let delay = world.network_faults.lock().time_for_a_snapshot;
             if !delay.is_zero() && matches!(decode(&query), Ok(Query::Log(log::Query::Chunk { .. }))) {
                 world.rng.0.sleep(delay).await;

@@ -81,10 +81,12 @@ impl Block {
 struct Recent {
     /// The last few that each peer sent unasked.
     pushed: [VecDeque<Arc<Block>>; SERVERS],
-    /// Those on disk that have not been applied or overtaken.
+    /// Those on disk that have not been applied, overtaken or given up.
     durable: BTreeMap<BlockId, Arc<Block>>,
-    /// Those, and the ones that are on their way to the disk.
+    /// Those, and the ones that were given up or are on their way to the disk. This server may have voted for them.
     written: BTreeSet<BlockId>,
+    /// Those that were put on the disk only to be applied.
+    fetched: BTreeSet<BlockId>,
 }
 
 impl Recent {
@@ -96,6 +98,7 @@ impl Recent {
     fn trim(&mut self, view: u64) {
         self.durable.retain(|id, _| id.view > view);
         self.written.retain(|id| id.view > view);
+        self.fetched.retain(|id| id.view > view);
     }
 }
 
@@ -120,6 +123,18 @@ impl BlockStore {
     /// Drops the blocks up to `view` from memory. They stay on the disk.
     pub(super) fn trim(&self, view: u64) {
         self.recent.update(|recent| recent.trim(view));
+    }
+
+    /// Drops the blocks up to `view`, which cannot be applied since the peers have pruned earlier ones. Those that this
+    /// server may have voted for stay on the disk until it has a snapshot: two of those peers may be lying.
+    pub(super) fn give_up_through(&self, view: u64) {
+        self.recent.update(|recent| {
+            recent.durable.retain(|id, _| id.view > view);
+            let fetched = recent.fetched.extract_if(.., |id| id.view <= view);
+            let keys = fetched.filter(|id| !recent.written.contains(id)).map(|id| id.key());
+            // It is queued before any later write for a vote. If it is lost, a snapshot erases them.
+            drop(self.env.store.write(Batch::remove(keys)));
+        });
     }
 
     /// Returns once a block that five have voted for is on this server's disk too.
@@ -182,6 +197,10 @@ impl BlockStore {
             Some(block) => vec![block],
             None => self.fetch(id, above_view).await,
         };
+        // One that is there already may be from a vote before the last start.
+        let is_new = |id: &BlockId| matches!(self.env.store.size(&id.key()), Ok(None));
+        let new: Vec<_> = blocks.iter().map(|block| block.id).filter(is_new).collect();
+        self.recent.update(|recent| recent.fetched.extend(new));
         let batch = Batch(blocks.iter().map(|block| (block.id.key(), Some(block.bytes.clone()))).collect());
         self.env.sync(batch).await;
         blocks

@@ -64,6 +64,10 @@ impl Follower {
             let chain = if may_have_blocks { self.chain(tip, goal.block).await } else { None };
             let Some(chain) = chain else {
                 if let Some(newest) = snapshots.last() {
+                    drop(collector);
+                    if let Some(view) = self.pruned_after(tip.view) {
+                        self.blocks.give_up_through(view);
+                    }
                     collector = self.take_over(newest).await;
                 }
                 self.env.platform.sleep(RETRY_AFTER).await;
@@ -88,10 +92,10 @@ impl Follower {
     }
 
     /// Goes to a snapshot of the peers. They may prune the blocks after it before we have fetched it and applied those.
-    /// So it gives a task that collects them, which ends when it is dropped.
+    /// So it gives a task that collects them, which ends when it is dropped. It fails if that task comes too late.
     async fn take_over(self: &Arc<Self>, manifest: &Manifest) -> Option<oneshot::Receiver<()>> {
         let (follower, view) = (self.clone(), manifest.position.tip.view);
-        let (mut is_wanted, collector) = oneshot::channel();
+        let (mut is_wanted, mut collector) = oneshot::channel();
         drop(self.env.platform.spawn(async move {
             tokio::select! {
                 biased;
@@ -99,25 +103,35 @@ impl Follower {
                 () = follower.collect(view) => {}
             }
         }));
-        let state = self.snapshots.download(manifest).await?;
+        let state = tokio::select! {
+            biased;
+            state = self.snapshots.download(manifest) => state?,
+            _ = &mut collector => return None,
+        };
         self.move_to(manifest.position);
         self.snapshots.keep(manifest.clone(), &state).await;
         Some(collector)
     }
 
-    /// Stores the blocks after `view` as they become final, for ever.
+    /// Stores the blocks after `view` as they become final, until one of them is gone.
     async fn collect(&self, mut view: u64) {
         loop {
             let goal = self.final_after(view).await.block;
             let mut wanted = goal;
-            while wanted.view > view {
+            // We may have pruned those that we have applied.
+            while wanted.view > view.max(self.progress.position.read().tip.view) {
                 match self.blocks.ancestry(wanted, view).await.last() {
                     Some(oldest) => wanted = oldest.parent,
+                    None if self.pruned_after(wanted.view - 1).is_some() => return,
                     None => self.env.platform.sleep(RETRY_AFTER).await,
                 }
             }
             view = goal.view;
         }
+    }
+
+    fn pruned_after(&self, view: u64) -> Option<u64> {
+        snapshot::pruned_after(&self.reports.read(), view)
     }
 
     /// Whatever our keys make final after the end of their epoch is void.

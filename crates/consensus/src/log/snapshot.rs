@@ -2,7 +2,8 @@
 //!
 //! All servers take them after the same blocks and get the same bytes, so a snapshot that three peers
 //! list is right. Each keeps its last two, and the blocks since the older. Liars can make snapshots follow each other
-//! faster than a large one is fetched, so each peer may have one more held for it.
+//! faster than a large one is fetched, so each peer may have one more held for it. If they follow faster than a disk
+//! takes them, only the newest waits for it, so that all end up with the same.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,6 +70,8 @@ pub(super) struct Snapshots {
     kept: Mutex<Vec<Manifest>>,
     /// For each peer, the view of the one that it is fetching, and when it last said so.
     held: Mutex<[Option<(u64, SystemTime)>; SERVERS]>,
+    /// The newest copy of the state, until it has its turn at the disk.
+    waiting: Mutex<Option<(Position, Vec<u8>)>>,
     storing: tokio::sync::Mutex<()>,
 }
 
@@ -86,6 +89,7 @@ impl Snapshots {
             every_bytes,
             kept: Mutex::default(),
             held: Mutex::default(),
+            waiting: Mutex::default(),
             storing: tokio::sync::Mutex::default(),
         }
     }
@@ -104,16 +108,25 @@ impl Snapshots {
         if is_outdated {
             return;
         }
-        let (snapshots, position) = (self.clone(), *position);
-        drop(self.env.platform.spawn(async move {
-            let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
-            snapshots.keep(Manifest { position, chunks }, &state).await;
-        }));
+        if self.waiting.lock().replace((*position, state)).is_none() {
+            drop(self.env.platform.spawn(self.clone().keep_waiting_copy()));
+        }
+    }
+
+    async fn keep_waiting_copy(self: Arc<Self>) {
+        let _one_at_a_time = self.storing.lock().await;
+        let Some((position, state)) = self.waiting.lock().take() else { return };
+        let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
+        self.store(Manifest { position, chunks }, &state).await;
     }
 
     /// Syncs a snapshot, and erases the older snapshots and blocks that it makes needless.
     pub(super) async fn keep(&self, manifest: Manifest, state: &[u8]) {
         let _one_at_a_time = self.storing.lock().await;
+        self.store(manifest, state).await;
+    }
+
+    async fn store(&self, manifest: Manifest, state: &[u8]) {
         let mut kept = self.kept.lock().clone();
         if kept.last().is_some_and(|newest| newest.view() >= manifest.view()) {
             return;
@@ -225,6 +238,11 @@ impl Snapshots {
         }
         None
     }
+}
+
+/// The view up to which the peers have pruned their blocks, if that is after `view`.
+pub(super) fn pruned_after(reports: &Reports, view: u64) -> Option<u64> {
+    attested_after(reports, view).iter().nth_back(KEPT - 1).map(Manifest::view)
 }
 
 /// The snapshots after `view` that three peers list, oldest first.
