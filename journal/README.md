@@ -60,6 +60,8 @@ Servers:
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
 - [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
+- [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
+- [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)

@@ -45,6 +45,8 @@ impl RunSeedStore {
         for draft in fs::read_dir(dir.join(DRAFTS))? {
             erase(&draft?.path())?;
         }
+        // A process may have been killed between a rename and its sync.
+        File::open(dir.join(FILES))?.sync_all()?;
         File::open(dir)?.sync_all()?;
         Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0) })
     }

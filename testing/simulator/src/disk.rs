@@ -26,6 +26,10 @@ pub struct DiskState {
     pub delay_ms: u64,
     /// Added to the write of a snapshot. A large one has many pieces, between which other writes get their turns.
     pub time_for_a_snapshot: Option<Duration>,
+    /// After so many more, every read of a value fails.
+    pub good_reads: Option<usize>,
+    /// Whether it has yet to overwrite seeds that a crash left behind.
+    pub has_leftovers: bool,
     pub has_rotted: bool,
     /// The files that its runner has attested to, by their manifest. They are the checker's notes, and are put back
     /// or lost with the disk.
@@ -91,7 +95,15 @@ impl Mounted {
 
 impl Store for Mounted {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.disk.lock().records.get(key).cloned())
+        let mut disk = self.disk.lock();
+        if let Some(left) = &mut disk.good_reads {
+            *left = left.checked_sub(1).ok_or(StoreError::Failed("input/output error".into()))?;
+        }
+        Ok(disk.records.get(key).cloned())
+    }
+
+    fn has_erased_leftovers(&self) -> bool {
+        !self.disk.lock().has_leftovers
     }
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {

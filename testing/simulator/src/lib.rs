@@ -13,6 +13,7 @@
 #![cfg(all(test, target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
 mod amendments;
+mod bad_reads;
 mod checker;
 mod clients;
 mod cutoffs;

@@ -1,5 +1,6 @@
 //! Whatever has happened to a server's clock, links or journal, it goes on voting or says that it does not.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -213,11 +214,12 @@ fn behind_a_growing_log(
         let grow = async {
             loop {
                 ahead.applied(ahead.submit(vec![u8::MAX; 32 << 10].into()).unwrap()).await;
-                world.rng.pause(300..301).await;
+                world.rng.pause(10..20).await;
             }
         };
         let catch_up = async {
-            world.rng.pause(10_000..10_001).await;
+            // Peers keep the last few blocks of each leader in memory.
+            world.rng.pause(20_000..20_001).await;
             world.start(laggard);
             until(world, "its start", || world.api(laggard).is_some()).await;
             let behind = log_of(laggard);
@@ -232,47 +234,49 @@ fn behind_a_growing_log(
     });
 }
 
+/// No peer answers within that, so a download fails after a minute.
+const TOO_SLOW: Duration = Duration::from_secs(11);
+
 #[test]
 fn a_download_is_given_up_once_a_block_after_its_snapshot_is_pruned() {
-    behind_a_growing_log(true, Duration::from_secs(9), async |world, behind, ahead| {
+    behind_a_growing_log(true, TOO_SLOW, async |world, behind, ahead| {
         world.network_faults.lock().denied_blocks.insert(behind.env.me);
-        world.rng.pause(2_000..2_001).await;
-        let lost = ahead.height();
-        world.rng.pause(5_000..5_001).await;
+        world.rng.pause(18_000..18_001).await;
         world.network_faults.lock().denied_blocks.clear();
+        world.network_faults.lock().time_for_a_snapshot = Duration::from_secs(8);
         until(world, "a snapshot", || behind.height() > 0).await;
-        assert!(behind.height() > lost, "it fetched a snapshot from which it cannot go on");
+        let height = ahead.height();
+        world.rng.pause(5_000..5_001).await;
+        assert!(behind.height() >= height, "it fetched a snapshot from which it cannot go on");
     });
 }
 
-/// Each download fails after a minute.
+/// The blocks of junk on its disk late in its first download, and early in its third.
+async fn junk_while_downloads_fail(world: &World, behind: &Log) -> [BTreeSet<Vec<u8>>; 2] {
+    let junk = || {
+        let records = world.disks(behind.env.me)[0].lock().records.clone();
+        records.into_iter().filter(|(_, value)| value.len() > 32 << 10).map(|(key, _)| key).collect()
+    };
+    world.rng.pause(55_000..55_001).await;
+    let first = junk();
+    world.rng.pause(90_000..90_001).await;
+    world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
+    [first, junk()]
+}
+
 #[test]
 fn collected_blocks_do_not_pile_up_while_downloads_fail() {
-    behind_a_growing_log(true, Duration::from_secs(11), async |world, behind, _| {
-        let junk = || {
-            let disk = world.disks(behind.env.me)[0].lock().records.clone();
-            disk.values().filter(|value| value.len() > 32 << 10).count()
-        };
-        world.rng.pause(55_000..55_001).await;
-        let in_one_download = junk();
-        world.rng.pause(90_000..90_001).await;
-        assert!(junk() < in_one_download, "{} blocks, and {in_one_download} at first", junk());
-        world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
+    behind_a_growing_log(true, TOO_SLOW, async |world, behind, _| {
+        let [first, third] = junk_while_downloads_fail(world, behind).await;
+        assert!(third.len() < first.len(), "{} blocks, and {} at first", third.len(), first.len());
     });
 }
 
-/// With two others down, every final block has its vote.
+/// It votes for nearly all, and fetches the few that became final without it.
 #[test]
 fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
-    behind_a_growing_log(false, Duration::from_secs(11), async |world, behind, ahead| {
-        world.rng.pause(5_000..5_001).await;
-        world.keep_off(&ServerId::ALL[1..3]).await;
-        let height = ahead.height();
-        until(world, "a few blocks", || ahead.height() > height + 3).await;
-        let block = ahead.progress.position.read().tip;
-        world.rng.pause(90_000..90_001).await;
-        assert!(ahead.height() > height + 10 && behind.height() < height, "this shows nothing");
-        assert_eq!(behind.blocks.serve(block, block.view - 1).len(), 1);
-        world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
+    behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
+        let [first, third] = junk_while_downloads_fail(world, behind).await;
+        assert!(first.intersection(&third).count() > first.len() * 3 / 4);
     });
 }

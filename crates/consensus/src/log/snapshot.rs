@@ -160,8 +160,9 @@ impl Snapshots {
         let Some(bytes) = self.env.store.get(MANIFESTS_KEY)? else { return Ok(None) };
         let kept: Vec<Manifest> = decode(&bytes).map_err(|_| damaged())?;
         let newest = kept.last().ok_or_else(damaged)?;
-        let chunks = newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest));
-        let state = chunks.collect::<Option<Vec<_>>>().ok_or_else(damaged)?.concat();
+        let chunks =
+            newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest)?.ok_or_else(damaged));
+        let state = chunks.collect::<Result<Vec<_>, _>>()?.concat();
         self.machine.restore(&state).map_err(|error| match error {
             // Its hashes are right, so it is not to be set aside.
             DecodeError::Version(_) => {
@@ -175,8 +176,8 @@ impl Snapshots {
     }
 
     /// Answers [`Query::Chunk`].
-    pub(super) fn stored_chunk(&self, view: u64, digest: Digest) -> Option<Bytes> {
-        self.env.store.get(&chunk_key(view, digest)).ok()?.filter(|chunk| Digest::of_bytes(chunk) == digest)
+    pub(super) fn stored_chunk(&self, view: u64, digest: Digest) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.env.store.get(&chunk_key(view, digest))?.filter(|chunk| Digest::of_bytes(chunk) == digest))
     }
 
     /// Answers [`Query::Hold`].

@@ -242,8 +242,13 @@ impl ServerDir {
         let (from, aside) = (self.data(part), self.aside_path());
         if from.exists() {
             fs::create_dir_all(&aside).map_err(at(&aside))?;
-            let place = fs::read_dir(&aside).map_err(at(&aside))?.count();
-            fs::rename(&from, aside.join(format!("{place}-{}", part.name()))).map_err(at(&from))?;
+            let name = |place| aside.join(format!("{place}-{}", part.name()));
+            let mut place = fs::read_dir(&aside).map_err(at(&aside))?.count();
+            // An erasure that was cut short leaves gaps.
+            while name(place).exists() {
+                place += 1;
+            }
+            fs::rename(&from, name(place)).map_err(at(&from))?;
             File::open(&aside).and_then(|dir| dir.sync_all()).map_err(at(&aside))?;
         }
         Ok(())
@@ -282,4 +287,23 @@ fn write_toml(path: &Path, value: &impl serde::Serialize) -> Result<(), ServerEr
 fn at(path: &Path) -> impl FnOnce(io::Error) -> ServerError + use<> {
     let path = path.to_owned();
     |source| ServerError::File { path, source }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_is_set_aside_although_an_earlier_erasure_was_cut_short() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = ServerDir::new(root.path());
+        let set_aside = |part| {
+            fs::create_dir_all(dir.data(part).join("keyspaces")).unwrap();
+            dir.set_aside(part).unwrap();
+        };
+        [Data::Log, Data::Books].into_iter().for_each(set_aside);
+        fs::remove_dir_all(dir.aside_path().join("0-log")).unwrap();
+        set_aside(Data::Books);
+        assert_eq!(fs::read_dir(dir.aside_path()).unwrap().count(), 2);
+    }
 }

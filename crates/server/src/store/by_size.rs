@@ -79,4 +79,19 @@ mod tests {
         assert_eq!(store.large.keys(b"").unwrap(), [b"a"]);
         assert_eq!([b"a", b"b"].map(|key| store.get(key).unwrap().unwrap().len()), [2, 1]);
     }
+
+    /// There are so many that overwriting them takes a while.
+    #[test]
+    fn leftover_seeds_are_gone_once_the_store_says_so() {
+        let dir = tempfile::tempdir().unwrap();
+        let (books, seeds) = (dir.path().join("books"), dir.path().join("books/seeds"));
+        drop(FjallStore::open_for_books(&books).unwrap());
+        std::fs::write(&seeds, vec![1; 16 << 20]).unwrap();
+        let large = FjallStore::open_for_large_books(&dir.path().join("large")).unwrap();
+        let store = BySize { small: FjallStore::open_for_books(&books).unwrap(), large, small_bytes: 1 };
+        while !store.has_erased_leftovers() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        assert!(std::fs::read(seeds).unwrap() == vec![0; 16 << 20]);
+    }
 }

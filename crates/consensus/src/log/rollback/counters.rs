@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_protocol::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Gossip;
 use crate::log::env::Env;
-use crate::store::Batch;
+use crate::store::{Batch, StoreError};
 use crate::watched::Watched;
 
 const KEY_PREFIX: &[u8] = b"stamp-";
@@ -63,11 +64,23 @@ pub(in crate::log) struct Counters {
     witnesses: Watched<Witnesses>,
     /// Each peer's newest counter that waits to be synced here.
     to_witness: [Watched<Option<SignedCounter>>; SERVERS],
+    /// Each peer's newest that is synced here. It is read only at a start, so that no failed read can pass for none.
+    stored: Mutex<[Option<SignedCounter>; SERVERS]>,
 }
 
 impl Counters {
-    pub(super) fn new(env: &Arc<Env>) -> Self {
-        Self { env: env.clone(), witnesses: Watched::default(), to_witness: Default::default() }
+    pub(super) fn read(env: &Arc<Env>) -> Result<Self, StoreError> {
+        let counters = Self {
+            env: env.clone(),
+            witnesses: Watched::default(),
+            to_witness: Default::default(),
+            stored: Mutex::default(),
+        };
+        for peer in env.peers.all() {
+            let stored = env.store.get(&counters.key(peer))?;
+            counters.stored.lock()[peer.index()] = stored.and_then(|bytes| decode(&bytes).ok());
+        }
+        Ok(counters)
     }
 
     /// Returns once four peers have synced `counter`.
@@ -104,16 +117,16 @@ impl Counters {
     /// Syncs the counters of `peer` and tells it so, for ever.
     pub async fn witness(&self, peer: ServerId) {
         let waiting = &self.to_witness[peer.index()];
-        let mut synced = self.stored_counter(peer).map(|signed| signed.counter);
+        let synced = || self.stored_counter(peer).map(|signed| signed.counter);
         loop {
             waiting.when(Option::is_some).await;
             let Some(signed) = waiting.update(Option::take) else { continue };
-            if synced < Some(signed.counter) {
+            if synced() < Some(signed.counter) {
                 self.env.sync(Batch::put(self.key(peer), encode(&signed).into())).await;
-                synced = Some(signed.counter);
+                self.stored.lock()[peer.index()] = Some(signed);
             }
             // One ahead may be a version that was cut short. More means that the peer has been rolled back.
-            if synced <= Some(signed.counter.next()) {
+            if synced() <= Some(signed.counter.next()) {
                 self.env.peers.tell([peer], &Gossip::Witnessed(signed.counter));
             }
         }
@@ -126,7 +139,7 @@ impl Counters {
 
     /// The newest counter of `peer` that is on this disk.
     pub fn stored_counter(&self, peer: ServerId) -> Option<SignedCounter> {
-        decode(&self.env.store.get(&self.key(peer)).ok()??).ok()
+        self.stored.lock()[peer.index()]
     }
 
     /// The counter that this server last had witnessed, or is having witnessed.

@@ -73,9 +73,9 @@ impl RollbackProtection {
         progress: &Arc<Progress>,
         reports: &Arc<Watched<Reports>>,
         on_disk: Option<Version>,
-    ) -> Self {
-        let counters = Arc::new(Counters::new(env));
-        Self {
+    ) -> Result<Self, StoreError> {
+        let counters = Arc::new(Counters::read(env)?);
+        Ok(Self {
             env: env.clone(),
             progress: progress.clone(),
             reports: reports.clone(),
@@ -83,7 +83,7 @@ impl RollbackProtection {
             counters,
             standing: Watched::new(Standing::Checking),
             on_disk: Mutex::new(on_disk),
-        }
+        })
     }
 
     /// Whether the start is over: this server may vote, and the log has readmitted it.
