@@ -46,7 +46,7 @@ Servers:
 - [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
 - [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
 - [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
-- [Snapshots pile up in memory before a slow disk](bug-snapshots-pile-up.md)
+- [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
 - [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)
@@ -65,10 +65,8 @@ Servers:
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
-- [A server that fetches a snapshot can stall, or keep blocks that it does not need](bug-collecting-blocks-after-a-snapshot.md) (open)
 - [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md)
-- [A server that fetches a snapshot can stall, or keep blocks that it does not need](bug-collecting-blocks-after-a-snapshot.md)
-- [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md) (open)
+- [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
 
 Firms:
 

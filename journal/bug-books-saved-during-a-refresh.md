@@ -11,8 +11,14 @@ It was worse after a break-in. A request that came while an earlier one was outs
 
 **What was fixed.** If a requested refresh, or a replacement's, leaves a book uncovered, that book's first run ends with another. `gridlock status` says that one is due, and which books the erasure covers.
 
-**Why the rest stays.** Three servers' old seeds must stop opening a book, so the committee has to seal it again, and that takes time. A book that is saved after that work has begun, and before its result is published, is on the disks
-both before and after. Sealing the later books in a further step only moves that moment, and a refresh after every refresh that leaves a book would never end. So the gap closes only if books are refused during it, which breaks the promise
-that they are always taken. Such a book is as well off as one that is saved just after the refresh.
+**Why no refresh can cover all up to its publication.** Publishing is one entry in the log, and deals no secret. Whatever opens a book just after it must be on five disks just before, or a power cut would lose the book.
+So two disks from just before and two others from after are as good as four from after, and open even the books that the refresh does cover: the new seeds and the files under them are attested before the publication.
+Every refresh therefore has a stretch in which a seized disk counts both as before and as after, like the update phase of Herzberg and others. A book that is saved within it loses nothing by keeping its seeds, against any adversary
+that such a refresh could stop. Even refusing books during a refresh would not remove that stretch.
+
+**What could still be gained.** Ours begins at the run's cutoff, and could begin as late as the dealing of the new seeds, which is hours later at full size. We have built neither of two ways to move it:
+
+- Fix the list of books at the dealing. A later book's link would have to be kept for its first statement, and its slots sealed again without being in the run. That is a second protocol, and the stretch stays.
+- Follow every scheduled refresh with another, as a requested one is. That doubles the cost, and leaves firms one night to have a statement attested. The second has a stretch just as long.
 
 **The tests.** `a_book_that_is_saved_during_a_requested_refresh_is_covered_by_the_next_run` shows the fix. `a_refresh_covers_every_book_that_was_saved_before_it_was_published` is expected to fail.

@@ -11,4 +11,4 @@ Seeds that were set aside are overwritten first, and that now waits until the se
 [Books for later runs](bug-books-saved-during-a-refresh.md) remain.
 
 **The tests.** `a_server_that_lacks_a_refresh_says_neither_serving_nor_erased`, `seeds_that_were_set_aside_are_overwritten_before_a_server_says_erased` and `a_record_with_a_wrong_bit_in_its_name_is_erased_all_the_same`.
-No test holds up the task that overwrites leftover records.
+The two waits have `a_server_does_not_say_erased_while_its_store_has_leftover_seeds`, `leftover_seeds_are_gone_once_the_store_says_so` and `what_was_set_aside_is_kept_while_an_older_book_is_missing`.
