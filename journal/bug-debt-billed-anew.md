@@ -9,10 +9,14 @@ The same happened if only a part was moved to the new number, or if the run was 
 Each sending holds back the rows of a ledger with that firm and side that have come or grown since, until a person says that the run is booked or confirms the rows. This is worked out from the books and statements alone, so it also holds after `recover`, and a book that may be a thief's gives no such answer.
 A row does not wait for invoices that leave after it has come, or a firm that always sends during the run would never offer a new one.
 
-**Still open.** A sending learns which runs are closed before it makes its book. If the cutoff passes before that book is admitted, the old invoice is in a run that it did not reckon with. That must happen to both firms.
-Sending once more would mend it. But if that were done only when something is to be held back, servers would learn that an invoice has gone and another has come.
+**At the cutoff.** A sending learns which runs are closed before it makes its book. If the cutoff passed before that book was admitted, the old invoice was in a run that it had not reckoned with.
+So `send` now makes and saves the book once more whenever its receipts name a later run than it expected. It does so whatever the book holds, or servers would learn that an invoice has gone and another has come.
+A row that had once gone ahead also counted as answered for, even in a book that came too late or was never admitted. So a sending that failed before the cutoff, and was repeated after it, did the same harm. Now only a person's word counts.
+
+**Still open.** If a sending breaks off between the late book and the second, the late one stands. The firm is told that its book is not saved, and sending again before the next cutoff mends it. All of that must happen to both firms.
+To close it, servers would have to refuse a book that names an earlier run than the open one. That changes the header and the log, and was not tried.
 
 **No fix for e-invoices.** If a supplier issues a debt anew, the new e-invoice names no other, and neither firm shows its program a credit note, the files are just those of new trade. The old file may stay or go either way.
 An e-invoice says nothing of what is booked, so the only check would be to ask about every new one. A caller of the library is in the same place unless it marks its rows as a ledger's.
 
-**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and the three after it. Those `…_at_the_very_cutoff_…` and `…_without_a_credit_note_…` are expected to fail.
+**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. Those `…_although_both_sendings_fail` and `…_without_a_credit_note_…` are expected to fail.

@@ -26,10 +26,8 @@ use crate::{
     Basis, Choices, Client, Doubt, Error, Listed, Owner, SealedBook,
     backup::OpenBook,
     directory::{Directory, Profile},
-    history::{History, key},
+    history::{EVERY_RUN, History, key},
 };
-
-const EVERY_RUN: Basis = Basis::AfterRun(RunId(u64::MAX));
 
 /// A firm and its files. Edits change only the list on this machine, until [`Self::send`].
 #[derive(Clone)]

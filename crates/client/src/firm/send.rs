@@ -10,7 +10,7 @@ use crate::{
     Draft, Error, Listed, SealedBook,
     backup::{self, OpenBook, Row},
     directory::Profile,
-    history::{History, Offer, key},
+    history::{History, Offer, Running, key},
 };
 
 /// How many books are made in all, if a run is published, another book saved or an operator replaced while one is on its way.
@@ -24,20 +24,25 @@ impl Firm {
     /// of a run that is still in progress are taken off by the servers, on shares. An invoice that is
     /// among [`Self::doubts`] is held back. It fails with [`Error::NewerBook`] rather than undo a book that was
     /// saved from elsewhere.
+    ///
+    /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with, so it is made and
+    /// saved once more. That is done whatever it holds, or servers would learn that one invoice has replaced another.
     pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
         let _lock = self.directory.lock()?;
         self.directory.write_unsaved(true)?;
         let mut attempts = 1..SEND_ATTEMPTS;
+        let mut late_for = None;
         loop {
             self.check_trusting_period()?;
-            let account = self.client.account(&self.owner).await?;
+            let mut account = self.client.account(&self.owner).await?;
+            account.open_run = account.open_run.max(late_for.unwrap_or(RunId::FIRST));
             self.catch_up(&account).await?;
             self.mend(&account).await?;
             let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
             if !newest.is_known_to(&followed) {
                 return Err(Error::NewerBook(newest));
             }
-            let (book, list) = self.next_book(&account)?;
+            let (book, list) = self.next_book(&account, late_for.is_some())?;
             self.directory.write_book(&book)?;
             let attempt = BookRef::of(book.header());
             followed.retain(|it| it.sequence > newest.sequence && *it != attempt);
@@ -47,7 +52,11 @@ impl Firm {
                 Ok(saved) => {
                     self.store_charter()?;
                     self.directory.write_receipts(&saved)?;
-                    return self.directory.write_unsaved(false).map(|()| saved);
+                    // A second cutoff does no harm, since the book that it catches has the same list.
+                    if saved.admission.run <= account.open_run || late_for.is_some() {
+                        return self.directory.write_unsaved(false).map(|()| saved);
+                    }
+                    late_for = Some(saved.admission.run);
                 }
                 Err(Error::Refused(
                     Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
@@ -58,14 +67,12 @@ impl Firm {
     }
 
     /// The list as a book that accounts for every published run, and with what that holds back marked.
-    fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
+    fn next_book(&self, account: &Account, must_be_new: bool) -> Result<(SealedBook, Vec<Listed>), Error> {
         let (mut history, headers) = self.history()?;
         let (mut list, receipts) = (self.invoices()?, self.receipts()?);
         self.note_losses(&mut history, account, &receipts, &headers)?;
 
-        let closed = (RunId::after(account.published).0..account.open_run.0).map(RunId);
-        let running = closed.rev().find(|run| !account.abandoned.contains(run));
-        let marks = history.billed_anew(&list, running);
+        let marks = history.billed_anew(&list, running(account, &receipts));
         list.iter_mut().zip(marks).for_each(|(listed, run)| listed.may_bill_anew = run);
 
         let now = account.published.into();
@@ -94,8 +101,9 @@ impl Firm {
             let runs = account.open_run..account.end_of(self.charter(), admission);
             admission.book == again.id() && runs.contains(&admission.run)
         };
-        let is_retry =
-            receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
+        let is_retry = !must_be_new
+            && receipts.iter().any(is_current)
+            && headers.iter().all(|header| header.sequence <= sequence);
         // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
         Ok((if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) }, list))
     }
@@ -133,4 +141,16 @@ impl Firm {
         }
         Ok(())
     }
+}
+
+/// A book without receipts here may be in any run, unless the books around it say otherwise.
+fn running(account: &Account, receipts: &[Saved]) -> Option<Running> {
+    let closed = (RunId::after(account.published).0..account.open_run.0).map(RunId);
+    let mut closed = closed.filter(|run| !account.abandoned.contains(run));
+    let first = closed.next()?;
+    let admissions = || receipts.iter().map(|saved| &saved.admission);
+    let oldest = admissions().rfind(|book| book.run <= first).map_or(0, |book| book.sequence);
+    let waiting = admissions().find(|book| book.run >= account.open_run);
+    let end = waiting.map_or(account.sequence + 1, |book| book.sequence);
+    Some(Running { run: closed.next_back().unwrap_or(first), books: oldest..end })
 }

@@ -5,12 +5,21 @@
 //! while a setoff is stranded, what has come or grown since with that firm, on that side, waits for a person.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use gridlock_book::{Entry, Line};
 use gridlock_protocol::RunId;
 
-use super::{Basis, History, Key, Listed, key};
+use super::{Basis, EVERY_RUN, History, Key, Listed, Past, key};
 use crate::backup::OpenBook;
+
+/// The runs that are closed and not published.
+pub struct Running {
+    /// The last of them.
+    pub run: RunId,
+    /// The sequence numbers of the books that may be in one of them.
+    pub books: Range<u64>,
+}
 
 /// What the books have listed. A book is named by its place among them, from 1.
 #[derive(Default)]
@@ -19,8 +28,23 @@ pub(super) struct Listings {
     invoices: HashMap<Key, Trace>,
     /// The latest basis in any of them.
     booked: Option<RunId>,
-    /// The most that a run after the last statement can set off against each invoice.
-    in_play_cents: HashMap<Key, u64>,
+    /// What is left of the book with the last statement, and each later book.
+    standing: Vec<Offered>,
+}
+
+/// What one book offers.
+struct Offered {
+    sequence: u64,
+    /// What the amounts show.
+    basis: Basis,
+    cents: Vec<(Key, u64)>,
+}
+
+impl Offered {
+    fn new(book: &OpenBook, basis: Basis, cents: impl Iterator<Item = u64>) -> Self {
+        let cents = book.slots.iter().map(key).zip(cents).filter(|&(_, cents)| cents > 0).collect();
+        Self { sequence: book.sequence, basis, cents }
+    }
 }
 
 /// How one invoice was listed.
@@ -28,8 +52,9 @@ pub(super) struct Listings {
 struct Trace {
     /// Each amount in turn, with the last book that had it.
     amounts: Vec<(u64, usize)>,
-    /// The largest with which it was not held back.
-    offered_cents: u64,
+    /// The largest with which it went ahead on a person's word, or as no ledger's row. That it merely went ahead is
+    /// no answer, since that book may have been admitted too late or never.
+    answered_cents: u64,
     /// The book in which it last came or grew.
     since: usize,
 }
@@ -57,26 +82,25 @@ impl Listings {
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
             if !book.may_be_a_thiefs {
-                let offered_cents = if row.is_held_back { 0 } else { cents };
-                trace.offered_cents = offered_cents.max(trace.offered_cents);
+                if !row.is_held_back && (row.listed.is_confirmed || !row.listed.is_from_ledger) {
+                    trace.answered_cents = cents.max(trace.answered_cents);
+                }
                 self.booked = row.listed.basis.last_run().max(self.booked);
             }
-            let in_play_cents = self.in_play_cents.entry(key(slot)).or_default();
-            *in_play_cents = slot.amount_cents.max(*in_play_cents);
         }
+        self.standing.push(Offered::new(book, book.basis, book.slots.iter().map(|slot| slot.amount_cents)));
     }
 
-    pub(super) fn add_statement(&mut self, book: &OpenBook, lines: &[Line]) {
+    pub(super) fn add_statement(&mut self, run: RunId, book: &OpenBook, lines: &[Line]) {
         let remainders = lines.iter().map(|line| line.open_cents - line.setoff_cents);
-        self.in_play_cents = book.slots.iter().map(key).zip(remainders).collect();
+        self.standing = vec![Offered::new(book, Basis::AfterRun(run), remainders)];
     }
 }
 
 impl History {
-    /// For each invoice of a whole list, its [`Listed::may_bill_anew`]. `running` is the last run that is closed and
-    /// not published.
-    pub fn billed_anew(&self, list: &[Listed], running: Option<RunId>) -> Vec<Option<RunId>> {
-        let Listings { books, invoices: traces, booked, in_play_cents } = &self.listings;
+    /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
+    pub fn billed_anew(&self, list: &[Listed], running: Option<Running>) -> Vec<Option<RunId>> {
+        let Listings { books, invoices: traces, booked, .. } = &self.listings;
         let booked = list.iter().map(|listed| listed.basis).fold(Basis::from(*booked), Basis::max);
         let entries = Vec::from_iter(list.iter().map(|listed| listed.invoice.entry()));
         let amounts: HashMap<_, _> = entries.iter().map(|entry| (key(entry), entry.amount_cents)).collect();
@@ -89,8 +113,8 @@ impl History {
                 at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
             }
         }
-        for (key, &more_cents) in in_play_cents.iter().filter(|&(_, &cents)| cents > 0) {
-            if let Some(run) = running {
+        if let Some(Running { run, books }) = running {
+            for (key, more_cents) in self.in_play_cents(books) {
                 let unbooked_cents = at_stake.get(key).map_or(0, |&(cents, _)| cents);
                 at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), run));
             }
@@ -110,9 +134,24 @@ impl History {
             let &(book, run) = stranded.get(&(entry.side, entry.counterparty))?;
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
             let since = if trace.is_grown(entry.amount_cents) { books + 1 } else { trace.since };
-            let is_new = since > book && entry.amount_cents > trace.offered_cents;
+            let is_new = since > book && entry.amount_cents > trace.answered_cents;
             (is_new && listed.is_from_ledger && !listed.is_confirmed).then_some(run)
         };
         list.iter().zip(&entries).map(judge).collect()
+    }
+
+    /// The most that a run with any of these books can yet set off against each invoice.
+    fn in_play_cents(&self, books: Range<u64>) -> HashMap<&Key, u64> {
+        let mut in_play_cents = HashMap::new();
+        for book in self.listings.standing.iter().filter(|book| books.contains(&book.sequence)) {
+            for (key, cents) in &book.cents {
+                let since = |past: &Past| past.total(EVERY_RUN) - past.total(book.basis);
+                let open_cents = cents.saturating_sub(self.invoices.get(key).map_or(0, since));
+                if open_cents > in_play_cents.get(key).copied().unwrap_or(0) {
+                    in_play_cents.insert(key, open_cents);
+                }
+            }
+        }
+        in_play_cents
     }
 }

@@ -15,6 +15,7 @@ use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use self::billed_anew::Listings;
+pub use self::billed_anew::Running;
 pub use self::review::{Doubt, Offer, Reason};
 use crate::backup::{OpenBook, Row};
 
@@ -27,6 +28,8 @@ pub enum Basis {
     /// Those of this run and of all before it, because their statements have been booked.
     AfterRun(RunId),
 }
+
+pub const EVERY_RUN: Basis = Basis::AfterRun(RunId(u64::MAX));
 
 impl From<Option<RunId>> for Basis {
     fn from(run: Option<RunId>) -> Self {
@@ -231,7 +234,7 @@ impl History {
             });
             past.note(run, past.total(Basis::AfterRun(eve(run))).saturating_add(line.setoff_cents), || None);
         }
-        self.listings.add_statement(book, lines);
+        self.listings.add_statement(run, book, lines);
         self.runs.insert(run);
     }
 

@@ -1,6 +1,6 @@
 //! Amounts that change between setoffs, and firms that are wrong about what they have booked.
 
-use gridlock_book::Invoice;
+use gridlock_book::{Day, Invoice};
 use gridlock_client::{Basis, Firm, Listed, Reason};
 use gridlock_protocol::{Limits, Response, RunId, SecretKey};
 
@@ -174,6 +174,20 @@ async fn a_sum_that_may_lack_setoffs_says_so() {
     }
 }
 
+/// The book that carries the sum holds one invoice back, so that its slot has nothing.
+#[tokio::test]
+async fn a_sum_shows_the_remainder_of_an_invoice_that_was_held_back() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let ([a, _], [a_key, _]) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    a.hold_back(|listed| (listed.invoice.number == "1").then_some(RunId(1))).unwrap();
+    a.send(|_| {}).await.unwrap();
+    assert_eq!([0; 2].map(|cents| cooperative.night(cents)), [0; 2]);
+    let heir = cooperative.enrol("A", &a_key);
+    heir.recover().await.unwrap();
+    assert_eq!(figures(&heir, 1), [(100, 30), (150, 30)]);
+}
+
 /// A sum is booked less what was booked from its runs, so it must not claim a run whose setoffs it leaves out.
 #[tokio::test]
 async fn a_sum_begins_after_the_statements_that_are_here() {
@@ -201,9 +215,13 @@ fn bills(firm: &Firm, debts: &[(&str, u64)]) -> Vec<Invoice> {
     debts.iter().map(debt).chain([other]).collect()
 }
 
-async fn send_ledger(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) {
+fn ledger(invoices: Vec<Invoice>, basis: Basis) -> Vec<Listed> {
     let row = |invoice| Listed { is_from_ledger: true, ..Listed::new(invoice, basis) };
-    firm.replace_list(invoices.into_iter().map(row).collect()).unwrap();
+    invoices.into_iter().map(row).collect()
+}
+
+async fn send_ledger(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) {
+    firm.replace_list(ledger(invoices, basis)).unwrap();
     firm.send(|_| {}).await.unwrap();
 }
 
@@ -289,12 +307,8 @@ async fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
     assert_eq!(reasons(&a), []);
 }
 
-/// Both firms hear that run 1 is open, and it closes before their books are admitted.
-#[tokio::test]
-#[should_panic(expected = "known bug: a debt that is billed anew at the cutoff is set off twice")]
-async fn a_debt_that_is_billed_anew_at_the_very_cutoff_keeps_its_setoff() {
-    let cooperative = Cooperative::start(Limits::default()).await;
-    let firms = two_ledgers(&cooperative).await;
+/// Closes run 1, while all servers go on saying that it is open.
+fn close_unnoticed(cooperative: &Cooperative) {
     cooperative.close();
     cooperative.model().conduct.fill(Liar(|mut response| {
         if let Response::Account(account) = &mut response {
@@ -302,11 +316,107 @@ async fn a_debt_that_is_billed_anew_at_the_very_cutoff_keeps_its_setoff() {
         }
         response
     }));
+}
+
+/// Both firms hear that run 1 is open, and it closes before their books are admitted.
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_at_the_very_cutoff_keeps_its_setoff() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = two_ledgers(&cooperative).await;
+    close_unnoticed(&cooperative);
     for firm in &firms {
         send_ledger(firm, bills(firm, &[("9", 100)]), Basis::AsIssued).await;
     }
+    assert_eq!(cooperative.publish(100) + cooperative.night(100), 100);
+}
+
+/// Or servers would learn that an invoice has gone and another has come.
+#[tokio::test]
+async fn a_book_that_misses_its_cutoff_is_made_again_whatever_it_holds() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, b] = two_ledgers(&cooperative).await;
+    close_unnoticed(&cooperative);
+    for (firm, debts) in [(&a, [("9", 100)]), (&b, [("1", 100)])] {
+        send_ledger(firm, bills(firm, &[debts[0], ("3", 5)]), Basis::AsIssued).await;
+        assert_eq!(firm.account().await.unwrap().sequence, 3);
+    }
+    assert_eq!([&a, &b].map(|firm| reasons(firm).is_empty()), [false, true]);
+}
+
+/// Sends invoice 9 in place of 1, and drops the sending once the folder has so many books. Servers must not take the last.
+async fn send_in_vain(cooperative: &Cooperative, firm: &Firm, folder: &str, count: usize) {
+    firm.replace_list(ledger(bills(firm, &[("9", 100)]), Basis::AsIssued)).unwrap();
+    let is_made = async {
+        let books = cooperative.scratch.path().join(folder).join("books");
+        let is_book = |it: &std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "book");
+        while books.read_dir().unwrap().flatten().filter(is_book).count() < count {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        _ = firm.send(|_| {}) => {}
+        () = is_made => {}
+    }
+}
+
+#[tokio::test]
+async fn a_sending_that_failed_before_the_cutoff_answers_for_no_debt_that_is_billed_anew() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = two_ledgers(&cooperative).await;
+    cooperative.model().takes_books_of = |_| false;
+    for (firm, folder) in firms.iter().zip(["A-0", "B-1"]) {
+        send_in_vain(&cooperative, firm, folder, 2).await;
+    }
+    assert_eq!(cooperative.night(100), 100);
+    cooperative.model().takes_books_of = |header| header.accounts_for.is_some();
+    for firm in &firms {
+        firm.send(|_| {}).await.unwrap();
+        assert!(!open_amounts(firm).contains(&100));
+    }
+}
+
+/// Both sendings break off between the book that came too late and the one that mends it, and neither is repeated.
+#[tokio::test]
+#[should_panic(expected = "known bug: a late book stands if its sending breaks off")]
+async fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_both_sendings_fail() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = two_ledgers(&cooperative).await;
+    close_unnoticed(&cooperative);
+    cooperative.model().takes_books_of = |header| header.sequence < 3;
+    for (firm, folder) in firms.iter().zip(["A-0", "B-1"]) {
+        send_in_vain(&cooperative, firm, folder, 3).await;
+    }
     let cents = cooperative.publish(100) + cooperative.night(100);
-    assert_eq!(cents, 100, "known bug: a debt that is billed anew at the cutoff is set off twice");
+    assert_eq!(cents, 100, "known bug: a late book stands if its sending breaks off");
+}
+
+/// The firm books its statement and says so. It always sends while a run is being cleared.
+#[tokio::test]
+async fn a_setoff_that_is_booked_is_not_feared_again_from_the_run_that_is_being_cleared() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    cooperative.close();
+    a.set_pay_day(|invoice| invoice.number == "2", Some(Day(60_000))).unwrap();
+    a.send(|_| {}).await.unwrap();
+    assert_eq!(cooperative.publish(30), 30);
+    cooperative.close();
+    let mut booked = bills(&a, &[("1", 70), ("3", 5)]);
+    booked[2].amount_cents = 970;
+    send_ledger(&a, booked, BOOKED).await;
+    assert_eq!(reasons(&a), []);
+}
+
+/// One invoice is paid before the cutoff, and another is entered and renumbered after it.
+#[tokio::test]
+async fn an_invoice_does_not_wait_for_one_that_is_in_no_closed_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    send_ledger(&a, bills(&a, &[("3", 30)]), Basis::AsIssued).await;
+    cooperative.close();
+    for number in ["4", "5"] {
+        send_ledger(&a, bills(&a, &[("3", 30), (number, 40)]), Basis::AsIssued).await;
+        assert_eq!(reasons(&a), []);
+    }
 }
 
 /// Invoice 1 is set off in full. The supplier then issues it anew under another number, and no e-invoice says so.
