@@ -16,7 +16,7 @@ An invoice that was corrected and then credited was sent if the credit note's fi
 **Found by review.**
 
 - `send --add` left a credited or corrected invoice in the book, and did not hold back a replacement that had been added before its credit note. It now withdraws the one and marks the whole list.
-- After `recover`, the next listing released what had been held back, since the new folder had seen no credit note. `recover` now notes one for each mark in the book. A credit note that held nothing back is still lost with the folder, and is then like one that was never shown.
+- After `recover`, the next listing released what had been held back, since the new folder had seen no credit note. The book now [carries whom credit notes concern](bug-credit-note-passed-over.md).
 - `--as-stated`, given for one amount, also confirmed as a new debt any number or date that came with the same files. Now it does so only for one that has been listed before, and so asked about.
 
 What is billed anew without such an e-invoice has [a page of its own](bug-debt-billed-anew.md).

@@ -1,11 +1,13 @@
-# A credit note can be passed over or forgotten
+# A credit note was passed over or forgotten
 
-Both cases are open. In each, an invoice that replaces a credited one is not [held back](bug-corrected-einvoice-set-off-twice.md). If the credited one was set off, and the other firm misses it too, the debt is set off again.
+In each of two cases, an invoice that replaced a credited one was not [held back](bug-corrected-einvoice-set-off-twice.md). If the credited one had been set off, and the other firm missed it too, the debt was set off again.
 
-**With its parties swapped.** A credit note that has the invoice's buyer as its seller is taken to concern the other side of the book. It then neither withdraws the invoice that it names nor holds back the next.
-Nothing has been tried. It could count for both sides where only the other side has the number that it names.
+**With its parties swapped.** A credit note that has the invoice's buyer as its seller was taken to concern the other side of the book. It then neither withdrew the invoice that it named nor held back the next.
+Now it holds back on both sides, unless every number that it names was sent on its own side and on that alone. If its own side of the files lacks such a number, the other side's invoice with that number is left out.
 
-**Lost with the folder.** What credit notes said is kept in `amendments.json`. A book shows one only by the invoices that it holds back, so `recover` cannot bring back one that has held nothing back yet. It is seen again if it is still among the files.
-Nothing has been tried. The book's backup could carry them, if that left its length as it is.
+**Lost with the folder.** What credit notes said was only in `amendments.json`. A book showed one only by the invoices that it held back, so `recover` could not bring back one that had held nothing back yet.
+Now each book's backup names the firms and sides concerned, and for a correction its number. `recover` takes them over, and so does a list that replaces a newer book.
+Room for 32 is always kept, so the backup's length does not show them. If there are more, it says only that, and the new folder asks about every partner.
+A credit note that was seen after the last sending has left no trace on the servers, and must be shown again.
 
-**Tests.** `twice::a_credit_note_counts_although_it_has_the_buyer_as_its_seller` and `twice::a_credit_note_that_has_held_nothing_back_yet_outlasts_a_recovery` in `bin/gridlock/tests/cooperative` are expected to fail.
+**Tests.** The three `twice::a_credit_note_…` in `bin/gridlock/tests/cooperative`, and `a_book_carries_what_is_amended_to_other_folders_and_keeps_its_length` in `crates/client/tests/client`.

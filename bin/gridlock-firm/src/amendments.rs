@@ -3,14 +3,14 @@
 //! Setoffs are remembered by an invoice's number. If one is credited and issued anew, nothing in the new e-invoice
 //! need say so, and both firms would offer the debt again. So after a credit note for an invoice that was set off,
 //! all invoices of that firm and side are held back until a person answers. The files may be gone by then, so the
-//! firm's folder keeps what they said.
+//! firm's folder keeps what they said, and each book carries whom they concern.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use gridlock_book::{Entry, FirmTag, Invoice, ReferenceTag, Side};
+use gridlock_book::{Entry, FirmTag, ReferenceTag};
 use gridlock_bookkeeping::Amendment;
-use gridlock_client::{Basis, Firm, Listed};
+use gridlock_client::{Amended, Basis, Firm, Listed, Scope};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
@@ -22,14 +22,14 @@ pub struct Amendments {
     open: BTreeSet<Amendment>,
     /// Those that concerned no setoff, or that a person has answered for.
     settled: BTreeSet<Amendment>,
+    /// What books carry of them, also of those that were open elsewhere.
+    #[serde(skip)]
+    amended: Amended,
 }
-
-/// The invoices of one side with one firm, or only the one with this number.
-type Scope = (Side, FirmTag, Option<ReferenceTag>);
 
 /// Where the debts that it takes back may return.
 fn scope(amendment: &Amendment) -> Scope {
-    let number = amendment.is_correction.then(|| ReferenceTag::of(&amendment.number));
+    let number = amendment.is_correction.then(|| ReferenceTag::of(&amendment.number).0);
     (amendment.side, FirmTag::of(&amendment.counterparty), number)
 }
 
@@ -47,42 +47,39 @@ pub fn named(amendment: &Amendment) -> impl Iterator<Item = Entry> {
 
 fn scopes(listed: &Listed) -> [Scope; 2] {
     let Entry { side, counterparty, reference, .. } = listed.invoice.entry();
-    [None, Some(reference)].map(|number| (side, counterparty, number))
+    [None, Some(reference.0)].map(|number| (side, counterparty, number))
 }
 
 impl Amendments {
     pub fn of(firm: &Firm) -> Result<Self> {
-        let Some(bytes) = firm.read_file(FILE)? else { return Ok(Self::default()) };
-        serde_json::from_slice(&bytes).with_context(|| format!("{FILE} is damaged"))
+        let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        let stored: Option<Self> = stored.with_context(|| format!("{FILE} is damaged"))?;
+        Ok(Self { amended: firm.amended()?, ..stored.unwrap_or_default() })
     }
 
-    pub fn store(&self, firm: &Firm) -> Result<()> {
-        Ok(firm.write_file(FILE, &serde_json::to_vec(self)?)?)
+    pub fn store(self, firm: &Firm) -> Result<()> {
+        firm.write_file(FILE, &serde_json::to_vec(&self)?)?;
+        Ok(firm.set_amended(&Amended { seen: self.open.iter().map(scope).collect(), ..self.amended })?)
     }
 
-    /// Adds those that are new to the firm's folder.
+    /// Adds those that are new to the firm's folder. Each counts for the other side too, unless only its own side has
+    /// what it names.
     pub fn remember(firm: &Firm, seen: &[Amendment]) -> Result<()> {
         let mut all = Self::of(firm)?;
-        let before = all.open.len();
-        all.open.extend(seen.iter().filter(|it| !all.settled.contains(it)).cloned());
-        if all.open.len() > before { all.store(firm) } else { Ok(()) }
-    }
-
-    /// For a list from elsewhere, whose marks are all that tells of the credit notes there.
-    pub fn remember_marks(firm: &Firm) -> Result<()> {
-        let mut all = Self::of(firm)?;
-        let known: HashSet<_> = all.open.iter().map(scope).collect();
-        let is_unexplained =
-            |it: &Listed| it.may_replace.is_some() && !scopes(it).iter().any(|scope| known.contains(scope));
-        let credit_note = |Listed { invoice: Invoice { side, counterparty, .. }, .. }| Amendment {
-            side,
-            counterparty,
-            number: String::new(),
-            amount_cents: 0,
-            amends: Vec::new(),
-            is_correction: false,
-        };
-        all.open.extend(firm.invoices()?.into_iter().filter(is_unexplained).map(credit_note));
+        let new =
+            Vec::from_iter(seen.iter().filter(|it| !all.settled.contains(it) && !all.open.contains(it)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        let sent = firm.last_setoffs()?;
+        for amendment in new {
+            let swapped = amendment.swapped();
+            let is_plain = !amendment.amends.is_empty()
+                && named(amendment).all(|invoice| sent.contains_key(&invoice))
+                && !named(&swapped).any(|invoice| sent.contains_key(&invoice));
+            all.open.insert(amendment.clone());
+            all.open.extend((!is_plain).then_some(swapped));
+        }
         all.store(firm)
     }
 
@@ -92,12 +89,13 @@ impl Amendments {
         let held_back = list.iter().filter(|listed| listed.may_replace.is_some());
         let asked: HashSet<_> = held_back.flat_map(scopes).collect();
         self.settled.extend(self.open.extract_if(.., |it| asked.contains(&scope(it))));
+        self.amended.inherited.retain(|scope| !asked.contains(scope));
         Ok(())
     }
 
     /// Marks the invoices that may replace one whose setoff their amounts do not show.
     pub fn mark(&mut self, firm: &Firm, list: &mut [Listed]) -> Result<()> {
-        if self.open.is_empty() {
+        if self.open.is_empty() && self.amended.inherited.is_empty() {
             return Ok(());
         }
         let (by_invoice, unknown) = (firm.last_setoffs()?, firm.incomplete_through()?);
@@ -106,11 +104,16 @@ impl Amendments {
             let last = by_firm.entry((invoice.side, invoice.counterparty)).or_default();
             *last = run.max(*last);
         }
-        let mut at_stake = HashMap::<Scope, Option<RunId>>::new();
+        let of_any = |(side, counterparty, _): Scope| {
+            by_firm.get(&(side, counterparty)).copied().flatten().max(unknown)
+        };
+        let Amended { inherited, inherited_in, .. } = &self.amended;
+        let mut at_stake: HashMap<_, _> =
+            inherited.iter().map(|&scope| (scope, of_any(scope).max(*inherited_in))).collect();
         for amendment in std::mem::take(&mut self.open) {
-            let scope @ (side, counterparty, _) = scope(&amendment);
+            let scope = scope(&amendment);
             // A number that was never sent may be a correction's, so like no number at all it may stand for any.
-            let of_any = by_firm.get(&(side, counterparty)).copied().flatten().max(unknown);
+            let of_any = of_any(scope);
             let of_named =
                 named(&amendment).map(|invoice| by_invoice.get(&invoice).copied().unwrap_or(of_any));
             let run = of_named.max().unwrap_or(of_any);

@@ -53,6 +53,20 @@ pub struct Amendment {
     pub is_correction: bool,
 }
 
+impl Amendment {
+    /// The same on the other side. A buyer who writes a credit note may well appear in it as the seller.
+    pub fn swapped(&self) -> Self {
+        Self { side: other_side(self.side), ..self.clone() }
+    }
+}
+
+pub(crate) fn other_side(side: Side) -> Side {
+    match side {
+        Side::Payable => Side::Receivable,
+        Side::Receivable => Side::Payable,
+    }
+}
+
 /// An invoice for the book.
 #[derive(Clone)]
 pub struct Item {

@@ -10,6 +10,7 @@
 //! unsaved.json               whether the servers may hold another book than that list makes
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
+//! amended.json               where credit notes and corrections are still to be answered for
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -36,7 +37,7 @@ use serde::{
 };
 use zeroize::Zeroizing;
 
-use crate::{BookRef, Choices, Error, Listed, SealedBook, files};
+use crate::{Amended, BookRef, Choices, Error, Listed, SealedBook, files};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
@@ -47,6 +48,7 @@ const NEWEST: &str = "newest.json";
 const UNSAVED: &str = "unsaved.json";
 const COVERAGE: &str = "coverage.json";
 const UNREADABLE: &str = "unreadable.json";
+const AMENDED: &str = "amended.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -258,6 +260,14 @@ impl Directory {
         let mut unreadable = self.unreadable()?;
         change(&mut unreadable);
         self.write_json(UNREADABLE, &unreadable)
+    }
+
+    pub fn amended(&self) -> Result<Amended, Error> {
+        if files::exists(&self.0.join(AMENDED)) { self.read_json(AMENDED) } else { Ok(Amended::default()) }
+    }
+
+    pub fn write_amended(&self, amended: &Amended) -> Result<(), Error> {
+        self.write_json(AMENDED, amended)
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {

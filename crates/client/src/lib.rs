@@ -62,7 +62,7 @@ pub use self::{
     choices::Choices,
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
-    firm::{BookRef, Fetched, Firm, Members, Statement, Verified},
+    firm::{Amended, BookRef, Fetched, Firm, Members, Scope, Statement, Verified},
     history::{Basis, Doubt, Listed, Reason},
     sealed::{Draft, Owner, SealedBook},
 };

@@ -45,7 +45,12 @@ fn contents() -> Vec<Vec<u8>> {
     let row = |(listed, slot)| (listed, Some((RunId(1), 5u64)), 0u64, None::<RunId>, false, slot);
     let rows: Vec<_> = list().into_iter().zip(book.slot_of).map(row).collect();
     vec![
-        encode(&(Choices::default(), Padding::default(), rows)),
+        encode(&(
+            Choices::default(),
+            Padding::default(),
+            rows,
+            Some(vec![(Side::Payable, 1u64, None::<u64>)]),
+        )),
         book.bytes,
         lines.as_flattened().iter().flat_map(|it| it.to_le_bytes()).collect(),
     ]

@@ -169,17 +169,28 @@ fn is_held_back_after_a_credit_note(parties: [&str; 2], loses_the_folder: bool) 
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit note is lost with the folder")]
 fn a_credit_note_that_has_held_nothing_back_yet_outlasts_a_recovery() {
     assert!(is_held_back_after_a_credit_note(TO_A, false));
-    assert!(is_held_back_after_a_credit_note(TO_A, true), "known bug: a credit note is lost with the folder");
+    assert!(is_held_back_after_a_credit_note(TO_A, true));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit note with its parties swapped is passed over")]
 fn a_credit_note_counts_although_it_has_the_buyer_as_its_seller() {
-    let is_held_back = is_held_back_after_a_credit_note(TO_B, false);
-    assert!(is_held_back, "known bug: a credit note with its parties swapped is passed over");
+    assert!(is_held_back_after_a_credit_note(TO_B, false));
+}
+
+#[test]
+fn a_credit_note_with_its_parties_swapped_keeps_its_invoice_out_of_the_book() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.issue(TO_B, "C1", 381, 1000, Some("41"));
+    assert_eq!(workdir.run("firm check --dir A inbox").unwrap()["payables"]["count"], 1);
+    workdir.run("firm send --dir A --add inbox/C1.xml").unwrap();
+    assert_eq!(gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap().len(), 1);
 }
 
 /// 500.00 is set off each way. Nobody books that, and A pays the rest of its bill while B pays all of its own. The

@@ -101,6 +101,14 @@ impl Firm {
         self.catch_up(&account).await?;
         self.mend(&account).await?;
         let follows = [BookRef::newest_in(&account)];
+        if self.is_behind(&account) {
+            let last_run =
+                self.directory.runs()?.pop().map(|run| self.directory.statement(self.charter(), run));
+            let (here, last_in_a_run) =
+                (self.directory.book_ids()?, last_run.transpose()?.map(|it| it.slice.book));
+            let latest = follows[0].id.filter(|id| here.contains(id)).or(last_in_a_run);
+            latest.map_or(Ok(()), |book| self.inherit_amended(book))?;
+        }
         let unreadable = self.directory.unreadable()?.books;
         if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {
             let OpenBook { rows, choices, padding, .. } =

@@ -1,5 +1,6 @@
 //! One firm's nightly routine, on its directory.
 
+mod amended;
 mod charter;
 mod fetch;
 mod members;
@@ -21,7 +22,12 @@ use gridlock_protocol::{
 };
 use serde::Serialize;
 
-pub use self::{fetch::Fetched, members::Members, newer::BookRef};
+pub use self::{
+    amended::{Amended, Scope},
+    fetch::Fetched,
+    members::Members,
+    newer::BookRef,
+};
 use crate::{
     Basis, Choices, Client, Doubt, Error, Listed, Owner, SealedBook,
     backup::OpenBook,

@@ -60,7 +60,7 @@ impl Firm {
     /// and tell them. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
-    /// invoices, and its choices unless those were changed here.
+    /// invoices, what it calls [amended](Self::amended), and its choices unless those were changed here.
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -70,6 +70,7 @@ impl Firm {
             if self.would_undo(id, &list)? {
                 return Err(Error::StaleList);
             }
+            self.inherit_amended(id)?;
             let (theirs, choices) = self.sent_as(id)?;
             let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
             let pay_days: HashMap<_, _> = theirs.iter().map(|it| (identity(it), it.pay_day)).collect();

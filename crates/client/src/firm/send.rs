@@ -7,7 +7,7 @@ use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId,
 
 use super::{BookRef, Firm};
 use crate::{
-    Draft, Error, Listed, SealedBook,
+    Amended, Draft, Error, Listed, SealedBook,
     backup::{self, OpenBook, Row},
     directory::Profile,
     history::{History, Offer, Running, key},
@@ -90,7 +90,8 @@ impl Firm {
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
         };
         let rows: Vec<Row> = list.iter().cloned().zip(offers).zip(slot_of).map(row).collect();
-        let backup = backup::pack(shape, choices, padding, rows)?;
+        let Amended { seen, inherited, .. } = self.directory.amended()?;
+        let backup = backup::pack(shape, choices, padding, rows, &seen | &inherited)?;
 
         let sequence = account.sequence;
         let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };

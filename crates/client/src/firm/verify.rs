@@ -19,6 +19,7 @@ impl Firm {
         self.directory.members()?;
         self.directory.confirmed_at_s()?;
         self.directory.coverage()?;
+        self.directory.amended()?;
         Ok(Verified { saved_books: receipts.len(), statements })
     }
 

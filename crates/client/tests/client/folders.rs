@@ -1,9 +1,9 @@
 //! One key in several directories: no saved book is undone without a word.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
-use gridlock_book::{Day, Padding, Side};
-use gridlock_client::{Basis, Choices, Error, Firm};
+use gridlock_book::{Day, FirmTag, Padding, Side};
+use gridlock_client::{Amended, Basis, Choices, Error, Firm};
 use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
@@ -199,4 +199,31 @@ async fn a_damaged_statement_or_book_is_fetched_again() {
     ["statements/1.statement", &book].into_iter().for_each(damage);
     withdraw(&a, "1").await.unwrap();
     a.verify().unwrap();
+}
+
+#[tokio::test]
+async fn a_book_carries_what_is_amended_to_other_folders_and_keeps_its_length() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let backup_bytes = async || office.account().await.unwrap().book.unwrap().backup_bytes;
+    let usual_bytes = backup_bytes().await;
+    let scope =
+        |i: u32| (Side::Payable, FirmTag::of(&format!("P{i}")), Some(FirmTag::of(&format!("N{i}")).0));
+    for count in [32, 33] {
+        let seen: BTreeSet<_> = (0..count).map(scope).collect();
+        office.set_amended(&Amended { seen: seen.clone(), ..Amended::default() }).unwrap();
+        office.send(|_| {}).await.unwrap();
+        assert_eq!(backup_bytes().await, usual_bytes);
+
+        let (recovered, behind) = (second_computer(&cooperative, &key).await, cooperative.enrol("A", &key));
+        crate::supersede(&behind).await;
+        for inherited in [recovered, behind].map(|firm| firm.amended().unwrap().inherited) {
+            let with_every_partner = Side::BOTH.map(|side| (side, FirmTag::of("B"), None));
+            assert!(if count == 32 {
+                inherited == seen
+            } else {
+                inherited.is_superset(&with_every_partner.into())
+            });
+        }
+    }
 }

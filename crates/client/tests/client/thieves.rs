@@ -1,7 +1,7 @@
 //! A thief of the key writes what it likes in a book's backup, and the firm then gets a new key.
 
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
-use gridlock_client::{Basis, Choices, Draft, Firm, Listed, Owner, Reason, SealedBook};
+use gridlock_client::{Basis, Choices, Draft, Firm, Listed, Owner, Reason, Scope, SealedBook};
 use gridlock_protocol::{Limits, RunId, SecretKey, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
@@ -15,6 +15,8 @@ use crate::{
 /// The listing, its total, what that shows, its reuse, whether it is held back, and its slot.
 type Row = (Listed, Option<(RunId, u64)>, u64, Option<RunId>, bool, u32);
 
+const NOTHING_AMENDED: Option<Vec<Scope>> = Some(Vec::new());
+
 /// After a night without a book, the thief sends A's true debts with an altered backup, and all 100 are set off.
 async fn heir_after(alter: impl Fn(&mut Vec<Row>)) -> Firm {
     let cooperative = Cooperative::start(Limits::default()).await;
@@ -22,7 +24,7 @@ async fn heir_after(alter: impl Fn(&mut Vec<Row>)) -> Firm {
     let ([a, _], [key, _]) = two_firms(&cooperative).await;
     let thief = Owner { tag: a.id().tag(), key };
     let draft = a.client().book(&thief, a.receipts().unwrap()[0].admission.book).await.unwrap().unseal();
-    let mut backup: (Choices, Padding, Vec<Row>) =
+    let mut backup: (Choices, Padding, Vec<Row>, Option<Vec<Scope>>) =
         decode(&decompress_to_vec(&draft.backup).unwrap()).unwrap();
     alter(&mut backup.2);
     backup.0.tells_partners = true;
@@ -91,7 +93,7 @@ async fn theft(limits: Limits, alter: impl Fn(&mut Row)) -> (std::sync::Arc<Coop
     let row = |(listed, slot)| (listed, Some((RunId(1), 30)), 0, None, false, slot);
     let mut rows: Vec<Row> = list.into_iter().zip(slot_of).map(row).collect();
     alter(&mut rows[0]);
-    let backup = compress_to_vec(&encode(&(Choices::default(), padding, rows)), 9);
+    let backup = compress_to_vec(&encode(&(Choices::default(), padding, rows, NOTHING_AMENDED)), 9);
     let draft = Draft { sequence: 99, accounts_for: Some(RunId(6)), shape, slots: bytes, backup };
     let thief = Owner { tag: a.id().tag(), key };
     a.client().save(&SealedBook::seal(a.charter(), &thief, draft)).await.unwrap();
@@ -147,7 +149,8 @@ async fn a_thiefs_first_book_cannot_make_up_a_whole_sum_of_setoffs() {
     let row =
         |(invoice, slot)| (Listed::new(invoice, Basis::AsIssued), Some((RunId(1), 30)), 0, None, false, slot);
     let rows: Vec<Row> = invoices.into_iter().zip(slot_of).map(row).collect();
-    let backup = compress_to_vec(&encode(&(Choices::default(), Padding::default(), rows)), 9);
+    let backup =
+        compress_to_vec(&encode(&(Choices::default(), Padding::default(), rows, NOTHING_AMENDED)), 9);
     let draft = Draft { sequence: 1, accounts_for: Some(RunId(6)), shape, slots: bytes, backup };
     a.client().save(&SealedBook::seal(a.charter(), &Owner { tag: a.id().tag(), key }, draft)).await.unwrap();
     cooperative.night(0);
